@@ -9,23 +9,21 @@ a task started in a call on another node, and a result or future that the holder
 
 **Cause.** A step told only if it was on a list of signals, and only of the writes in the teller's own frames or in frames that had ended.
 
-**Fix.** The default is turned round. Any change that the application's code makes in a task tells, unless its target is a part, or is known to be the hold's
-own (`Secrets`): made in the hold, and not stored since where others can get at it. A task speaks for the other tasks' frames too, and goes on speaking while it runs a stranger's closure.
-A hand-over to a thread that will not speak for it tells at once, as do an interrupt, a deletion and a construction. A holder tells when it passes on an object that leads to a task's
-result, future or thread, or to something that a task has made or changed. If that is a future or a thread, the task tells again at its end.
+**Fix.** A task speaks for the other tasks' frames too, and goes on speaking while it runs a stranger's closure. A hand-over to a thread that will not speak for it tells at once, as do an interrupt, a deletion,
+a construction, and a method of the JDK's that changes a concurrent collection among its arguments. Method references to `Phaser.arrive` and the like are woven. None of this adds code to a store.
 
-**What a holder says in its own words is not followed.** `println("booked " + count)` after `future.get()` is as if the holder had made the write itself, and is undone like one. To count
-every such step would keep the writes of all tasks whose holder logs or calls another object before it fails, and nothing would be left of "undone with the hold".
+**Open.** `racy-flag`: a plain object, or a `StringBuffer`, that another thread watches. `signal-passed-on`: a holder that hands its task's latch, result or future to another thread.
 
-**Left.** A plain store from the callback of a sort of a part tells only when the sort has ended, since the list cannot be saved midway (`told-in-a-sort`). Any other signal there is refused, as before.
-A library's plain stores, with no lock and nothing volatile, do not count.
+**Two attempts at those failed.** The first let every change in a task tell unless its target was known to be made in the hold, and had a holder tell when it passed on an object that led to a task's result.
+It passed its tests, and a model's test broke it within minutes (`recheck3/01` to `03`, `05` and `06`).
+- Most unknown objects are scratch: an argument, a row of a matrix, a list from `groupingBy`. Half of a failed transfer stayed, and a loop of 5,000 turns went from 0.13 s to over 8 s, as it saved at each.
+- A tell saves in the middle of a hold. A task that its holder awaited inside `replaceAll` hung, and a holder that had a future in a field was refused.
+- The hooks at each store and allocation tripled the code of some methods, which were then refused, and made stores 70 to 150 times slower.
 
-**Wrong guesses.** What a class's initialiser made while a holder ran it counted as the hold's own, though it goes into a static. The test caught that. `SeededTest` caught four more:
-a task's `true` was the same object as any other that its holder passed on, so a `Boolean` has no news; a handler that was given to the holder's own new thread counted as passed on; one future that was passed on made every task of the hold tell;
-and a value that `computeIfAbsent` had only found was searched for news, down into the state.
+The second let a store tell only if a static that the hold had used led to its target, or the hold had given that away. With it `recheck3/01` to `03` held, and so did the tests of plain objects in statics and of latches, results and futures that were passed on.
+It still had a hook at each store, so it was dropped untried against `05` and `06`. A next attempt could put its checks inside the write barrier's present hooks.
 
-**Tests.** `DetoursTest`: 17 steps of a task and 13 of a holder, each in a method and in a block; six of them must still be undone. `TellingTasksTest.aWriteStaysIfTheHolderPassesItsTasksSignalOn`.
-All failed without the fix. The test there of a task that only reads another object now makes that object first, since to construct one tells.
+**Tests.** `DetoursTest.aWriteStaysIfItsTaskTellsByADetour`: ten ways that tell and three that must still be undone, each in a method and in a block. Nine of the ten failed without the fix.
+`TellingTasksTest`'s task that only reads another object now has that object made first, since to construct one tells.
 
-**Cost.** A task that has written, and then changes an object that a library made, or an argument of its holder's call, keeps its writes and pays a save. Once a holder in a process has started a task, each store and
-allocation in the application's code looks up a thread-local, and the tasks' allocations are noted, at most 200,000 in a hold. None of this was timed.
+**Cost.** A task that has written, and then is the first to use a shared object, keeps its writes and pays a save. So does one that logs while another task of its hold has written.

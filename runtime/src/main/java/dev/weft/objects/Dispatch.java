@@ -7,7 +7,6 @@ import dev.weft.objects.shared.Identity;
 import dev.weft.objects.shared.Operation;
 import dev.weft.objects.shared.Use;
 import dev.weft.objects.task.BodyFrames;
-import dev.weft.objects.task.Secrets;
 import dev.weft.thread.api.Threads;
 import dev.weft.thread.jvm.ClassInits;
 import dev.weft.thread.state.Frame;
@@ -77,9 +76,6 @@ public final class Dispatch {
 
     private @Nullable Object send(Identity target, Operation operation, @Nullable Object[] arguments) throws Throwable {
         Peeks.calling(operation);
-        if (Secrets.any()) {
-            Secrets.calling(target.ref, arguments);
-        }
         Ref ref = target.ref; // a parked thread then keeps no handle alive
         return result(ref, operation, threads.call(ref, messages.request(operation, arguments)));
     }

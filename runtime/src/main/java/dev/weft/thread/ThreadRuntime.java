@@ -350,7 +350,6 @@ public final class ThreadRuntime implements Threads {
         if (!bySaving
                 || !TaskGroup.member().aside().isEmpty()
                 || (frame != null && CallParts.of(segment).unlocked().hasChanged(frame))) {
-            TaskGroup.noteChanges(frame);
             TaskGroup.Member member = TaskGroup.member();
             member.speakFor(
                     member.spokenFor(List.of()),

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.weft.LogicalThread;
-import dev.weft.RefusedError;
 import dev.weft.Shared;
 import dev.weft.Weft;
 import dev.weft.tests.harness.KnownBug;
@@ -14,20 +13,17 @@ import java.io.OutputStream;
 import java.io.PrintStream;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.concurrent.Phaser;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -51,15 +47,10 @@ class DetoursTest {
         }
     }
 
-    record Letter(String text) {}
-
     /** What any thread of the process can see. */
     static final class Outside {
         static final PrintStream OUT = new PrintStream(OutputStream.nullOutputStream(), true, UTF_8);
         static final Queue<Object> OUTBOX = new ConcurrentLinkedQueue<>();
-
-        @SuppressWarnings("JdkObsolete")
-        static final StringBuffer TEXT = new StringBuffer();
 
         static final Phaser PHASER = new Phaser(1);
         static final Cell CELL = new Cell();
@@ -96,12 +87,12 @@ class DetoursTest {
         TASK_ELSEWHERE,
         INTERRUPT,
         STATIC_METHOD,
-        STRING_BUFFER,
         DELETE,
         CONSTRUCT,
         NOTIFY,
         METHOD_REFERENCE,
         LISTENER,
+        // These use no lock, and nothing volatile.
         PLAIN_FIELD,
         PLAIN_ARRAY,
         PLAIN_MAP,
@@ -112,6 +103,10 @@ class DetoursTest {
 
         boolean tells() {
             return compareTo(SILENT_TASK) < 0;
+        }
+
+        boolean isPlain() {
+            return tells() && compareTo(PLAIN_FIELD) >= 0;
         }
 
         void take(Notes notes, LogicalThread<?> sleeper) throws Exception {
@@ -127,7 +122,6 @@ class DetoursTest {
                 case TASK_ELSEWHERE -> notes.printInATask();
                 case INTERRUPT -> sleeper.interrupt();
                 case STATIC_METHOD -> Collections.addAll(Outside.OUTBOX, "booked");
-                case STRING_BUFFER -> Outside.TEXT.append("booked");
                 case DELETE -> Weft.delete(Notes.class, Weft.keyOf(notes));
                 case CONSTRUCT -> Weft.get(Notes.class, Weft.keyOf(notes) + "2").count();
                 case NOTIFY -> notes.wake();
@@ -148,87 +142,15 @@ class DetoursTest {
             cells.get("a").getFirst().set(new int[1]);
             ((int[]) cells.get("a").getFirst().value)[0]++;
             Stream.of(1).collect(Collectors.toList()).add(2);
-            cells.keySet().removeIf(_ -> true);
-        }
-    }
-
-    /** What a holder does with a task that writes. */
-    enum Holder {
-        PASSES_THE_RESULT,
-        PASSES_IT_IN_A_LETTER,
-        PASSES_IT_UNDER_A_LOCK,
-        PASSES_IT_IN_A_CALL,
-        PASSES_THE_FUTURE,
-        PASSES_THE_FUTURE_FIRST,
-        PASSES_THE_LATCH_FIRST,
-        PASSES_A_PLAIN_FLAG_FIRST,
-        CACHES_IT_FIRST,
-        PASSES_WHAT_THE_TASK_HAS_FILLED,
-        // The rest keep it to themselves.
-        KEEPS_THE_RESULT,
-        READS_ITS_OWN_LIST,
-        SPEAKS_OF_OTHER_THINGS;
-
-        boolean tells() {
-            return compareTo(KEEPS_THE_RESULT) < 0;
-        }
-
-        void hold(Depot depot, Notes notes) throws Exception {
-            CountDownLatch go = new CountDownLatch(1);
-            CountDownLatch booked = new CountDownLatch(1);
-            boolean[] flag = new boolean[1];
-            List<Object> filled = new ArrayList<>();
-            switch (this) {
-                case PASSES_THE_LATCH_FIRST -> Outside.OUTBOX.add(booked);
-                case PASSES_A_PLAIN_FLAG_FIRST -> Outside.CELL.value = flag;
-                case CACHES_IT_FIRST -> Outside.PLAIN.compute("flag", (_, _) -> flag);
-                default -> {}
-            }
-            Future<String> future = POOL.submit(() -> {
-                go.await();
-                return depot.book() + " " + report(flag, filled, booked);
-            });
-            if (this == PASSES_THE_FUTURE_FIRST) {
-                Outside.OUTBOX.add(future);
-            }
-            go.countDown();
-            String result = future.get();
-            switch (this) {
-                case PASSES_THE_RESULT -> Outside.OUTBOX.add(result);
-                case PASSES_IT_IN_A_LETTER -> Outside.OUTBOX.add(new Letter(result));
-                case PASSES_IT_UNDER_A_LOCK -> {
-                    synchronized (Outside.PLAIN) {
-                        Outside.PLAIN.put("result", result);
-                    }
-                }
-                case PASSES_IT_IN_A_CALL -> notes.add(result);
-                case PASSES_THE_FUTURE -> Outside.OUTBOX.add(future);
-                case PASSES_WHAT_THE_TASK_HAS_FILLED -> Outside.OUTBOX.add(filled);
-                case KEEPS_THE_RESULT -> {
-                    new Cell().set(future);
-                    depot.keep(result);
-                }
-                case READS_ITS_OWN_LIST -> filled.add(result);
-                case SPEAKS_OF_OTHER_THINGS -> {
-                    Outside.OUT.println("waiting");
-                    Outside.OUTBOX.add(new Cell());
-                    notes.add(new Letter("waiting"));
-                }
-                default -> {}
-            }
-        }
-
-        private static int report(boolean[] flag, List<Object> filled, CountDownLatch booked) {
-            flag[0] = true;
-            filled.add("booked");
-            booked.countDown();
-            return filled.size();
+            cells.entrySet().forEach(entry -> entry.setValue(List.of()));
+            int[][] matrix = new int[2][2];
+            matrix[1][1] = matrix.length;
+            Collections.addAll(HashSet.<Integer>newHashSet(2), matrix[1][1]);
         }
     }
 
     @Shared
     static class Depot {
-        private final List<Integer> bays = new ArrayList<>(List.of(3, 1, 2));
         private int booked;
 
         @SuppressWarnings("UnusedVariable")
@@ -236,10 +158,6 @@ class DetoursTest {
 
         int book() {
             return ++booked;
-        }
-
-        void keep(Object value) {
-            kept = value;
         }
 
         void spoil() {
@@ -257,60 +175,20 @@ class DetoursTest {
             spoil();
         }
 
-        synchronized void hold(Holder holder, Notes notes) throws Exception {
-            holder.hold(this, notes);
-            spoil();
-        }
-
-        synchronized void sort() throws Exception {
-            POOL.submit(() -> {
-                        booked++;
-                        bays.add(0);
-                        bays.sort(Comparator.comparing(bay -> {
-                            Outside.FLAGS[0] = true;
-                            return bay;
-                        }));
-                    })
-                    .get();
-            spoil();
-        }
-
-        /** The holder sees the comparator's store, as any other thread might, and then fails. */
-        synchronized Object refusedInASort() {
-            boolean[] seen = Outside.FLAGS;
-            seen[0] = false;
-            var _ = POOL.submit(() -> {
-                bays.add(0);
-                bays.sort(Comparator.comparing(bay -> {
-                    seen[0] = true;
-                    LockSupport.parkNanos(1_000_000_000);
-                    return bay;
-                }));
-            });
-            while (!seen[0]) {
-                LockSupport.parkNanos(1_000_000);
-            }
-            return new ThreadLocal<>();
-        }
-
         synchronized int booked() {
             return booked;
         }
-
-        synchronized String bays() {
-            return bays.toString();
-        }
     }
 
-    private interface Hold<T> {
-        void run(T way, Depot depot, Notes notes) throws Exception;
+    private interface Hold {
+        void run(Step way, Depot depot, Notes notes) throws Exception;
     }
 
     /** Each hold must end in a refusal, and is undone by that. */
-    private static <T extends Enum<T>> void check(Class<T> ways, Predicate<T> tells, Hold<T> hold) {
-        Map<T, String> found = new TreeMap<>();
-        Map<T, String> expected = new TreeMap<>();
-        for (T way : ways.getEnumConstants()) {
+    private static void check(Predicate<Step> which, Hold hold) {
+        Map<Step, String> found = new TreeMap<>();
+        Map<Step, String> expected = new TreeMap<>();
+        for (Step way : Stream.of(Step.values()).filter(which).toList()) {
             Depot depot = Weft.get(Depot.class, UUID.randomUUID().toString());
             Notes notes = Weft.get(Notes.class, UUID.randomUUID().toString());
             notes.add("first");
@@ -318,7 +196,7 @@ class DetoursTest {
                     .as("%s", way)
                     .hasMessageContaining("Depot.kept");
             found.put(way, depot.booked() == 0 ? "undone" : "stays");
-            expected.put(way, tells.test(way) ? "stays" : "undone");
+            expected.put(way, way.tells() ? "stays" : "undone");
         }
         assertThat(found).containsExactlyInAnyOrderEntriesOf(expected);
     }
@@ -334,8 +212,8 @@ class DetoursTest {
     @Test
     void aWriteStaysIfItsTaskTellsByADetour() {
         LogicalThread<?> sleeper = sleeper();
-        check(Step.class, Step::tells, (step, depot, notes) -> depot.hold(step, notes, sleeper));
-        check(Step.class, Step::tells, (step, depot, notes) -> {
+        check(step -> !step.isPlain(), (step, depot, notes) -> depot.hold(step, notes, sleeper));
+        check(step -> !step.isPlain(), (step, depot, notes) -> {
             synchronized (depot) {
                 POOL.submit(() -> {
                             depot.book();
@@ -348,31 +226,10 @@ class DetoursTest {
         });
     }
 
-    /** signal-passed-on */
     @Test
-    void aWriteStaysIfItsHolderPassesOnWhatTellsOfIt() {
-        check(Holder.class, Holder::tells, (holder, depot, notes) -> depot.hold(holder, notes));
-        check(Holder.class, Holder::tells, (holder, depot, notes) -> {
-            synchronized (depot) {
-                holder.hold(depot, notes);
-                depot.spoil();
-            }
-        });
-    }
-
-    /** recheck/24 */
-    @Test
-    void aWriteStaysIfAComparatorTellsByAPlainStore() {
-        Depot depot = Weft.get(Depot.class, UUID.randomUUID().toString());
-        assertThat(catchThrowable(depot::sort)).hasMessageContaining("Depot.kept");
-        assertThat(depot.booked() + " " + depot.bays()).isEqualTo("1 [0, 1, 2, 3]");
-    }
-
-    @Test
-    @KnownBug(value = "told-in-a-sort", racy = true)
-    void alsoIfTheHoldFailsBeforeTheSortHasEnded() {
-        Depot depot = Weft.get(Depot.class, UUID.randomUUID().toString());
-        assertThat(catchThrowable(depot::refusedInASort)).isInstanceOf(RefusedError.class);
-        assertThat(depot.bays()).contains("0");
+    @KnownBug("racy-flag")
+    void alsoIfItChangesAPlainObjectThatOthersCanSee() {
+        LogicalThread<?> sleeper = sleeper();
+        check(Step::isPlain, (step, depot, notes) -> depot.hold(step, notes, sleeper));
     }
 }

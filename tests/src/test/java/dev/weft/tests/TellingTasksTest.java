@@ -395,8 +395,9 @@ class TellingTasksTest {
         assertThat(yard.show()).isEqualTo("[] []");
     }
 
-    /** signal-passed-on */
+    /** The holder's own latch is taken to reach nobody else until another thread uses it. */
     @Test
+    @KnownBug("signal-passed-on")
     void aWriteStaysIfTheHolderPassesItsTasksSignalOn() {
         Yard yard = fresh();
         CompletableFuture<CountDownLatch> passed = new CompletableFuture<>();

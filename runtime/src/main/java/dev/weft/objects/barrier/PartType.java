@@ -193,8 +193,7 @@ public final class PartType {
         return System.identityHashCode(type) & (CACHE.length - 1);
     }
 
-    /** Its instance fields, or none if they cannot be listed. */
-    public static List<Field> fields(Class<?> type) {
+    private static List<Field> fields(Class<?> type) {
         try {
             return Fields.of(type);
         } catch (NoClassDefFoundError _) {

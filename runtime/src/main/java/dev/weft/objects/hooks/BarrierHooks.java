@@ -7,7 +7,6 @@ import dev.weft.objects.barrier.Stores;
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Identity;
 import dev.weft.objects.shared.SharedObject;
-import dev.weft.objects.task.Secrets;
 import dev.weft.objects.task.TaskSignals;
 import dev.weft.objects.task.Workers;
 import dev.weft.thread.jvm.WriteBarrier;
@@ -16,6 +15,7 @@ import dev.weft.values.object.Reachable;
 import dev.weft.values.reflect.Classes;
 import dev.weft.values.reflect.Fields;
 import dev.weft.values.reflect.QueueLocks;
+import java.util.Collection;
 import java.util.DoubleSummaryStatistics;
 import java.util.IntSummaryStatistics;
 import java.util.Iterator;
@@ -93,6 +93,14 @@ public final class BarrierHooks {
         Workers.changing(target);
         changing(target);
         return target;
+    }
+
+    /** As {@link #changingByCall}, for an argument. The JDK may signal through that, as {@code Collections.addAll} does. */
+    public static @Nullable Object changingArgument(@Nullable Object target) {
+        if (TaskSignals.any() && target instanceof Collection) {
+            TaskSignals.publishing(target);
+        }
+        return changingByCall(target);
     }
 
     /** Before a call that may change what no operand shows: a collector's container, or whatever native code is given. */
@@ -282,9 +290,6 @@ public final class BarrierHooks {
     public static void updated(@Nullable Frame frame, boolean completed) {
         if (frame != null) {
             frame.endUpdate(completed);
-            if (Secrets.any()) {
-                TaskSignals.updated(frame);
-            }
         }
     }
 }

@@ -2,13 +2,10 @@ package dev.weft.objects.hooks;
 
 import dev.weft.objects.shared.Constructions;
 import dev.weft.objects.shared.CurrentThreads;
-import dev.weft.objects.task.Secrets;
-import dev.weft.objects.task.TaskSignals;
 import dev.weft.objects.task.Tasks;
 import dev.weft.objects.task.Workers;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.TaskGroup;
-import dev.weft.values.jdk.JdkTypes;
 import java.lang.invoke.MethodHandle;
 import java.util.Arrays;
 import java.util.Collection;
@@ -22,7 +19,6 @@ public final class TaskHooks {
 
     /** Before code is handed to another thread, which may use the body's objects after the frame has ended. */
     public static void spawning() {
-        Tasks.spawning();
         Frame frame = CurrentThreads.frame();
         if (frame != null) {
             Tasks.tie(Constructions.identityIn(frame));
@@ -83,64 +79,6 @@ public final class TaskHooks {
     /** After a concurrent queue, a latch or the like has been made. */
     public static void madeConcurrent(Object made) {
         Workers.madeConcurrent(made);
-    }
-
-    /** After the application's code has made an object that can be changed. */
-    public static void allocated(Object made) {
-        if (Secrets.any()) {
-            Secrets.made(made, false);
-        }
-    }
-
-    /** The same, in a method that may start a task. */
-    public static void allocatedForTasks(Object made) {
-        Secrets.made(made, true);
-    }
-
-    /** After a call that may have given a task's future or thread. It says whether it has started that task itself. */
-    public static void started(@Nullable Object task, boolean itself) {
-        if (task != null) {
-            Secrets.started(task, itself);
-        }
-    }
-
-    /** Before the application's code changes the target. */
-    public static void storing(@Nullable Object target) {
-        if (Secrets.any() && target != null) {
-            TaskSignals.storing(target);
-        }
-    }
-
-    /** Before it stores the value in the target, or gives it to that. The target is null if any thread may see it. */
-    public static void passing(@Nullable Object target, @Nullable Object value) {
-        if (Secrets.any() && value != null) {
-            Secrets.passing(target, value);
-        }
-    }
-
-    /** The same, in a library's code. Most of what that fills is its own scratch. */
-    public static void passingByLibrary(@Nullable Object target, @Nullable Object value) {
-        if (Secrets.any() && (target == null || isConcurrent(target))) {
-            passing(target, value);
-        }
-    }
-
-    /** After {@code computeIfAbsent} or the like has given this result. */
-    public static void kept(@Nullable Object target, @Nullable Object result) {
-        if (Secrets.any() && target != null && result != null) {
-            Secrets.kept(target, result);
-        }
-    }
-
-    private static boolean isConcurrent(Object target) {
-        return !target.getClass().isArray() && JdkTypes.isConcurrent(target.getClass());
-    }
-
-    /** Before any code has the JDK change an argument. */
-    public static void signalling(@Nullable Object target) {
-        if (TaskSignals.any() && target != null && isConcurrent(target)) {
-            TaskSignals.publishingIn(target);
-        }
     }
 
     /** Before a wait for a signal through the object. */

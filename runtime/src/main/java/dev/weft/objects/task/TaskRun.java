@@ -4,7 +4,6 @@ import dev.weft.objects.barrier.Parts;
 import dev.weft.objects.shared.Constructions;
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Identity;
-import dev.weft.thread.api.Threads;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.TaskGroup;
 import java.util.List;
@@ -50,15 +49,6 @@ final class TaskRun {
     private List<TaskGroup> outerAside = List.of();
     private boolean outerIsQuiet;
 
-    /** Those of the holds that this run takes itself, or that a call has come for. */
-    private @Nullable Secrets secrets;
-
-    /** The end of the task that its call in hand hands over, if the call's result shows no other. */
-    Secrets.@Nullable End lastGiven;
-
-    /** Whether it must tell as soon as its update of a container has ended. */
-    boolean tellsLate;
-
     /** The frame that it has entered, and that frame's body. */
     private @Nullable Frame frame;
 
@@ -92,53 +82,6 @@ final class TaskRun {
         return scope.holder != 0 && member.isInOpenHold()
                 ? scope.holder
                 : Thread.currentThread().threadId();
-    }
-
-    /** Whether it is a step of a holder's own parallel stream. */
-    boolean isStep() {
-        return member.isQuiet() && member.isInOpenHold();
-    }
-
-    /** Whether it is a task of a hold that has not been released, and no step of the holder's own stream. */
-    boolean speaks() {
-        return member.speaks();
-    }
-
-    /** Null unless it is a task, or a holder that has secrets. */
-    @Nullable
-    Secrets maybeSecrets() {
-        if (speaks() || isStep()) {
-            return secrets();
-        }
-        if (secrets != null && (secrets.isSpent() || !holdsAny())) {
-            secrets = null;
-        }
-        return secrets;
-    }
-
-    private static boolean holdsAny() {
-        Threads threads = CurrentThreads.maybe();
-        return threads != null && threads.holdsAny();
-    }
-
-    Secrets secrets() {
-        if (scope.secrets != null && (speaks() || isInOpenHold())) {
-            return scope.secrets;
-        }
-        if (this != lowest && speaks()) {
-            return outer.secrets(); // it runs a stranger's closure in the middle of a task
-        }
-        if (secrets == null || (secrets.isSpent() && !speaks())) {
-            secrets = new Secrets();
-        }
-        return secrets;
-    }
-
-    /** The task returns this. */
-    void returning(@Nullable Object result) {
-        if (result != null && scope.secrets != null && speaks()) {
-            scope.secrets.reported(result);
-        }
     }
 
     OwnCode ownCode() {
@@ -191,18 +134,11 @@ final class TaskRun {
             if (frame != null && body != null) {
                 BodyFrames.leave(CurrentThreads.require(), body, frame);
             }
-            if (scope.secrets != null && scope.mayServe) {
-                boolean isOverheard = scope.end.reach();
-                if (scope.secrets.anyEnd.reach() || isOverheard) {
-                    CurrentThreads.require().telling(false);
-                }
-            }
         } finally {
             lowest.top = outer;
             member.join(outerGroups);
             member.setAside(outerAside);
             member.setQuiet(outerIsQuiet);
-            secrets = null;
             scope = TaskScope.FOR_NOBODY;
             task = null;
             forked = false;

@@ -22,11 +22,6 @@ final class TaskScope {
     /** The ID of the Java thread from which it stems by way of tasks of those holds. */
     final long holder;
 
-    /** What only those holds have. Null if there are none. */
-    final @Nullable Secrets secrets;
-
-    final Secrets.End end = new Secrets.End();
-
     /** The fields into which it may lead by parts that have no claim. If there are any, it enters at once. */
     final long unclaimed;
 
@@ -48,12 +43,6 @@ final class TaskScope {
         this.giver = giver;
         this.groups = groups;
         this.holder = groups.isEmpty() ? 0 : TaskRun.current().holder();
-        this.secrets = groups.stream().anyMatch(TaskGroup::isUnreleased)
-                ? TaskRun.current().secrets()
-                : null;
-        if (secrets != null && mayServe) {
-            secrets.starting(groups);
-        }
         this.unclaimed = unclaimed;
         this.waiting = waiting;
         this.mayServe = mayServe && !groups.isEmpty();

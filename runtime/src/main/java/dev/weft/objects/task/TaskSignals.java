@@ -1,6 +1,5 @@
 package dev.weft.objects.task;
 
-import dev.weft.RefusedError;
 import dev.weft.objects.barrier.Parts;
 import dev.weft.objects.shared.Constructions;
 import dev.weft.objects.shared.CurrentThreads;
@@ -15,7 +14,6 @@ import java.io.CharArrayWriter;
 import java.io.StringWriter;
 import java.util.Formatter;
 import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
@@ -70,52 +68,16 @@ public final class TaskSignals {
         Frame frame = threads.frame();
         boolean visits = frame != null && frame.isVisiting();
         boolean tells = TaskGroup.anyJoined() && TaskGroup.member().hasUntold(frame);
-        // A signal of the hold's own has news from now on, even if another task makes the write.
-        boolean isOwn = via != null && Secrets.any() && Workers.isHoldsOwn(via);
         if (via != null && (visits || tells) && (Identity.of(via) != null || Parts.isClaimed(via))) {
             if (frame != null && visits) {
                 frame.publish();
             }
             return;
         }
-        if (tells && !isOwn) {
+        if (tells && (via == null || !Workers.isHoldsOwn(via))) {
             threads.telling(false);
         }
         pausing();
-    }
-
-    /** Before the application's code changes the object. Another thread may see that, even with no lock. */
-    public static void storing(Object target) {
-        TaskRun run = TaskRun.current();
-        if (!run.speaks() || Secrets.keep(target)) {
-            return;
-        }
-        Frame frame = CurrentThreads.frame();
-        if (!TaskGroup.member().hasUntoldChange(frame)
-                || Identity.of(target) != null
-                || Parts.isClaimed(target)
-                || target instanceof ThreadLocalRandom) {
-            return;
-        }
-        try {
-            if (!run.tellsLate) {
-                CurrentThreads.require().telling(false);
-            }
-        } catch (RefusedError refused) {
-            if (frame == null || frame.update() == null) {
-                throw refused;
-            }
-            run.tellsLate = true; // it is a callback of a sort or the like, and the container cannot be saved midway
-        }
-    }
-
-    /** After an update inside the JDK. */
-    public static void updated(Frame frame) {
-        TaskRun run = TaskRun.current();
-        if (run.tellsLate && frame.update() == null) {
-            run.tellsLate = false;
-            CurrentThreads.require().telling(false);
-        }
     }
 
     /** Before the thread may block, or hand work on. */

@@ -68,12 +68,6 @@ public abstract class TaskWrapper {
         return forNobody && !outer.isInAnyGroup() ? null : outer.begin(scope, task);
     }
 
-    protected static void weft$returning(@Nullable Object result, @Nullable Object run) {
-        if (run != null) {
-            ((TaskRun) run).returning(result);
-        }
-    }
-
     protected static void weft$end(@Nullable Object run) {
         if (run != null) {
             ((TaskRun) run).end();
@@ -149,9 +143,6 @@ public abstract class TaskWrapper {
             code.loadLocal(TypeKind.from(type.parameterType(i)), code.parameterSlot(i));
         }
         code.invokeinterface(face, method, type);
-        if (!type.returnType().isPrimitive()) {
-            code.dup().aload(run).invokestatic(name, "weft$returning", end.insertParameterTypes(0, CD_Object));
-        }
         Label done = code.newBoundLabel();
         code.aload(run).invokestatic(name, "weft$end", end).return_(TypeKind.from(type.returnType()));
         code.exceptionCatchAll(start, done, code.newBoundLabel());

@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TimerTask;
-import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ForkJoinTask;
@@ -77,10 +76,9 @@ public final class Tasks {
         }
         boolean isLambda = task.getClass().isHidden() || Proxy.isProxyClass(task.getClass());
         if (!isLambda && task.getClass().getClassLoader() == null) {
-            if (Secrets.any() && !Secrets.keep(task)) {
+            if (TaskGroup.anyOpen() && Workers.forwards(task)) {
                 threads.telling(false); // it may have been made for no hold
             }
-            Secrets.started(task, false);
             return task; // what it holds was handed over when it was made
         }
         any = true;
@@ -99,14 +97,9 @@ public final class Tasks {
                         || Workers.forwards(task)
                         || Workers.isLibrarys(task))) {
             scope = scope.outsideHolds();
-            Secrets.passing(null, task);
         }
         if (TaskGroup.anyJoined() && !TaskGroup.member().spokenFor(scope.groups).isEmpty()) {
             threads.telling(false); // the new task will not do that for these holds
-        }
-        if (Secrets.any()) {
-            TaskRun.current().lastGiven = runner instanceof CompletionStage ? null : scope.end;
-            Secrets.started(task, true);
         }
         boolean mayWrap =
                 type.isInterface() && (runner == null || runner.getClass().getClassLoader() == null);
@@ -152,13 +145,6 @@ public final class Tasks {
                 : give(null, type, task, false);
     }
 
-    /** Before a call that hands code to another thread. */
-    public static void spawning() {
-        if (Secrets.any()) {
-            TaskRun.current().lastGiven = null;
-        }
-    }
-
     /** The body gives code to another thread. */
     public static void tie(Identity giver) {
         giver.markSpawned();
@@ -199,9 +185,7 @@ public final class Tasks {
         try {
             TaskRun run = TaskRun.current().begin(scope, task);
             try {
-                Object result = method.invoke(task);
-                run.returning(result);
-                return result;
+                return method.invoke(task);
             } finally {
                 run.end();
             }

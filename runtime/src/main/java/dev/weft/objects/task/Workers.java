@@ -106,7 +106,6 @@ public final class Workers {
         if (threads != null && (threads.holdsAny() || TaskRun.current().mayServe())) {
             anyOwn = true;
             OWN.put(made, TaskRun.current().holder());
-            Secrets.made(made, true);
         }
     }
 
@@ -123,7 +122,7 @@ public final class Workers {
     /** Whether only the calling task's hold has used the object, so that a signal through it reaches nobody else. */
     static boolean isHoldsOwn(Object signal) {
         Long holder = anyOwn ? OWN.get(signal) : null;
-        return holder != null && holder == TaskRun.current().holder() && Secrets.keep(signal);
+        return holder != null && holder == TaskRun.current().holder();
     }
 
     /** A job in a part is no loss, since an undoing puts it back. */

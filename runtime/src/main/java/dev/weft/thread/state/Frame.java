@@ -346,14 +346,6 @@ public final class Frame {
         return written | filled | admitted;
     }
 
-    /** Empties {@link #changed}, and keeps the marks. */
-    void forgetChanges() {
-        aliased |= written | filled;
-        written = 0;
-        filled = 0;
-        admitted = 0;
-    }
-
     /** It runs a task, which is about to store into a volatile field or a concurrent part of the state. */
     public void publish() {
         if (!published) {

@@ -109,16 +109,6 @@ public final class TaskGroup {
             return spokenFor.stream().anyMatch(TaskGroup::hasUntold);
         }
 
-        /** As {@link #hasUntold}, but a frame counts only if it is its own and has reported a change since it last told. */
-        public boolean hasUntoldChange(@Nullable Frame innermost) {
-            for (Frame frame = innermost; frame != null; frame = frame.outer) {
-                if (frame.group != null && frame.group.isUnreleased() && frame.changed() != 0) {
-                    return true;
-                }
-            }
-            return spokenFor(List.of()).stream().anyMatch(TaskGroup::hasUntold);
-        }
-
         /** Whether what it does may tell of the writes of a hold that has not been released. */
         public boolean speaks() {
             return (!quiet && anyUnreleased(groups)) || anyUnreleased(aside);
@@ -311,20 +301,6 @@ public final class TaskGroup {
     void entered(Frame frame) {
         if (!member().quiet) {
             frames.add(frame);
-        }
-    }
-
-    /** The calling task is about to have its writes saved. From now on its frames show only the changes that follow. */
-    public static void noteChanges(@Nullable Frame innermost) {
-        for (Frame frame = innermost; frame != null; frame = frame.outer) {
-            if (frame.group != null && frame.changed() != 0) {
-                try (var _ = frame.segment.loop().lock()) {
-                    if (frame.group.state == State.OPEN) {
-                        addMarks(frame.group, frame);
-                        frame.forgetChanges();
-                    }
-                }
-            }
         }
     }
 

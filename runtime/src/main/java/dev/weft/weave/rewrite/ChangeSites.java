@@ -106,7 +106,6 @@ final class ChangeSites {
                 site.code.aconst_null();
             } else {
                 repeat(store.source);
-                reportStore();
                 site.hook(CHANGING);
             }
             site.code.astore(store.last);
@@ -150,8 +149,6 @@ final class ChangeSites {
         if (keepsResult) {
             site.code.dup().aload(inLocals.getFirst()).swap();
             site.hook("attaching");
-            site.code.dup().aload(inLocals.getFirst()).swap();
-            site.hook("kept");
         }
         for (int local : inLocals) {
             site.code.aload(local);
@@ -277,9 +274,7 @@ final class ChangeSites {
         site.code.dup();
         if (inLoop != null) {
             Label same = site.code.newLabel();
-            site.code.aload(inLoop.last).if_acmpeq(same);
-            reportStore();
-            site.code.dup().aload(inLoop.last);
+            site.code.aload(inLoop.last).if_acmpeq(same).dup().aload(inLoop.last);
             site.hook("changingInLoop");
             site.code.astore(inLoop.last).labelBinding(same);
             if (above == 1) {
@@ -288,9 +283,6 @@ final class ChangeSites {
                 site.code.dup_x2().pop();
             }
         } else {
-            if (!hook.equals("caching")) {
-                reportStore();
-            }
             site.hook(hook);
             site.code.swap();
             if (above == 1) {
@@ -302,14 +294,6 @@ final class ChangeSites {
         }
         if (spare >= 0) {
             site.code.loadLocal(kind, spare);
-        }
-    }
-
-    /** With the target of a change on the stack. Another thread may watch it with no lock, so a holder's task tells by it. */
-    private void reportStore() {
-        if (site.isApplications()) {
-            site.code.dup();
-            site.hook("storing");
         }
     }
 
@@ -408,7 +392,7 @@ final class ChangeSites {
             if (JdkEffects.fillsLater(jdk, name, type.parameterType(i))) {
                 operands.add(new Operand(i, LENDING));
             } else if (JdkEffects.changesArgument(jdk, name, type, i)) {
-                operands.add(new Operand(i, JdkEffects.isAccessor(jdk) ? "changingByReflection" : BY_CALL));
+                operands.add(new Operand(i, JdkEffects.isAccessor(jdk) ? "changingByReflection" : "changingArgument"));
             } else if (type.parameterType(i).isClassOrInterface()
                     && JdkEffects.mayBeStatistics(Names.of(type.parameterType(i)))) {
                 operands.add(new Operand(i, consuming));
@@ -472,13 +456,6 @@ final class ChangeSites {
                 site.code.dup();
             } else {
                 site.code.aload(slots[operand.index]);
-            }
-            if (operand.hook.equals(BY_CALL) && operand.index >= 0) {
-                site.code.dup();
-                site.hook("signalling");
-            }
-            if (operand.hook.equals(BY_CALL)) {
-                reportStore();
             }
             site.hook(operand.hook);
             if (!ONLY_BEFORE.contains(operand.hook)) {

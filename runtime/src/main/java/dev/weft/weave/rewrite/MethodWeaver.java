@@ -137,7 +137,6 @@ final class MethodWeaver {
             guards.after(i);
             changes.after(i);
             workers.after(i);
-            signals.after(i);
             merges.after(i);
         }
         monitors.end();

@@ -5,17 +5,11 @@ import dev.weft.weave.analysis.PrivateLocals;
 import dev.weft.weave.analysis.Purity;
 import dev.weft.weave.code.Names;
 import dev.weft.weave.hierarchy.ClassInfo.FieldInfo;
-import dev.weft.weave.hierarchy.Hierarchy;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
-import java.lang.classfile.instruction.ArrayStoreInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
-import java.lang.classfile.instruction.NewMultiArrayInstruction;
-import java.lang.classfile.instruction.NewPrimitiveArrayInstruction;
-import java.lang.classfile.instruction.NewReferenceArrayInstruction;
-import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +32,6 @@ final class SignalSites {
     private static final Pattern SILENT = Pattern.compile("""
             java/lang/(\\w*ThreadLocal|ScopedValue.*|ref/\\w+)\\..*|java/lang/Thread.*\\.(get|is|of|name|daemon|<init>|unstarted).*|\
             java/nio/(\\w*Buffer|ByteOrder)\\..*|java/security/MessageDigest\\..*|java/util/stream/.*|.*\\.parallel\\w*|\
-            java/util/concurrent/CompletableFuture\\.(completed|failed)(Future|Stage)|\
             java/io/(String|CharArray|ByteArray|Buffered|InputStreamReader)\\w*\\.<init>""");
 
     /** These wait, take input, or hand work to a thread that is then a task too. */
@@ -50,28 +43,10 @@ final class SignalSites {
     private static final Pattern ONLY_SIGNALS = Pattern.compile(
             "java/util/concurrent/(Phaser|Exchanger|CyclicBarrier|locks/StampedLock|\\w*Future)|java/lang/AutoCloseable");
 
-    /** What these return is new, or was made by their caller's own functions. */
-    private static final Pattern MAKES = Pattern.compile("""
-            java/util/stream/\\w+\\.(collect|toArray)|java/util/Arrays\\.copyOf\\w*|\\[.*\\.clone|\
-            java/lang/String\\.(split|toCharArray|getBytes)|java/nio/\\w*Buffer\\.allocate""");
-
-    private static final Pattern GIVES_TASK =
-            Pattern.compile("java/util/concurrent/(CompletableFuture|CompletionStage)");
-
     private final WovenMethod site;
-
-    /** The hook for an object that the method has made. */
-    private final String allocated;
-
-    /** Whether a copy of what the constructor in hand makes lies below its arguments. */
-    private boolean keptNew;
 
     SignalSites(WovenMethod site) {
         this.site = site;
-        this.allocated = site.listing.elements.stream()
-                        .anyMatch(element -> element instanceof InvokeInstruction call && spawns(call))
-                ? "allocatedForTasks"
-                : "allocated";
     }
 
     /** Whether a method reference must go through a bridge, so that its call is woven. */
@@ -79,23 +54,8 @@ final class SignalSites {
         return ONLY_SIGNALS.matcher(owner).matches() && signals(owner, name);
     }
 
-    private boolean spawns(InvokeInstruction call) {
-        return TaskSites.spawns(
-                site.owner.hierarchy, call.owner().asInternalName(), call.name().stringValue());
-    }
-
     /** Writes what goes before this instruction. */
     void before(int index) {
-        if (site.isApplications()) {
-            passValues(index);
-        } else if (!site.isNamed(Names.INITIALISER)
-                && site.listing.at(index) instanceof InvokeInstruction call
-                && isContainer(call.owner().asInternalName())
-                && call.opcode() != Opcode.INVOKESTATIC
-                && !call.name().equalsString(Names.CONSTRUCTOR)
-                && !site.locals.isPrivate(index, 0)) {
-            passArguments(call);
-        }
         if (site.isNamed(Names.INITIALISER) || !site.initialised) {
             return;
         }
@@ -105,121 +65,6 @@ final class SignalSites {
             when access.opcode() == Opcode.PUTFIELD || access.opcode() == Opcode.PUTSTATIC -> put(access);
             case null, default -> {}
         }
-    }
-
-    /** Writes what follows this instruction. */
-    void after(int index) {
-        if (!site.isApplications()) {
-            return;
-        }
-        switch (site.listing.at(index)) {
-            case NewPrimitiveArrayInstruction _, NewReferenceArrayInstruction _ -> show(allocated);
-            case NewMultiArrayInstruction _ -> show(allocated);
-            case InvokeInstruction _ when keptNew -> site.hook(allocated);
-            case InvokeInstruction call
-            when call.name().equalsString(Names.CONSTRUCTOR) -> {
-                // The rest of a constructor may call a setter.
-                if (site.operands.input(index, 0).isThis
-                        && site.operands.thisIsFixed
-                        && isChangeable(site.owner.info.name())) {
-                    site.code.aload(0);
-                    site.hook("allocated");
-                }
-            }
-            case InvokeInstruction call
-            when !call.typeSymbol().returnType().isPrimitive() -> {
-                String owner = call.owner().asInternalName();
-                if (spawns(call) || GIVES_TASK.matcher(owner).matches()) {
-                    site.code.dup().loadConstant(spawns(call) ? 1 : 0);
-                    site.hook("started");
-                } else if (MAKES.matcher(owner + "." + call.name().stringValue())
-                        .matches()) {
-                    show(allocated);
-                }
-            }
-            case null, default -> {}
-        }
-        keptNew = false;
-    }
-
-    private void show(String hook) {
-        site.code.dup();
-        site.hook(hook);
-    }
-
-    private boolean isChangeable(String type) {
-        Hierarchy hierarchy = site.owner.hierarchy;
-        return hierarchy.isWoven(type)
-                ? !hierarchy.isShareable(type) && !hierarchy.isImmutable(ClassDesc.ofInternalName(type))
-                : JdkEffects.isChangeable(type) || type.equals("java/lang/Thread") || type.endsWith("/FutureTask");
-    }
-
-    /** Shows each reference that the instruction stores, or gives to the JDK to keep or to write out. */
-    private void passValues(int index) {
-        switch (site.listing.at(index)) {
-            case FieldInstruction access
-            when !access.typeSymbol().isPrimitive() -> {
-                if (access.opcode() == Opcode.PUTSTATIC) {
-                    site.code.dup().aconst_null().swap();
-                    site.hook("passing");
-                } else if (access.opcode() == Opcode.PUTFIELD
-                        && !(site.isNamed(Names.CONSTRUCTOR)
-                                && (site.operands.input(index, 0).isThis || !site.initialised))) {
-                    site.code.dup2();
-                    site.hook("passing");
-                }
-            }
-            case ArrayStoreInstruction store
-            when store.typeKind() == TypeKind.REFERENCE -> {
-                site.code.dup2_x1().pop2().dup2().swap();
-                site.hook("passing");
-                site.code.dup_x2().pop();
-            }
-            case InvokeInstruction call
-            when call.name().equalsString(Names.CONSTRUCTOR) -> {
-                keptNew = !site.operands.input(index, 0).isThis
-                        && isChangeable(call.owner().asInternalName());
-                if (keptNew) {
-                    int[] slots = site.storeArguments(call.typeSymbol());
-                    site.code.dup();
-                    site.loadArguments(call.typeSymbol(), slots);
-                }
-            }
-            case InvokeInstruction call -> passArguments(call);
-            case null, default -> {}
-        }
-    }
-
-    private void passArguments(InvokeInstruction call) {
-        Hierarchy hierarchy = site.owner.hierarchy;
-        String name = call.name().stringValue();
-        String named = call.owner().asInternalName();
-        String owner = hierarchy.isWoven(named) ? hierarchy.unwovenOwner(named, name) : named;
-        MethodTypeDesc type = call.typeSymbol();
-        if (owner == null || spawns(call) || type.parameterList().stream().allMatch(ClassDesc::isPrimitive)) {
-            return;
-        }
-        boolean hasReceiver = call.opcode() != Opcode.INVOKESTATIC;
-        boolean isSilent = SILENT.matcher(owner + "." + name).matches()
-                || HANDS_ON.matcher(owner + "." + name).matches();
-        boolean intoFirst = JdkEffects.changesArgument(owner, name, type, 0);
-        boolean intoReceiver = hasReceiver
-                && (JdkEffects.isChangeable(owner) || isContainer(owner))
-                && JdkEffects.changesReceiver(name)
-                && !owner.matches("java/lang/StringBuilder");
-        if (isSilent || !(intoFirst || intoReceiver || site.owner.purity.exposes(owner, name, type))) {
-            return;
-        }
-        int[] slots = site.storeArguments(type);
-        for (int i = intoFirst ? 1 : 0; i < slots.length; i++) {
-            if (!type.parameterType(i).isPrimitive()
-                    && (!(intoFirst || intoReceiver) || JdkEffects.keepsArgument(name, type.parameterType(i)))) {
-                (intoFirst ? site.code.aload(slots[0]) : hasReceiver ? site.code.dup() : site.code.aconst_null())
-                        .aload(slots[i]);
-                site.hook(site.isApplications() ? "passing" : "passingByLibrary");
-            }
-        }
-        site.loadArguments(type, slots);
     }
 
     private void call(int index, InvokeInstruction call) {

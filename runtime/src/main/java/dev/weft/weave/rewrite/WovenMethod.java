@@ -1,6 +1,5 @@
 package dev.weft.weave.rewrite;
 
-import dev.weft.objects.shared.Homes;
 import dev.weft.weave.analysis.PrivateLocals;
 import dev.weft.weave.code.Listing;
 import dev.weft.weave.code.Names;
@@ -63,11 +62,6 @@ final class WovenMethod {
 
     boolean mayBeShared(int instruction, int slot) {
         return owner.hierarchy.mayBeShared(operands.input(instruction, slot).type);
-    }
-
-    /** Whether it is the application's own code, and no library's or class initialiser's. */
-    boolean isApplications() {
-        return !isNamed(Names.INITIALISER) && Homes.isApplications(owner.info.name());
     }
 
     boolean isNamed(String name) {

@@ -45,6 +45,11 @@ public interface View {
     /** Dead threads that a live member could not stop. Their monitors stay locked while they are listed. */
     List<Stuck> stuck();
 
+    /** All that the member last reported. */
+    default List<Stuck> stuckOn(long member) {
+        return List.of();
+    }
+
     /** Whether some node has objects of the shard that its primary may not know of, and must not open. */
     default boolean hasUnclaimedLoans(int shard) {
         return false;

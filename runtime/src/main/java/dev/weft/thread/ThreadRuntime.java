@@ -270,7 +270,13 @@ public final class ThreadRuntime implements Threads {
     @Override
     public void exit(Ref ref) {
         ThreadSegment segment = Objects.requireNonNull(segments.get());
-        CallParts.of(segment).blocks().exit(segment, ref);
+        try {
+            CallParts.of(segment).blocks().exit(segment, ref);
+        } finally {
+            if (segment.death() != null) {
+                CallParts.of(segment).fencing().leftBlock(segment, ref);
+            }
+        }
     }
 
     @Override

@@ -64,6 +64,14 @@ class ToldDeadTest {
     }
 
     @Test
+    void aRelaySendsTheNewsToANodeThatItHasNothingElseToSayTo() throws Exception {
+        try (LoneNode node = new LoneNode(1)) {
+            node.hear(new GivenUp(3, 0, new long[] {0, 7}));
+            assertThat(((GivenUp) node.next(GivenUp.class)).entries()).containsExactly(0, 7);
+        }
+    }
+
+    @Test
     void theNewsKillsAHeadThatIsHereAlready() throws Exception {
         try (LoneNode node = new LoneNode()) {
             CompletableFuture<Boolean> inside = new CompletableFuture<>();

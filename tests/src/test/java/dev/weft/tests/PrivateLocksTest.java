@@ -12,6 +12,9 @@ import dev.weft.Shared;
 import dev.weft.ThreadFailedError;
 import dev.weft.Weft;
 import dev.weft.tests.harness.OnCluster;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,6 +25,7 @@ import java.util.UUID;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -85,6 +89,18 @@ class PrivateLocksTest {
 
         void hold() {
             fair.lock();
+        }
+
+        void use(String name, int way) throws Throwable {
+            MethodType type = MethodType.methodType(void.class);
+            Method method = ReentrantLock.class.getMethod(name);
+            switch (way) {
+                case 0 -> method.invoke(fair);
+                case 1 -> MethodHandles.lookup().unreflect(method).invoke(fair);
+                case 2 ->
+                    MethodHandles.lookup().findVirtual(Lock.class, name, type).invoke(fair);
+                default -> MethodHandles.lookup().bind(fair, name, type).invoke();
+            }
         }
 
         void letGo() {
@@ -228,6 +244,22 @@ class PrivateLocksTest {
         table.letGo();
         assertThat(List.of(first.join(), second.join())).as("interrupted").containsExactly(true, false);
         assertThat(table.order()).containsExactly("first", "second");
+    }
+
+    @Test
+    void aLockThatIsTakenByReflectionIsHeldFromCallToCall() throws Throwable {
+        for (int way = 0; way < 4; way++) {
+            Table table = Table.fresh();
+            table.use("lock", way);
+            LogicalThread<Boolean> rival = Weft.start(() -> table.pass("rival"));
+            while (table.getAsInt() < 1 && rival.isAlive()) {
+                Thread.sleep(10);
+            }
+            table.pass("holder");
+            table.use("unlock", way);
+            rival.join(EVENTUALLY);
+            assertThat(table.order()).containsExactly("holder", "rival");
+        }
     }
 
     @Test

@@ -214,7 +214,7 @@ public final class ClusterView implements View, Writable {
         return !listedShards.isEmpty() && listedShards.contains(~shard);
     }
 
-    /** All that the member last reported. */
+    @Override
     public List<Stuck> stuckOn(long member) {
         for (StuckOn on : stuckOn) {
             if (on.member() == member) {

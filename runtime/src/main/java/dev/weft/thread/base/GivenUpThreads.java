@@ -4,6 +4,7 @@ import dev.weft.link.Links;
 import dev.weft.membership.View;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.message.Message;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -20,9 +21,12 @@ import java.util.TreeMap;
  *
  * <p>So each origin lists such threads until they are fenced, and sends the list to every node. Each member also sends
  * what it knows of all lists ahead of its other messages, as it does its view. Whatever follows from the error thus finds
- * the news there before it, by whichever route it comes. Guarded by the loop lock.
+ * the news there before it, by whichever route in the cluster it comes. The error may also go by the outside, to a writer on a
+ * node that the origin cannot reach. So a few nodes send each list to every node again. Guarded by the loop lock.
  */
 public final class GivenUpThreads {
+    private static final int RELAYS = 3;
+
     /** One origin's list, as far as this member knows it. */
     private static final class Roll {
         final NavigableMap<Long, Long> threadAt = new TreeMap<>();
@@ -55,13 +59,18 @@ public final class GivenUpThreads {
     /** For the thread's origin, before anybody has its error. */
     public void add(ThreadId thread) {
         Roll own = rolls.computeIfAbsent(local.self, _ -> new Roll());
-        if (put(own, own.end, thread.number()) && !broadcastIsDue) {
+        if (put(own, own.end, thread.number())) {
+            broadcastSoon();
+        }
+    }
+
+    private void broadcastSoon() {
+        if (!broadcastIsDue) {
             broadcastIsDue = true;
             local.loop.atBatchEnd(this::broadcast);
         }
     }
 
-    /** The error may also reach a writer by way of the outside. */
     private void broadcast() {
         broadcastIsDue = false;
         for (View.Member member : local.view().members()) {
@@ -94,7 +103,23 @@ public final class GivenUpThreads {
                 }
             }
         }
+        if (!threads.isEmpty() && relaysFor(news.origin())) {
+            broadcastSoon();
+        }
         return threads;
+    }
+
+    private boolean relaysFor(long origin) {
+        long rank = rank(local.self, origin);
+        long ahead = local.view().members().stream()
+                .filter(member -> member.isNode() && member.incarnation() != origin)
+                .filter(node -> rank(node.incarnation(), origin) < rank)
+                .count();
+        return local.hasShards() && ahead < RELAYS;
+    }
+
+    private static long rank(long node, long origin) {
+        return HashCommon.mix(node ^ HashCommon.mix(origin));
     }
 
     private boolean put(Roll roll, long place, long thread) {

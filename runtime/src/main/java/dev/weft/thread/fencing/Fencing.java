@@ -190,6 +190,17 @@ public final class Fencing implements TerminationEcho.Cluster {
         return thread == null || reclaims.await(thread);
     }
 
+    /** A dead thread has left a block on the object, without the lock; see {@link Turns}. */
+    public void leftBlock(ThreadSegment segment, Ref ref) {
+        try (var _ = local.loop.lock()) {
+            ThreadId next = segment.holdingMember(ref) != 0 ? null : turns.left(segment.id, segment.monitorName(ref));
+            ThreadSegment waiting = next == null ? null : segments.get(next);
+            if (waiting != null) {
+                waiting.wake();
+            }
+        }
+    }
+
     public void confirmed(long from, Stopped answer) {
         DeadThread thread = dead.get(segments.get(answer.thread()));
         if (thread != null && (answer.local() ? thread.lostMonitors.answered(from) : thread.echo.answered(from))) {
@@ -225,7 +236,7 @@ public final class Fencing implements TerminationEcho.Cluster {
             return false;
         }
         stuck = view.stuck();
-        turns.listsChanged(stuck);
+        turns.listsChanged(stuck, view.stuckOn(local.self));
         stuckMonitors.clear();
         stuckThreads.clear();
         for (View.Stuck listed : stuck) {

@@ -4,6 +4,7 @@ import dev.weft.objects.hooks.BarrierHooks;
 import dev.weft.objects.hooks.Hooks;
 import dev.weft.objects.hooks.LeaseHooks;
 import dev.weft.objects.hooks.LoaderHooks;
+import dev.weft.objects.hooks.LockHooks;
 import dev.weft.objects.hooks.TaskHooks;
 import dev.weft.objects.hooks.TransientHooks;
 import dev.weft.objects.shared.Identity;
@@ -48,6 +49,7 @@ public final class Names {
                 LeaseHooks.class,
                 TaskHooks.class,
                 LoaderHooks.class,
+                LockHooks.class,
                 TransientHooks.class)) {
             for (Method hook : owner.getDeclaredMethods()) {
                 if (Modifier.isPublic(hook.getModifiers())

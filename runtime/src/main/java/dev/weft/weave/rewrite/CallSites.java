@@ -74,6 +74,8 @@ final class CallSites {
             substitution.call(site.code);
         } else if (name.equals(Names.CONSTRUCTOR)) {
             construct(site, index, call);
+        } else if (owner.equals("java/lang/reflect/Method") && name.equals("invoke")) {
+            invoke(site, call);
         } else if (PermitSites.applies(site, call)) {
             PermitSites.weave(site, call);
         } else if (IdentitySites.comparesByVarHandle(site, call)) {
@@ -131,6 +133,17 @@ final class CallSites {
         site.hook("reflecting");
         site.loadArguments(type, slots);
         return accessor;
+    }
+
+    /** The call stays here, since the JDK checks its caller's access. */
+    private static void invoke(WovenMethod site, InvokeInstruction call) {
+        int[] slots = site.storeArguments(call.typeSymbol());
+        int method = site.newLocal(TypeKind.REFERENCE);
+        site.code.dup().astore(method).aload(slots[0]);
+        site.hook("invokedMethod");
+        site.code.aload(slots[0]).aload(method).aload(slots[0]).aload(slots[1]);
+        site.hook("invokedArguments");
+        site.code.with(call);
     }
 
     private static void construct(WovenMethod site, int index, InvokeInstruction call) {

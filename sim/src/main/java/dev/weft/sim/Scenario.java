@@ -17,6 +17,8 @@ enum Scenario {
     WAITERS_LOSE_THE_MONITOR(5, Scripts::waitersLoseTheMonitor),
     WAITERS_LOSE_A_MIDDLE(5, Scripts::waitersLoseAMiddle),
     HEAD_OUTLIVES_ITS_ERROR(5, Scripts::headOutlivesItsError),
+    ERROR_GOES_BY_THE_OUTSIDE(5, Scripts::errorGoesByTheOutside),
+    ERROR_LEAVES_A_LONE_ORIGIN(5, Scripts::errorLeavesALoneOrigin),
     LAPSE_THEN_LOSS(5, Scripts::lapseThenLoss),
     BUSY_WITHOUT_EVICTIONS(5, Scripts::busyWithoutEvictions),
     SLOW_MEMBER(40, Scripts::slowMember),

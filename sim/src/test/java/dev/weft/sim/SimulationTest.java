@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 
 class SimulationTest {
@@ -65,6 +66,18 @@ class SimulationTest {
     @Test
     void aHeadThatOutlivesItsErrorOverwritesNothing() throws InterruptedException {
         assertPasses(20, Scenario.HEAD_OUTLIVES_ITS_ERROR);
+        assertPasses(50, Scenario.ERROR_GOES_BY_THE_OUTSIDE);
+    }
+
+    /** The open bug {@code lone-origin}. It is reported as skipped while it shows, and fails once it does not. */
+    @Test
+    void norIfItsOriginReachesNoNode() throws InterruptedException {
+        assertThat(sweep(60, Scenario.ERROR_LEAVES_A_LONE_ORIGIN))
+                .as("if lone-origin is fixed, require these seeds to pass, and take its line from the README")
+                .filteredOn(result -> result.violation() != null)
+                .isNotEmpty()
+                .allMatch(result -> String.valueOf(result.violation()).contains("followed its error"));
+        Assumptions.abort("the known bug lone-origin shows");
     }
 
     @Test

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Once a caller has its error, the failed thread overwrites nothing that may follow from that: no write of a thread that the
- * caller's process starts afterwards. An overwrite counts once another thread reads it, as the audit does at the latest.
+ * caller's process starts afterwards, or that has heard of the error otherwise. An overwrite counts once another thread reads it, as the audit does at the latest.
  */
 public final class FailedThreadsOverwriteNothing implements Observer {
     private final Timeline timeline;
@@ -42,7 +42,9 @@ public final class FailedThreadsOverwriteNothing implements Observer {
             replaced = Objects.requireNonNull(replaced.parent);
         }
         Plan later = replaced.plan;
-        if (later != null && later.startedAt > told && Objects.equals(later.origin, failed.origin)) {
+        if (later != null
+                && later.startedAt > told
+                && (later.toldOf == failed || Objects.equals(later.origin, failed.origin))) {
             timeline.fail("Dead", value + " has overwritten " + replaced + ", which followed its error");
         }
     }

@@ -12,6 +12,7 @@ import dev.weft.sim.cluster.Cluster;
 import dev.weft.sim.cluster.ControllerHost;
 import dev.weft.sim.cluster.MemberHost;
 import dev.weft.sim.cluster.Stack;
+import dev.weft.sim.load.Observer;
 import dev.weft.sim.load.Plan;
 import dev.weft.sim.load.Workload;
 import dev.weft.sim.world.Host;
@@ -23,6 +24,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Faults in a set order, each with what must come of it besides the invariants. */
 public final class Scripts {
@@ -201,6 +204,47 @@ public final class Scripts {
                     () -> cluster.wires.cut(
                             (from, to) -> (from == origin && to == head) || (from == head && to == origin)));
             faults.after(4_800 * MILLI, () -> workload.writeFromEndOf(List.of(), 0, objects.get(1), origin));
+        });
+    }
+
+    /** A client loses its link to its call's head, and tells another client of the error. Both write on the head's node. */
+    public void errorGoesByTheOutside() {
+        tellAnotherClient(false);
+    }
+
+    /** The same, but the client reaches no node at all. */
+    public void errorLeavesALoneOrigin() {
+        tellAnotherClient(true);
+    }
+
+    private void tellAnotherClient(boolean reachesNoNode) {
+        Ref target = workload.hotObject();
+        MemberHost origin = cluster.clients.getFirst();
+        List<Host> cutOff = new ArrayList<>(reachesNoNode ? cluster.nodes : List.of(owner(target)));
+        List<Host> struck = Stream.concat(cutOff.stream(), Stream.of(origin)).toList();
+        workload.stop();
+        faults.after(20 * SECOND, () -> {
+            Plan plan =
+                    workload.writeFromEndOf(List.of(target), timeline.between(4 * SECOND, 6 * SECOND), target, origin);
+            workload.observe(new Observer() {
+                @Override
+                public void ended(Plan ended, @Nullable Throwable failure) {
+                    if (ended == plan && failure != null) {
+                        faults.after(
+                                10 * MILLI,
+                                () -> workload.writeFromEndOf(List.of(), 0, target, cluster.clients.getLast()).toldOf =
+                                        plan);
+                    }
+                }
+            });
+            faults.after(
+                    timeline.between(100 * MILLI, 2 * SECOND),
+                    () -> faults.strike(
+                            Fault.LINK,
+                            struck,
+                            8 * SECOND,
+                            () -> cluster.wires.cut((from, to) -> (from == origin && cutOff.contains(to))
+                                    || (to == origin && cutOff.contains(from)))));
         });
     }
 

@@ -29,6 +29,9 @@ public final class Plan {
 
     boolean foundInterrupt;
 
+    /** A plan of another process, of whose error its caller has heard by way of the outside. */
+    public @Nullable Plan toldOf;
+
     /** The plan that its {@code INTERRUPT} step is for. */
     public @Nullable Plan target;
 

@@ -7,5 +7,5 @@ Models' tests found both.
 - **Fix.** No other thread's release ends a loan whose method releases that same field in a `finally` with no condition. A holder's release ends at once the loans that have no handler, and an undoing of the hold lends the permit again, before it compares the state.
 - **Tests.** `DeadHoldersTest.aPermitFromAnEarlierCallEndsNoLoanThatItsBorrowerWillRepay` and `aPermitThatAnotherThreadHasReleasedUnderTheMonitorIsNotGivenBackAgain`, seen failing. `BesideAHolderTest.aPermitThatACallHasOnlyBorrowedIsSavedAsFree` covers the undoing.
 - **Cost.** An uncontended lock at each acquire.
-- **Wrong guess.** Ending the loan when the holder's frame ends is too early: its save may still be refused. And at first a holder ended loans with a conditional `finally` too, which lost a permit that 0.3.0 kept (`recheck3/04`, by a model's test; `DeadHoldersTest.aHoldersReleaseEndsNoLoanThatAHandlerMayRepay`).
-- **Left.** Where the borrower's `finally` has a condition or calls a helper, nothing shows whose permit another caller gives back. It is taken for the borrower's, so a crash can still leave one permit too few: `DeadHoldersTest.norOneThatItsBorrowersHelperWillRepay`.
+- **Wrong guess.** Ending the loan when the holder's frame ends is too early: its save may still be refused. And at first a holder ended loans with a conditional `finally` too, and then still those whose `finally` calls a helper, which lost a permit that 0.3.0 kept (`recheck3/04`, by a model's test; `DeadHoldersTest.aHoldersReleaseEndsNoLoanThatAHandlerMayRepay`).
+- **Left.** Where the borrower's `finally` has a condition or calls a helper, nothing shows whose permit another caller gives back. It is taken for the borrower's, so a crash can still leave one permit too few: `DeadHoldersTest.norOneThatItsBorrowersHelperWillRepay`. A holder's release is taken the other way, so if it was for such a borrower, a crash leaves one too many.

@@ -18,11 +18,14 @@ public final class SemaphorePermits {
     /** No handler of the method that took a permit gives one back. */
     public static final int NO_HANDLER = 0;
 
-    /** One may. */
-    public static final int HANDLER = 1;
+    /** None does so itself, but a {@code finally} may call code that does. */
+    public static final int CLEANS_UP = 1;
+
+    /** One may do so itself. */
+    public static final int HANDLER = 2;
 
     /** A {@code finally} always does, so no other release is for that permit. */
-    public static final int ALWAYS_RETURNED = 2;
+    public static final int ALWAYS_RETURNED = 3;
 
     private SemaphorePermits() {}
 
@@ -32,7 +35,7 @@ public final class SemaphorePermits {
      */
     public static void acquired(Semaphore semaphore, int count, int handlers) {
         Frame frame = count <= 0 ? null : CurrentThreads.frame();
-        if (frame != null && (handlers != NO_HANDLER || !(frame.isVisiting() || frame.isInHold()))) {
+        if (frame != null && (handlers >= HANDLER || !(frame.isVisiting() || frame.isInHold()))) {
             IdentityHashMap<Semaphore, Integer> borrowed = frame.permits();
             if (borrowed == null) {
                 borrowed = new IdentityHashMap<>(2);
@@ -47,7 +50,7 @@ public final class SemaphorePermits {
 
     /** For permits of one semaphore that a frame has taken in several places. */
     private static int together(int handlers, int others) {
-        return handlers == others ? handlers : HANDLER;
+        return handlers == others ? handlers : Math.min(Math.max(handlers, others), HANDLER);
     }
 
     public static void releasing(Semaphore semaphore, int count) {
@@ -120,7 +123,7 @@ public final class SemaphorePermits {
             int count = BorrowedPermits.settle(semaphore, frame);
             if (count > 0 && !frame.isDead()) {
                 ChangeReports.changing(semaphore);
-            } else if (count > 0 && (handlers != NO_HANDLER || isInState(semaphore, frame))) {
+            } else if (count > 0 && (handlers >= HANDLER || isInState(semaphore, frame))) {
                 semaphore.release(count);
             }
         });

@@ -67,6 +67,7 @@ final class PermitSites {
         int most = SemaphorePermits.NO_HANDLER;
         for (var range : site.listing.catches) {
             boolean always = range.catchType().isEmpty() && site.listing.position(range.tryEnd()) > taken;
+            most = always ? Math.max(most, SemaphorePermits.CLEANS_UP) : most;
             for (int i = site.listing.position(range.handler());
                     i < site.listing.size() && !(site.listing.at(i) instanceof ThrowInstruction);
                     i++) {

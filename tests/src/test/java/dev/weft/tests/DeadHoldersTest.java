@@ -465,6 +465,13 @@ class DeadHoldersTest {
                 .isEqualTo(2);
     }
 
+    /** recheck3/04 */
+    @Test
+    void norDoesItEndOneThatAHandlersHelperMayRepay() throws Exception {
+        assertThat(freeAfterACrash(Pool::useOneThroughAHelperAndStay, Pool::giveBackAsHolder))
+                .isEqualTo(2);
+    }
+
     private interface Borrowing {
         void run(Pool pool, Box arrived) throws Exception;
     }

@@ -101,6 +101,21 @@ class SimulationTest {
     }
 
     @Test
+    void aQueueOfAHundredFailsInTimeWithTwoNodesOut() throws InterruptedException {
+        assertPasses(12, Scenario.QUEUE_WITH_TWO_OUT);
+    }
+
+    @Test
+    void aLoopOfSlowSavesDoesNotFail() throws InterruptedException {
+        assertPasses(6, Scenario.SLOW_DISKS);
+    }
+
+    @Test
+    void aLoopOverASlowLinkDoesNotFail() throws InterruptedException {
+        assertPasses(6, Scenario.SLOW_LINK);
+    }
+
+    @Test
     void aShortLapseOfEveryLeaseFailsNoThreadInALargeCluster() throws InterruptedException {
         assertPasses(4, Scenario.SHORT_LAPSE);
     }

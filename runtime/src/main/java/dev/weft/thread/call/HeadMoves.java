@@ -112,7 +112,7 @@ public final class HeadMoves {
     void arrive(ThreadSegment segment, Baggage baggage, boolean returning) {
         saveTracker.expect(baggage.deps(), returning);
         segment.headArrives(baggage, returning);
-        heartbeats.arrived(segment, baggage.progressMillis());
+        heartbeats.arrived(segment, baggage.progressMillis(), returning);
         if (baggage.permit()) {
             Permits.give(Objects.requireNonNull(segment.thread()));
         }

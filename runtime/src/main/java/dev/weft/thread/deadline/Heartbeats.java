@@ -84,11 +84,15 @@ public final class Heartbeats {
         outages.viewChanged(local.view().shards(), local.loop.nanoTime());
     }
 
-    public void arrived(ThreadSegment segment, int progressMillis) {
+    public void arrived(ThreadSegment segment, int progressMillis, boolean returning) {
         if (segment.lifetime() == null) {
             visiting.add(segment);
         }
-        segment.progress.arrive(progressMillis, activity(segment), local.loop.heldNanos());
+        long now = local.loop.heldNanos();
+        if (returning) {
+            segment.progress.returned(now, pauses.thawedNanos(now));
+        }
+        segment.progress.arrive(progressMillis, activity(segment), now);
     }
 
     /** The head has tried a step, and so may have parked in the runtime or gone on. */

@@ -30,6 +30,10 @@ import org.slf4j.LoggerFactory;
  */
 final class DeadThreads {
     private static final Logger LOG = LoggerFactory.getLogger(DeadThreads.class);
+
+    /** A death takes four checks in a row before its monitors pass on, and a whole queue may have to die in turn. */
+    private static final long FIRST_CHECK_NANOS = Limits.MILLI / 5;
+
     private static final long CHECK_NANOS = 2 * Limits.MILLI;
     private static final long WAITING_CHECK_NANOS = 50 * Limits.MILLI;
 
@@ -150,7 +154,7 @@ final class DeadThreads {
             pass.add(thread);
         }
         if (!checkIsNear) {
-            scheduleCheck(CHECK_NANOS);
+            scheduleCheck(FIRST_CHECK_NANOS);
         }
     }
 
@@ -166,7 +170,7 @@ final class DeadThreads {
         if (timer != null) {
             timer.cancel();
         }
-        checkIsNear = nanos <= CHECK_NANOS;
+        checkIsNear = nanos <= FIRST_CHECK_NANOS;
         timer = local.loop.schedule(Math.max(nanos, pauseNanos()), this::check);
     }
 

@@ -7,7 +7,7 @@ import dev.weft.thread.message.OutageLength;
  * Tells whether a thread is making progress, from how its head spends its time. Time in the application counts in full,
  * and that includes sleeping and waiting for a monitor. Hops and short waits in the runtime count a little, so that a
  * long loop of calls makes progress too. A long wait in the runtime, or a pause of the process, wipes out what has been
- * counted.
+ * counted. A loop of slow calls or saves makes progress all the same; see {@link SlowSteps}.
  *
  * <p>Each segment has one. The count travels with the head, and {@code Heartbeats} tells the origin when it is enough.
  */
@@ -38,6 +38,12 @@ public final class Progress {
         RUNTIME
     }
 
+    /** This segment's calls to other members and its waits for saves, since the origin was last told. */
+    private final SlowSteps slowSteps = new SlowSteps();
+
+    /** The present wait in the runtime, or the one that is about to begin, is for a save. */
+    private boolean awaitsSave;
+
     private Activity activity = Activity.APPLICATION;
     private long sinceNanos;
     private long countedNanos;
@@ -61,6 +67,19 @@ public final class Progress {
         stalledUntilNanos = now;
     }
 
+    /** The head is back from a call. Comes before {@link #arrive}. */
+    public void returned(long now, long thawedNanos) {
+        endStep(now, thawedNanos);
+    }
+
+    private void endStep(long now, long thawedNanos) {
+        if (thawedNanos - sinceNanos > 0 || unservedShard >= 0) {
+            slowSteps.clear();
+        } else {
+            slowSteps.ended(now - sinceNanos);
+        }
+    }
+
     public void arrive(int countedMillis, Activity next, long now) {
         countedNanos = countedMillis * Limits.MILLI + HOP_NANOS;
         activity = next;
@@ -76,6 +95,10 @@ public final class Progress {
      * @param thawedNanos when the process last ran again after a pause
      */
     public boolean change(Activity next, long now, long thawedNanos) {
+        if (activity == Activity.RUNTIME && awaitsSave) {
+            awaitsSave = false;
+            endStep(now, thawedNanos);
+        }
         long elapsed = now - sinceNanos;
         if (thawedNanos - sinceNanos > 0 || (activity == Activity.RUNTIME && elapsed > LONG_WAIT_NANOS)) {
             countedNanos = 0;
@@ -86,12 +109,13 @@ public final class Progress {
         sinceNanos = now;
         unservedShard = -1;
         savesAwaited = 0;
-        return countedNanos >= ENOUGH_NANOS;
+        return Math.max(countedNanos, slowSteps.countedNanos()) >= ENOUGH_NANOS;
     }
 
     /** The head begins a wait for a save. Returns when the first one of this stretch began. */
     public long awaitSave(long now) {
         savesAwaited++;
+        awaitsSave = true;
         return activity == Activity.RUNTIME ? sinceNanos : now;
     }
 
@@ -109,6 +133,7 @@ public final class Progress {
 
     /** The origin has been told, or the thread begins a call there. */
     public void restart() {
+        slowSteps.clear();
         countedNanos = 0;
         toldOfOutage = OutageLength.NONE;
     }

@@ -23,6 +23,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -305,18 +306,8 @@ public final class Scripts {
     /** Two of an object's three copies go, and threads queue for a lock under which each calls that object. */
     public void twoOut() {
         Ref lost = workload.hotObject();
-        Layout layout = (Layout) view().shards();
-        Entry entry = layout.entry(lost.shard(layout.count()));
-        List<MemberHost> struck = IntStream.concat(
-                        IntStream.of(entry.primary()), entry.voters().intStream())
-                .distinct()
-                .limit(2)
-                .mapToObj(node -> node(layout.incarnation(node)))
-                .toList();
-        Ref lock = workload.objects().reversed().stream() // no other plan locks the last ones
-                .filter(ref -> !struck.contains(owner(ref)))
-                .findFirst()
-                .orElseThrow();
+        List<MemberHost> struck = twoCopiesOf(lost);
+        Ref lock = lockBeside(struck);
         faults.after(timeline.between(SECOND, 2 * SECOND), () -> {
             for (MemberHost node : struck) {
                 if (timeline.chance(0.5)) {
@@ -330,6 +321,68 @@ public final class Scripts {
                         timeline.between(0, 6 * SECOND),
                         () -> expectErrorInTime(workload.callUnder(lock, lost, cluster.clients.getFirst())));
             }
+        });
+    }
+
+    /** The same, but a long queue is there already, and nothing but the deaths of its threads moves it on. */
+    public void queueWithTwoOut() {
+        Ref lost = workload.hotObject();
+        List<MemberHost> struck = twoCopiesOf(lost);
+        Ref lock = lockBeside(struck);
+        workload.stop();
+        workload.callUnder(lock, lost, cluster.clients.getFirst()); // an object's first call saves
+        faults.after(20 * SECOND, () -> {
+            struck.forEach(node -> kill(node, 20 * SECOND));
+            for (int i = 0; i < 100; i++) {
+                expectErrorInTime(workload.callUnder(lock, lost, cluster.clients.getFirst()));
+            }
+        });
+    }
+
+    private List<MemberHost> twoCopiesOf(Ref ref) {
+        Layout layout = (Layout) view().shards();
+        Entry entry = layout.entry(ref.shard(layout.count()));
+        return IntStream.concat(IntStream.of(entry.primary()), entry.voters().intStream())
+                .distinct()
+                .limit(2)
+                .mapToObj(node -> node(layout.incarnation(node)))
+                .toList();
+    }
+
+    private Ref lockBeside(List<MemberHost> struck) {
+        return workload.objects().reversed().stream() // no other plan locks the last ones
+                .filter(ref -> !struck.contains(owner(ref)))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** Nothing fails, but every disk is slow, and a thread waits for one save after another. */
+    public void slowDisks() {
+        long nanos = timeline.between(550 * MILLI, 1_200 * MILLI);
+        expectSlowLoopToEnd(10, true, _ -> slowDownDisks(nanos));
+        faults.after(50 * SECOND, () -> slowDownDisks(0));
+    }
+
+    private void slowDownDisks(long nanos) {
+        cluster.nodes.forEach(node -> node.drive().slowDown(nanos));
+    }
+
+    /** Nothing fails, but two nodes are far apart, and a thread goes back and forth between them. */
+    public void slowLink() {
+        long nanos = timeline.between(120 * MILLI, 300 * MILLI);
+        expectSlowLoopToEnd(30, false, nodes -> cluster.wires.moveApart(nodes.get(0), nodes.get(1), nanos));
+    }
+
+    private void expectSlowLoopToEnd(int rounds, boolean writes, Consumer<List<MemberHost>> slowDown) {
+        List<Ref> objects = objectsApart(2);
+        MemberHost origin = cluster.clients.getFirst();
+        workload.stop();
+        workload.sleepAtEndOf(objects, origin, 0); // an object's first call saves
+        faults.after(20 * SECOND, () -> {
+            slowDown.accept(objects.stream().map(this::owner).toList());
+            Plan plan = workload.loop(objects.get(0), objects.get(1), rounds, writes, origin);
+            faults.after(5 * SECOND, () -> expect(!plan.isDone(), "Progress", plan + " has failed, or was not slow"));
+            faults.after(30 * SECOND, () -> expect(plan.succeeded, "Progress", plan + " has not succeeded"));
         });
     }
 

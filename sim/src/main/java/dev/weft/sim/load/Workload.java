@@ -131,6 +131,22 @@ public final class Workload {
         return plan;
     }
 
+    /** Starts a thread that calls one object from another again and again. If it writes there, it waits for each save. */
+    public Plan loop(Ref from, Ref callee, int rounds, boolean writes, MemberHost origin) {
+        Plan plan = new Plan(plans.size(), false);
+        plans.add(plan);
+        Step at = plan.root.add(Step.Kind.VISIT, objects().indexOf(from));
+        for (int i = 0; i < rounds; i++) {
+            Step visit = at.add(Step.Kind.VISIT, objects().indexOf(callee));
+            if (writes) {
+                visit.add(Step.Kind.MARK, visit.object);
+                at.add(Step.Kind.EXPOSE, -1);
+            }
+        }
+        launch(plan, origin);
+        return plan;
+    }
+
     /** Starts a thread that calls one object while it holds the monitor of another. */
     public Plan callUnder(Ref lock, Ref callee, MemberHost origin) {
         Plan plan = new Plan(plans.size(), false);

@@ -15,6 +15,7 @@ public final class Drive {
     private final List<Worker> workers = new ArrayList<>();
     private MemoryDisk files = new MemoryDisk();
     private int stalls;
+    private long addedNanos;
 
     public Drive(Timeline timeline) {
         this.timeline = timeline;
@@ -34,6 +35,11 @@ public final class Drive {
     public Runnable stall() {
         stalls++;
         return () -> stalls--;
+    }
+
+    /** From now on each job takes that much longer than usual. */
+    public void slowDown(long nanos) {
+        addedNanos = nanos;
     }
 
     /** A thread of the process that does disk work. */
@@ -71,7 +77,7 @@ public final class Drive {
         }
 
         private void begin() {
-            timeline.after(timeline.between(latencyNanos / 2, latencyNanos * 2), this::finish);
+            timeline.after(addedNanos + timeline.between(latencyNanos / 2, latencyNanos * 2), this::finish);
         }
 
         private void finish() {

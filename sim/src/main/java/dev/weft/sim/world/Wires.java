@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiPredicate;
 
 /** What lies between hosts: delay, loss and partitions, as they show through TCP. */
@@ -18,6 +19,7 @@ public final class Wires {
     private final Map<Address, Host> hosts = new HashMap<>();
     private final List<BiPredicate<Host, Host>> cuts = new ArrayList<>();
     private final List<Host> lossy = new ArrayList<>();
+    private final Map<Set<Host>, Long> distances = new HashMap<>();
 
     public Wires(Timeline timeline) {
         this.timeline = timeline;
@@ -42,6 +44,11 @@ public final class Wires {
     public Runnable losePackets(Host host) {
         lossy.add(host);
         return () -> lossy.remove(host);
+    }
+
+    /** Packets between the two take that much longer, for good. */
+    public void moveApart(Host one, Host other, long nanos) {
+        distances.put(Set.of(one, other), nanos);
     }
 
     public boolean reaches(Host from, Host to) {
@@ -72,6 +79,15 @@ public final class Wires {
         }
 
         void send(Runnable packet) {
+            Long distance = distances.isEmpty() ? null : distances.get(Set.copyOf(List.of(from, to)));
+            if (distance == null) {
+                enqueue(packet);
+            } else {
+                timeline.after(distance, () -> enqueue(packet));
+            }
+        }
+
+        private void enqueue(Runnable packet) {
             packets.add(packet);
             if (packets.size() == 1) {
                 timeline.after(delay(), this::arrive);

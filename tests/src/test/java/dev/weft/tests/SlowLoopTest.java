@@ -1,0 +1,39 @@
+package dev.weft.tests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weft.tests.harness.KnownBug;
+import dev.weft.thread.base.Limits;
+import dev.weft.thread.head.Progress;
+import dev.weft.thread.head.Progress.Activity;
+import org.junit.jupiter.api.Test;
+
+/** Whether a thread whose every step is slow is reported to its origin before that gives it up. */
+class SlowLoopTest {
+    private static final long NEVER_PAUSED = -1;
+
+    @Test
+    void aLoopOfSlowSavesGetsOn() {
+        assertThat(savesAreReported(600)).isTrue();
+        assertThat(savesAreReported(1_300)).isTrue();
+    }
+
+    @Test
+    @KnownBug("slow-steps")
+    void soDoesOneWhoseSavesTakeTwoSeconds() {
+        assertThat(savesAreReported(2_000)).isTrue();
+    }
+
+    private static boolean savesAreReported(long eachMillis) {
+        Progress progress = new Progress(0);
+        long each = eachMillis * Limits.MILLI;
+        for (long now = 0; now + each < Limits.FAULT_TIMEOUT_NANOS; now += each) {
+            progress.awaitSave(now);
+            progress.change(Activity.RUNTIME, now, NEVER_PAUSED);
+            if (progress.change(Activity.APPLICATION, now + each, NEVER_PAUSED)) {
+                return true;
+            }
+        }
+        return false;
+    }
+}

@@ -1,5 +1,6 @@
 package dev.weft.tests;
 
+import static dev.weft.tests.harness.Promises.EVENTUALLY;
 import static dev.weft.tests.harness.Promises.joinAll;
 import static dev.weft.tests.harness.Promises.startMany;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -72,6 +73,54 @@ class MemoryTest {
             assertThat(joinAll(readers)).containsOnly(size);
         }
         assertThat(Faults.evictions()).isEqualTo(evictions);
+    }
+
+    @Shared
+    static class Depot {
+        private volatile boolean closed;
+
+        String node() {
+            return Weft.nodeName();
+        }
+
+        void close() {
+            closed = true;
+        }
+
+        void streamTo(Box sink) throws Exception {
+            byte[] block = new byte[1 << 20];
+            while (!closed) {
+                sink.call(() -> block.length);
+            }
+        }
+
+        String report() {
+            return "x".repeat(5_000);
+        }
+    }
+
+    /** recheck4/05 */
+    @Test
+    void aSmallResultDoesNotWaitForAnEndlessStreamOfLargeArguments() throws Exception {
+        Depot depot = Weft.get(Depot.class, "one");
+        Box sink = Box.apart(2).stream()
+                .filter(box -> !box.node().equals(depot.node()))
+                .findFirst()
+                .orElseThrow();
+        sink.call(depot::report);
+        List<LogicalThread<Boolean>> streams = startMany(48, () -> {
+            depot.streamTo(sink);
+            return true;
+        });
+        try {
+            for (int i = 0; i < 40; i++) {
+                assertThat(Weft.start(() -> sink.call(depot::report)).join(EVENTUALLY))
+                        .hasSize(5_000);
+            }
+        } finally {
+            depot.close();
+        }
+        joinAll(streams);
     }
 
     @Test

@@ -18,12 +18,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
-import java.util.SequencedSet;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -37,9 +34,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>While pieces move, the waiting threads count as making progress. When none does, their {@link Deadlines} run.
  *
- * <p>A result is a copy, and thousands of threads may want one at once. So while much is on its way out, a method that
- * has given a sizeable result takes turns with the others of its caller's member, before it runs and before its result
- * is copied. That waits only for the network, and never for another member's values.
+ * <p>A result is a copy, and thousands of threads may want one at once. So a method that has given a sizeable result waits
+ * for {@linkplain ResultRoom room} before it runs and before its result is copied. Large results have their own, so that
+ * the others do not wait for them.
  */
 public final class LargeTransfers {
     public static final int PIECE_BYTES = 64 << 10;
@@ -54,8 +51,6 @@ public final class LargeTransfers {
     /** A lane that has this much in it takes no more sizeable results whole. */
     private static final long FULL_LANE_BYTES = 2 << 20;
 
-    private static final long ROOM_BYTES = Runtime.getRuntime().maxMemory() / 16;
-
     private static final long STALLED_NANOS = 400 * Limits.MILLI;
 
     /** A value on its way out. */
@@ -63,15 +58,19 @@ public final class LargeTransfers {
         final ThreadSegment segment;
         final byte[] value;
 
+        /** Null for arguments. */
+        final @Nullable ResultRoom room;
+
         /** Its stream's {@code piecesSent} at which it would be done, had it the stream to itself. */
         final long due;
 
         int sent;
 
-        Sending(ThreadSegment segment, byte[] value, long piecesSent) {
+        Sending(ThreadSegment segment, byte[] value, @Nullable ResultRoom room, long piecesSent) {
             this.due = piecesSent + value.length / PIECE_BYTES;
             this.segment = segment;
             this.value = value;
+            this.room = room;
         }
     }
 
@@ -81,9 +80,6 @@ public final class LargeTransfers {
 
         /** The threads whose pieces the peer may hold, and whose heads have not followed yet. */
         final List<ThreadSegment> ahead = new ArrayList<>();
-
-        /** The threads that wait to make a result for the peer, oldest first. */
-        final SequencedSet<ThreadSegment> waitingForRoom = new LinkedHashSet<>();
 
         long piecesSent;
         int untaken;
@@ -107,10 +103,11 @@ public final class LargeTransfers {
     private final LongPredicate isGone;
     private final Map<Long, Stream> streams = new LinkedHashMap<>();
     private final Map<ThreadId, Receiving> received = new LinkedHashMap<>();
-    private final Set<MethodName> givesSizeableResults = ConcurrentHashMap.newKeySet();
+    private final ResultRoom forLarge = new ResultRoom();
+    private final ResultRoom forSizeable = new ResultRoom();
 
-    /** The size of the values that have pieces left to send. Written under the lock. */
-    private volatile long outgoingBytes;
+    /** By the largest result that each method has given. */
+    private final Map<MethodName, ResultRoom> rooms = new ConcurrentHashMap<>();
 
     private boolean ticking;
 
@@ -128,7 +125,7 @@ public final class LargeTransfers {
      */
     byte[] sendAhead(ThreadSegment segment, long to, Op op, byte[] value) {
         if (value.length > LARGEST_WHOLE_BYTES && op == Op.INVOKE) {
-            send(segment, to, value);
+            send(segment, to, value, null);
             return Reply.EMPTY;
         }
         return value;
@@ -139,13 +136,16 @@ public final class LargeTransfers {
         if (size < SIZEABLE_BYTES || call.op != Op.INVOKE) {
             return reply;
         }
-        if (call.frame != null && call.frame.method() != null) {
-            givesSizeableResults.add(call.frame.method());
+        boolean large = size > LARGEST_WHOLE_BYTES;
+        ResultRoom room = large ? forLarge : forSizeable;
+        MethodName method = call.frame == null ? null : call.frame.method();
+        if (method != null && (large || !rooms.containsKey(method))) {
+            rooms.put(method, room);
         }
-        if (size <= LARGEST_WHOLE_BYTES && !isFull(to)) {
+        if (!large && !isFull(to)) {
             return reply;
         }
-        send(call.segment, to, reply.payload());
+        send(call.segment, to, reply.payload(), room);
         return new Reply(reply.kind(), Reply.EMPTY);
     }
 
@@ -157,48 +157,22 @@ public final class LargeTransfers {
 
     /** On the segment's own thread, without the lock. */
     void awaitRoom(ThreadSegment segment, long caller, MethodName method) {
-        if (outgoingBytes > ROOM_BYTES && givesSizeableResults.contains(method)) {
-            segment.await(() -> hasRoom(segment, streams.get(caller)));
+        ResultRoom room = forLarge.isFull() || forSizeable.isFull() ? rooms.get(method) : null;
+        if (room != null && room.isFull()) {
+            room.awaitTurn(segment, caller);
         }
     }
 
-    private boolean hasRoom(ThreadSegment segment, @Nullable Stream stream) {
-        if (stream == null) {
-            return true;
-        }
-        if (!hasRoom(stream)) {
-            stream.waitingForRoom.add(segment);
-            return false;
-        }
-        stream.waitingForRoom.remove(segment);
-        offerRoom(stream);
-        return true;
-    }
-
-    private boolean hasRoom(Stream stream) {
-        return outgoingBytes <= ROOM_BYTES || stream.waiting.isEmpty();
-    }
-
-    /** One at a time, since each may use it up. */
-    private void offerRoom(Stream stream) {
-        if (!stream.waitingForRoom.isEmpty() && hasRoom(stream)) {
-            stream.waitingForRoom.getFirst().wake();
-        }
-    }
-
-    @SuppressWarnings("NonAtomicVolatileUpdate") // under the lock
-    private void count(long bytes) {
-        outgoingBytes += bytes;
-    }
-
-    private void send(ThreadSegment segment, long to, byte[] value) {
+    private void send(ThreadSegment segment, long to, byte[] value, @Nullable ResultRoom room) {
         Sending sending;
         try (var _ = loop.lock()) {
             Stream stream = streams.computeIfAbsent(to, this::open);
-            sending = new Sending(segment, value, stream.piecesSent);
+            sending = new Sending(segment, value, room, stream.piecesSent);
             stream.waiting.add(sending);
             stream.ahead.add(segment);
-            count(value.length);
+            if (room != null) {
+                room.take(to, value.length);
+            }
             pump(to, stream);
         }
         segment.await(() -> sending.sent == value.length);
@@ -222,15 +196,16 @@ public final class LargeTransfers {
             stream.movedNanos = loop.nanoTime();
             if (sending.sent == sending.value.length) {
                 stream.waiting.remove();
-                finish(sending);
-                offerRoom(stream);
+                finish(to, sending);
             }
         }
     }
 
-    private void finish(Sending sending) {
+    private void finish(long to, Sending sending) {
         sending.sent = sending.value.length;
-        count(-sending.value.length);
+        if (sending.room != null) {
+            sending.room.giveBack(to, sending.value.length);
+        }
         sending.segment.wake();
     }
 
@@ -248,24 +223,21 @@ public final class LargeTransfers {
         for (Sending sending : List.copyOf(stream.waiting)) {
             if (gone || sending.segment.death() != null) {
                 stream.waiting.remove(sending);
-                finish(sending);
+                finish(to, sending);
             }
         }
-        stream.waitingForRoom.removeIf(segment -> segment.death() != null);
-        offerRoom(stream);
         stream.ahead.removeIf(segment -> {
             if (segment.death() != null) {
                 local.send(to, Lane.THREADS, new Piece(segment.id, true, Reply.EMPTY));
             }
             return segment.death() != null || !segment.hasHead() || segments.get(segment.id) != segment;
         });
-        if (gone) {
-            stream.waitingForRoom.forEach(ThreadSegment::wake);
-        } else if (loop.nanoTime() - stream.movedNanos > STALLED_NANOS) {
+        if (loop.nanoTime() - stream.movedNanos > STALLED_NANOS) {
             stream.waiting.forEach(sending -> sending.segment.progress.stall(loop.nanoTime()));
-            stream.waitingForRoom.forEach(segment -> segment.progress.stall(loop.nanoTime()));
+            forLarge.stall(to, loop.nanoTime());
+            forSizeable.stall(to, loop.nanoTime());
         }
-        return gone || (stream.untaken == 0 && stream.ahead.isEmpty() && stream.waitingForRoom.isEmpty());
+        return gone || (stream.untaken == 0 && stream.ahead.isEmpty());
     }
 
     // The receiver

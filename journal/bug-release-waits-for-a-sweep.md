@@ -9,6 +9,9 @@ of the first, whose release waited for the `removeIf` to end. One process has no
 
 **Fix.** `removeIf`, `removeAll` and `retainAll` of the collections in `java.util.concurrent` are whole at each callback, so a save does not wait for them. A priority queue's still counts.
 
+**Left.** A release still waits for a sort, or a bulk change of a plain collection, in a call without the monitor (`save-waits-for-a-sort`). If the callback waits for the releasing thread by way of another node or
+object, both hang. No fix was tried. The release would have to save the torn field as it was last saved, which is right only if the holder has not changed it.
+
 **Test.** `UndoingTest.aReleaseDoesNotWaitForASweepOfAConcurrentCollection`, on six collections. It hung at the first without the fix.
 
 **Cost.** A sweep that fails midway may leave the removals that another thread's save has taken along, as a loop of `remove` would.

@@ -13,6 +13,7 @@ import dev.weft.ThreadFailedError;
 import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Faults;
+import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
 import java.io.StringWriter;
 import java.time.Duration;
@@ -912,6 +913,7 @@ class UndoingTest {
                 new LinkedBlockingQueue<>(List.of("done")),
                 new ArrayBlockingQueue<>(2, false, List.of("done")),
                 new ConcurrentSkipListSet<>(List.of("done")));
+        private final List<String> names = new ArrayList<>(List.of("b", "a"));
         private int count;
 
         boolean sweep(int which, Box gate) {
@@ -921,8 +923,35 @@ class UndoingTest {
             });
         }
 
+        void sort(Box gate) {
+            names.sort((one, other) -> {
+                if (gate.add(0) == 0) {
+                    pauseIn(gate);
+                }
+                return one.compareTo(other);
+            });
+        }
+
         synchronized int count() {
             return ++count;
+        }
+    }
+
+    /** In one process the comparator could wait for whatever the counter does next. */
+    @Test
+    @KnownBug("save-waits-for-a-sort")
+    void aReleaseDoesNotWaitForASortOfAnotherField() throws Exception {
+        Board board = Weft.get(Board.class, UUID.randomUUID().toString());
+        Box gate = Box.fresh();
+        Weft.start(() -> {
+            board.sort(gate);
+            return null;
+        });
+        gate.awaitCount(1);
+        try {
+            assertThat(Weft.start(board::count).join(Duration.ofSeconds(2))).isOne();
+        } finally {
+            gate.add(1);
         }
     }
 

@@ -398,6 +398,63 @@ class MakingTest {
         assertThat(visitor.join(LIMIT)).isEqualTo(7);
     }
 
+    /** Leaves a block by an exception, and then queues at another plain object. */
+    @Shared
+    static class Weighbridge {
+        final Object monitor = new Object();
+        final Yard.Barrier barrier = new Yard.Barrier();
+
+        <T> T locked(Box.Code<T> code) throws Exception {
+            synchronized (monitor) {
+                return code.run();
+            }
+        }
+
+        <T> T barred(Box.Code<T> code) throws Exception {
+            return barrier.pass(code);
+        }
+
+        void stumble(Box gate) throws Exception {
+            try {
+                synchronized (monitor) {
+                    throw new IllegalStateException("stumbled");
+                }
+            } catch (IllegalStateException _) {
+                gate.add(1);
+            }
+            barrier.pass(() -> null);
+        }
+    }
+
+    @Shared
+    static class Tanker {
+        final int cargo;
+
+        Tanker() throws Exception {
+            Weft.get(Weighbridge.class, Weft.keyOf(this)).stumble(gate(this));
+            cargo = 7;
+        }
+
+        int cargo() {
+            return cargo;
+        }
+    }
+
+    @Test
+    void norTheHolderOfAMonitorThatTheMakerHasLeftByAnException() throws Exception {
+        Weighbridge bridge = fresh(Weighbridge.class);
+        Tanker tanker = Weft.get(Tanker.class, Weft.keyOf(bridge));
+        Box turn = Box.fresh();
+        Weft.start(() -> bridge.barred(() -> turn.add(1) + turn.awaitCount(2)));
+        turn.awaitCount(1);
+        Weft.start(tanker::cargo);
+        gate(tanker).awaitCount(1);
+        LogicalThread<Integer> visitor = Weft.start(() -> bridge.locked(tanker::cargo));
+        isHeldUp(visitor);
+        turn.add(1);
+        assertThat(visitor.join(LIMIT)).isEqualTo(7);
+    }
+
     @Shared
     static class Fleet {
         final List<Van> vans = new ArrayList<>();

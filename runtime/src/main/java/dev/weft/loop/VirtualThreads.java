@@ -7,12 +7,15 @@ import java.lang.invoke.VarHandle;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Virtual threads on a scheduler of our own. The only class that knows the JDK's internal way to make them. */
 public final class VirtualThreads {
     /** Earlier JDKs can leave a virtual thread parked for ever (JDK-8369227). */
     private static final Runtime.Version OLDEST_JDK = Runtime.Version.parse("25.0.3");
+
+    private static final List<String> INTERNALS = List.of("java.lang", "jdk.internal.vm");
 
     private VirtualThreads() {}
 
@@ -27,8 +30,8 @@ public final class VirtualThreads {
             throw new IllegalStateException("Weft relies on internals of JDK " + OLDEST_JDK.feature() + ", and this is "
                     + Runtime.version() + "; set JAVA_HOME to a JDK " + OLDEST_JDK.feature());
         }
-        for (String internal : List.of("java.lang", "jdk.internal.vm")) {
-            if (!Thread.class.getModule().isOpen(internal, VirtualThreads.class.getModule())) {
+        for (String internal : INTERNALS) {
+            if (!isOpen(internal)) {
                 throw new IllegalStateException(
                         "Weft schedules virtual threads itself; start the JVM with --add-opens java.base/" + internal
                                 + "=ALL-UNNAMED");
@@ -38,6 +41,23 @@ public final class VirtualThreads {
 
     static Executor jdkScheduler() {
         return Internals.JDK_SCHEDULER;
+    }
+
+    /** Runs the work with the calling thread kept on its carrier, if it is virtual and this JVM allows that. */
+    public static <T> T pinned(Supplier<T> work) {
+        if (!Thread.currentThread().isVirtual() || !INTERNALS.stream().allMatch(VirtualThreads::isOpen)) {
+            return work.get();
+        }
+        pin();
+        try {
+            return work.get();
+        } finally {
+            unpin();
+        }
+    }
+
+    private static boolean isOpen(String internal) {
+        return Thread.class.getModule().isOpen(internal, VirtualThreads.class.getModule());
     }
 
     /** Keeps a virtual thread on its carrier, even if it blocks, until the matching {@link #unpin}. */

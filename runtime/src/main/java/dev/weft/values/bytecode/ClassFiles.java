@@ -1,5 +1,6 @@
 package dev.weft.values.bytecode;
 
+import dev.weft.loop.VirtualThreads;
 import dev.weft.values.reflect.Classes;
 import java.io.IOException;
 import java.io.InputStream;
@@ -17,6 +18,8 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,11 +29,11 @@ public final class ClassFiles {
 
     /** The class as it was compiled, before any weaving. Null if it was made at run time. */
     public static @Nullable ClassModel maybeOf(Class<?> type) {
-        return maybeParse(type.getResourceAsStream("/" + internalName(type) + ".class"));
+        return maybeParse(maybeBytes(type));
     }
 
     public static @Nullable ClassModel maybeOf(String internalName, ClassLoader loader) {
-        return maybeParse(loader.getResourceAsStream(internalName + ".class"));
+        return maybeParse(maybeRead(() -> loader.getResourceAsStream(internalName + ".class")));
     }
 
     /** The class and its superclasses, short of the JDK's. */
@@ -55,12 +58,27 @@ public final class ClassFiles {
                 && equalsOnlyItself(type.getSuperclass());
     }
 
-    private static @Nullable ClassModel maybeParse(@Nullable InputStream in) {
-        try (in) {
-            return in == null ? null : ClassFile.of().parse(in.readAllBytes());
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+    static byte @Nullable [] maybeBytes(Class<?> type) {
+        return maybeRead(() -> type.getResourceAsStream("/" + internalName(type) + ".class"));
+    }
+
+    /**
+     * Static initialisers read class files too, and all carriers may be waiting for one. A jar's monitor must then not
+     * pass to a virtual thread that has no carrier.
+     */
+    private static byte @Nullable [] maybeRead(Supplier<@Nullable InputStream> file) {
+        return VirtualThreads.pinned(() -> {
+                    try (InputStream in = file.get()) {
+                        return in == null ? Optional.<byte[]>empty() : Optional.of(in.readAllBytes());
+                    } catch (IOException e) {
+                        throw new UncheckedIOException(e);
+                    }
+                })
+                .orElse(null);
+    }
+
+    private static @Nullable ClassModel maybeParse(byte @Nullable [] bytes) {
+        return bytes == null ? null : ClassFile.of().parse(bytes);
     }
 
     static String internalName(Class<?> type) {

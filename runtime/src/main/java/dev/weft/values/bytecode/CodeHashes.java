@@ -2,9 +2,6 @@ package dev.weft.values.bytecode;
 
 import dev.weft.values.reflect.Classes;
 import dev.weft.values.reflect.WeakIdentityMap;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.Objects;
 
@@ -21,12 +18,8 @@ public final class CodeHashes {
             if (type.isHidden() && type.getNestHost() != type) {
                 return get(type.getNestHost());
             }
-            try (InputStream in = type.getResourceAsStream("/" + ClassFiles.internalName(type) + ".class")) {
-                return (in == null ? 0 : Arrays.hashCode(in.readAllBytes()))
-                        + 31 * (type.getSuperclass() == null ? 0 : get(type.getSuperclass()));
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
+            return Arrays.hashCode(ClassFiles.maybeBytes(type))
+                    + 31 * (type.getSuperclass() == null ? 0 : get(type.getSuperclass()));
         }
     };
 

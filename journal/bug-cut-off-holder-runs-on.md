@@ -11,3 +11,6 @@ Find `history/02`. A model's test found it.
 **Test.** `DeadHoldersTest.aHolderThatComesBackFromASocketWithoutALeaseBeginsNothing`.
 
 **Cost.** One load of a flag at each such step, and larger woven code. Not measured.
+
+**A race in that test.** It failed once in CI. It let the controllers go on as soon as the client had failed, but each member gives up 4 s after its own last renewal, and
+those lie up to 0.5 s apart. The logs show that one node had not given up and got its lease back, and a holder there may go on. The test now waits until the holder's node has given up too.

@@ -205,6 +205,7 @@ class DeadHoldersTest {
     @Test
     void aHolderThatComesBackFromASocketWithoutALeaseBeginsNothing() throws Exception {
         Box lock = Box.fresh();
+        String node = lock.node();
         String file = scratchFile();
         try (ServerSocket database = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             int port = database.getLocalPort();
@@ -216,11 +217,16 @@ class DeadHoldersTest {
             }));
             try (Socket asked = database.accept()) {
                 List<String> controllers = List.of("controller-1", "controller-2", "controller-3");
+                int lost = Faults.leasesLost(node);
                 controllers.forEach(Faults::pause);
                 try {
                     Thread.sleep(3_100);
                     asked.getOutputStream().write(1);
                     assertFails(holder);
+                    // The client may give up first. A node that got its lease back would rightly let its holder go on.
+                    while (Faults.leasesLost(node) == lost) {
+                        Thread.sleep(20);
+                    }
                 } finally {
                     controllers.forEach(Faults::resume);
                 }

@@ -175,6 +175,22 @@ class DetoursTest {
             spoil();
         }
 
+        /** It keeps its task's result to itself, whatever else it says. */
+        synchronized void holdAndKeep(Notes notes) throws Exception {
+            List<Object> filled = new ArrayList<>();
+            Integer result = POOL.submit(() -> {
+                        filled.add("booked");
+                        return book();
+                    })
+                    .get();
+            kept = result;
+            filled.add(result);
+            Outside.OUT.println("waiting");
+            Outside.OUTBOX.add(new Cell());
+            notes.add("waiting");
+            spoil();
+        }
+
         synchronized int booked() {
             return booked;
         }
@@ -224,6 +240,15 @@ class DetoursTest {
                 depot.spoil();
             }
         });
+    }
+
+    @Test
+    void aWriteIsUndoneIfItsHolderTellsOnlyOfOtherThings() {
+        Depot depot = Weft.get(Depot.class, UUID.randomUUID().toString());
+        Notes notes = Weft.get(Notes.class, UUID.randomUUID().toString());
+        notes.add("first");
+        assertThat(catchThrowable(() -> depot.holdAndKeep(notes))).hasMessageContaining("Depot.kept");
+        assertThat(depot.booked()).isZero();
     }
 
     @Test

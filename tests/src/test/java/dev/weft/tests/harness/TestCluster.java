@@ -10,7 +10,10 @@ import dev.weft.local.Signals;
 import dev.weft.local.os.Folders;
 import dev.weft.membership.client.Admin;
 import dev.weft.membership.protocol.ClusterStatus.MemberInfo;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URISyntaxException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.IntSummaryStatistics;
@@ -19,6 +22,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 
 /** A local cluster that runs the test classes. Its logs stay in {@code target/clusters}; its data goes when it closes. */
 public final class TestCluster implements AutoCloseable {
@@ -166,6 +170,13 @@ public final class TestCluster implements AutoCloseable {
                     return admin.status(Command.PATIENCE).evictions().stream()
                             .filter(departure -> departure.title().startsWith("node "))
                             .toList();
+                }
+            }
+            case "leases-lost" -> {
+                try (Stream<String> log = Files.lines(local.process(name).log())) {
+                    return log.filter(entry -> entry.contains("Joining again")).count();
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
                 }
             }
             case "stuck" -> {

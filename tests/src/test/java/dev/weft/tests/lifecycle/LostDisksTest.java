@@ -70,6 +70,7 @@ class LostDisksTest {
                 assertThat(local.ready()).isFalse();
                 Thread.sleep(100);
             }
+            assertThat(local.ready()).isFalse();
         }
     }
 

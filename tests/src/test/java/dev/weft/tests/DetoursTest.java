@@ -185,6 +185,7 @@ class DetoursTest {
                     .get();
             kept = result;
             filled.add(result);
+            assertThat(filled).hasSize(2);
             Outside.OUT.println("waiting");
             Outside.OUTBOX.add(new Cell());
             notes.add("waiting");

@@ -11,3 +11,5 @@ Find `history/12`. A model's test found it.
 **Test.** `ToldDeadTest.aThreadDoesNotSucceedWithoutALease`.
 
 **Cost.** A read of the clock at each thread's end.
+
+**The simulation.** `TheDeadStayDead` catches the mutant `no-lease-at-end` in the scenario `origin_cut_off`. A pause of the origin missed it in 5,000 seeds, so the scenario cuts it off.

@@ -19,4 +19,4 @@ Failing only those that had read an undone field does not work: a method with a 
 **Cost.** A private waiter fails at any undoing that changes its object, even in fields that it does not wait for.
 
 **The simulation.** `NoWaitIsLost` catches the new mutant `no-notification-passed` (seed 194). It did not catch one that wakes nobody after a repair in 2,357 seeds,
-even once takers wrote to other objects under the gate's monitor, so that mutant was not kept. Only the unit test guards that rule.
+even once takers wrote to other objects under the gate's monitor. The scenario `permit_comes_back` aims at that, and catches `no-wake-after-undo` in its first seed.

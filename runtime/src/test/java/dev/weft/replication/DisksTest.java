@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -239,6 +240,34 @@ class DisksTest {
         cluster.ledgers.getFirst().waived = true;
         cluster.await("service", () -> cluster.entry(0).term() > term && cluster.served(0));
         assertThat(cluster.primary(0).shards.saved(0, term)).isGreaterThanOrEqualTo(saved);
+    }
+
+    /** The open bug {@code two-old-disks}. It is reported as skipped while it shows, and fails once it does not. */
+    @Test
+    void andSoDoesWhatTwoOldDisksTook() {
+        start(3, 3, 1);
+        FakeNode primary = cluster.primary(0);
+        FakeNode third = cluster.voters(0).stream()
+                .filter(node -> !node.equals(primary))
+                .findFirst()
+                .orElseThrow();
+        List<MemoryDisk> old =
+                cluster.nodes.stream().map(node -> node.disk.copy()).toList();
+        primary.stallLinks(third.self(), 5_000 * MILLI);
+        cluster.time.run(500 * MILLI);
+        int term = cluster.entry(0).term();
+        long saved = primary.shards.saved(0, term);
+        for (int i = 0; i < 3; i++) {
+            boolean isThird = cluster.nodes.get(i).equals(third);
+            cluster.crash(i, 0);
+            cluster.restart(i, isThird ? third.disk : old.get(i));
+        }
+        cluster.ledgers.getFirst().waived = true;
+        cluster.await("service", () -> cluster.entry(0).term() > term && cluster.served(0));
+        assertThat(cluster.primary(0).shards.saved(0, term))
+                .as("if two-old-disks is fixed, require at least that, and take its line from the README")
+                .isLessThan(saved);
+        Assumptions.abort("the known bug two-old-disks shows");
     }
 
     /** Shows storage/09. */

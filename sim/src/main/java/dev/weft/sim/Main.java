@@ -51,6 +51,7 @@ public final class Main implements Callable<Integer> {
     private long shownNanos = startNanos;
     private long done;
     private long violations;
+    private long known;
     private long faults;
     private long plans;
     private long succeeded;
@@ -87,6 +88,11 @@ public final class Main implements Callable<Integer> {
         succeeded += result.succeeded();
         events += result.events();
         simulatedMillis += result.simulatedNanos() / Timeline.MILLI;
+        if (result.knownBug() != null) {
+            known++;
+            out.println("known bug in seed " + result.seed() + ": " + result.knownBug());
+            out.flush();
+        }
         if (result.violation() != null) {
             violations++;
             out.println("seed " + result.seed() + ": " + result.violation());
@@ -99,7 +105,8 @@ public final class Main implements Callable<Integer> {
     }
 
     private String summary() {
-        return "seeds=" + done + " violations=" + violations + " faults=" + faults + " plans=" + plans + " succeeded="
+        return "seeds=" + done + " violations=" + violations + " known=" + known + " faults=" + faults + " plans="
+                + plans + " succeeded="
                 + succeeded + " events=" + events + " simulated_s=" + simulatedMillis / 1000 + " wall_s="
                 + (System.nanoTime() - startNanos) / Timeline.SECOND;
     }

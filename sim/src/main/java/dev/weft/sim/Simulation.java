@@ -14,6 +14,7 @@ import dev.weft.sim.check.ReentryNeverBlocks;
 import dev.weft.sim.check.SavedWritesSurvive;
 import dev.weft.sim.check.SlowCallsAreSpared;
 import dev.weft.sim.check.SurvivorsHaveTheirCauses;
+import dev.weft.sim.check.TheDeadStayDead;
 import dev.weft.sim.check.TokensRise;
 import dev.weft.sim.check.UnreleasedWritesAreUndone;
 import dev.weft.sim.cluster.Cluster;
@@ -62,6 +63,7 @@ final class Simulation {
                         new MutualExclusion(timeline),
                         new HandlersRunAlone(timeline),
                         new FailedThreadsOverwriteNothing(timeline),
+                        new TheDeadStayDead(timeline),
                         new ReentryNeverBlocks(timeline, weather),
                         new InterruptsRaisedOnce(timeline),
                         new InterruptsArePrompt(timeline, weather),
@@ -104,6 +106,7 @@ final class Simulation {
         return new Result(
                 seed,
                 timeline.violation(),
+                timeline.knownBug(),
                 timeline.eventCount(),
                 timeline.now(),
                 weather.storms().size(),

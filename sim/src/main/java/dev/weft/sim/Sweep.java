@@ -37,7 +37,7 @@ final class Sweep {
         try {
             return Simulation.run(seed, scenario, nodes, null);
         } catch (RuntimeException | Error e) {
-            return new Result(seed, "NoException: " + e, 0, 0, 0, 0, 0);
+            return new Result(seed, "NoException: " + e, null, 0, 0, 0, 0, 0);
         }
     }
 }

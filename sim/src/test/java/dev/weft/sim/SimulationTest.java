@@ -26,6 +26,7 @@ class SimulationTest {
     void everyPromiseHoldsThroughRandomFaults() throws InterruptedException {
         List<Result> results = sweep(500, Scenario.RANDOM);
         assertThat(results).filteredOn(result -> result.violation() != null).isEmpty();
+        assertThat(results).filteredOn(result -> result.knownBug() != null).isEmpty();
         assertThat(results).hasSize(500).allMatch(result -> result.faults() >= 3 && result.succeeded() > 0);
     }
 
@@ -80,6 +81,28 @@ class SimulationTest {
         Assumptions.abort("the known bug lone-origin shows");
     }
 
+    /** history/12 */
+    @Test
+    void aThreadThatWasSaidNotToBeAliveDoesNotSucceed() throws InterruptedException {
+        assertPasses(10, Scenario.ORIGIN_CUT_OFF);
+    }
+
+    /** history/03 */
+    @Test
+    void aWaiterIsWokenWhenAnUndoingGivesItsPermitBack() throws InterruptedException {
+        assertPasses(10, Scenario.PERMIT_COMES_BACK);
+    }
+
+    /** The open bug {@code leads/07}. All else must hold, also that the late interrupt follows the save. */
+    @Test
+    void anInterruptIsInTimeBehindAStalledSave() throws InterruptedException {
+        assertThat(sweep(10, Scenario.INTERRUPT_BEHIND_A_SAVE))
+                .as("if leads/07 is fixed, require these seeds to pass, and let no invariant know of it")
+                .allMatch(result -> result.violation() == null)
+                .anyMatch(result -> String.valueOf(result.knownBug()).startsWith("leads/07"));
+        Assumptions.abort("the known bug leads/07 shows");
+    }
+
     @Test
     void theErrorIsInTimeWhenLeasesLapseFirst() throws InterruptedException {
         assertPasses(50, Scenario.LAPSE_THEN_LOSS);
@@ -88,6 +111,20 @@ class SimulationTest {
     @Test
     void theErrorIsInTimeUnderLoadWhenTheControllersCannotEvict() throws InterruptedException {
         assertPasses(20, Scenario.BUSY_WITHOUT_EVICTIONS);
+    }
+
+    @Test
+    void theErrorIsInTimeWhenThreeNodesFreezeInTurn() throws InterruptedException {
+        assertPasses(5, Scenario.FREEZES_IN_TURN);
+    }
+
+    /** The open bug {@code busy-errors}. It is reported as skipped while it shows, and fails once it does not. */
+    @Test
+    void alsoIfEveryMemberIsShortOfCpu() throws InterruptedException {
+        assertThat(sweep(5, Scenario.BUSY_WITH_FREEZES))
+                .as("if busy-errors is fixed, require these seeds to pass, and take its line from the README")
+                .allMatch(result -> String.valueOf(result.violation()).endsWith("has no error after 5 s"));
+        Assumptions.abort("the known bug busy-errors shows");
     }
 
     @Test
@@ -148,7 +185,8 @@ class SimulationTest {
     private static void assertPasses(int seeds, Scenario scenario) throws InterruptedException {
         assertThat(sweep(seeds, scenario))
                 .hasSize(seeds)
-                .allSatisfy(result -> assertThat(result.violation()).isNull());
+                .allSatisfy(result -> assertThat(result.violation()).isNull())
+                .allSatisfy(result -> assertThat(result.knownBug()).isNull());
     }
 
     @Test

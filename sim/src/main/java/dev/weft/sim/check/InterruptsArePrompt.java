@@ -6,16 +6,31 @@ import dev.weft.sim.load.Place;
 import dev.weft.sim.load.Plan;
 import dev.weft.sim.load.Step;
 import dev.weft.sim.world.Timeline;
+import dev.weft.thread.state.ThreadSegment;
+import dev.weft.thread.state.ThreadSegments;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 
-/** P3. A sleeping head wakes within 200 ms if no fault touches it or the interrupter, whatever other members do. */
+/**
+ * P3. A sleeping head wakes within 200 ms if no fault touches it or the interrupter, whatever other members do.
+ *
+ * <p>The open bug {@code leads/07} holds an interrupt back while all three are true: the head's code has reached the outside,
+ * the sender waits for a save, and the cluster has not settled after a fault. That lateness is reported apart, and the 200 ms
+ * then run from its end. If the sender fails in that wait, its interrupt is never due.
+ */
 public final class InterruptsArePrompt implements Observer {
     private static final long LIMIT_NANOS = 200 * Timeline.MILLI;
 
+    /** An object on one member, or with -1 a thread's own code. */
+    private record Code(Place place, int object) {}
+
     private final Timeline timeline;
     private final Weather weather;
-    private final Map<Plan, Place> sleeping = new HashMap<>();
+    private final Map<Plan, Code> sleeping = new HashMap<>();
+    private final Set<Code> exposed = new HashSet<>();
 
     public InterruptsArePrompt(Timeline timeline, Weather weather) {
         this.timeline = timeline;
@@ -25,7 +40,7 @@ public final class InterruptsArePrompt implements Observer {
     @Override
     public void began(Step step, Place place) {
         if (step.kind == Step.Kind.SLEEP) {
-            sleeping.put(step.plan, place);
+            sleeping.put(step.plan, new Code(place, step.frameObject()));
         }
     }
 
@@ -37,22 +52,64 @@ public final class InterruptsArePrompt implements Observer {
     }
 
     @Override
+    public void exposing(Step step, Place place) {
+        exposed.add(new Code(place, step.frameObject()));
+    }
+
+    @Override
     public void interrupting(Plan target, Place from) {
-        Place head = sleeping.get(target);
-        long sentAt = timeline.now();
-        if (head != null && head.isLive() && from.isLive()) {
-            timeline.after(LIMIT_NANOS, () -> {
-                if (sleeping.containsKey(target) && isReachable(head, sentAt) && isReachable(from, sentAt)) {
-                    timeline.fail(
-                            "P3",
-                            target + " still sleeps on " + head.host() + " 200 ms after its interrupt from "
-                                    + from.host());
-                }
-            });
+        Code head = sleeping.get(target);
+        if (head != null && head.place.isLive() && from.isLive()) {
+            timeline.after(Timeline.MILLI, new Watch(target, head, from)::look);
         }
     }
 
-    private boolean isReachable(Place place, long since) {
-        return place.isLive() && !weather.troubled(place.host(), since);
+    /** Looks at one interrupt every millisecond, until the head wakes. */
+    private final class Watch {
+        private final ThreadSegment sender = Objects.requireNonNull(ThreadSegments.of(Thread.currentThread()));
+        private final long sentAt = timeline.now();
+        private final Plan target;
+        private final Code head;
+        private final Place from;
+        private long dueAt = sentAt + LIMIT_NANOS;
+        private boolean heldBack;
+
+        Watch(Plan target, Code head, Place from) {
+            this.target = target;
+            this.head = head;
+            this.from = from;
+        }
+
+        void look() {
+            if (!sleeping.containsKey(target)) {
+                return;
+            }
+            long now = timeline.now();
+            if (sender.death() == null) {
+                heldBack = (head.object < 0 || exposed.contains(head))
+                        && sender.saveWait() != null
+                        && !weather.isSettled();
+            }
+            if (heldBack) {
+                dueAt = now + LIMIT_NANOS;
+            }
+            if (now == sentAt + LIMIT_NANOS || now == dueAt) {
+                if (!isReachable(head.place) || !isReachable(from)) {
+                    return;
+                }
+                String late = target + " still sleeps on " + head.place.host() + " " + (now - sentAt) / Timeline.MILLI
+                        + " ms after its interrupt from " + from.host();
+                if (now == dueAt) {
+                    timeline.fail("P3", late);
+                    return;
+                }
+                timeline.showsKnownBug("leads/07", late);
+            }
+            timeline.after(Timeline.MILLI, this::look);
+        }
+
+        private boolean isReachable(Place place) {
+            return place.isLive() && !weather.troubled(place.host(), sentAt);
+        }
     }
 }

@@ -249,6 +249,72 @@ public final class Scripts {
         });
     }
 
+    /** A client is cut off, and another is told that its thread is not alive. That wakes at about the time when the client gives up. */
+    public void originCutOff() {
+        MemberHost origin = cluster.clients.getFirst();
+        Plan plan = workload.sleepAtEndOf(List.of(), origin, timeline.between(3 * SECOND, 6 * SECOND));
+        faults.after(SECOND, () -> {
+            faults.strike(
+                    Fault.ISOLATE,
+                    List.of(origin),
+                    8 * SECOND,
+                    () -> cluster.wires.cut((from, to) -> from != to && (from == origin || to == origin)));
+            workload.ask(plan, cluster.clients.getLast());
+        });
+    }
+
+    /**
+     * The first of two waiters takes a permit, and its release follows a record that is then lost. So the permit comes back,
+     * and nobody notifies the second.
+     */
+    public void permitComesBack() {
+        Ref gate = workload.lockedObjects().getLast();
+        MemberHost keeper = owner(gate);
+        Ref written = workload.lockedObjects().stream()
+                .filter(ref -> !copiesOf(ref).contains(keeper))
+                .findFirst()
+                .orElseThrow();
+        MemberHost lost = owner(written);
+        MemberHost origin = cluster.clients.getFirst();
+        workload.stop();
+        workload.call(written, false, origin); // an object's first call saves
+        faults.after(20 * SECOND, () -> workload.takeAndWrite(gate, written, origin));
+        faults.after(21 * SECOND, () -> {
+            Plan second = workload.takeAndWrite(gate, written, origin);
+            faults.after(SECOND, () -> {
+                List<MemberHost> copies = copiesOf(written);
+                faults.strike(
+                        Fault.LINK,
+                        copies,
+                        SECOND,
+                        () -> cluster.wires.cut((from, to) -> from == lost && to != lost && copies.contains(to)));
+                workload.offer(gate, second);
+                faults.after(100 * MILLI, () -> kill(lost, 9 * SECOND));
+            });
+        });
+    }
+
+    /**
+     * Two threads write to an object whose saves are stalled, and each interrupts a sleeper. One of those is in its own code,
+     * which shows the open bug {@code leads/07} and must wake after the save. The other must wake in time.
+     */
+    public void interruptBehindASave() {
+        Ref written = workload.hotObject();
+        List<MemberHost> struck = twoCopiesOf(written);
+        Ref spared = lockBeside(struck);
+        MemberHost origin = cluster.clients.getFirst();
+        workload.stop();
+        workload.sleepAtEndOf(List.of(spared, written), origin, 0); // an object's first call saves
+        faults.after(20 * SECOND, () -> {
+            Plan outside = workload.sleepAtEndOf(List.of(), origin, SLEEP_NANOS);
+            Plan inside = workload.sleepAtEndOf(List.of(spared), origin, SLEEP_NANOS);
+            long stall = timeline.between(SECOND, 2 * SECOND);
+            struck.forEach(node -> faults.strike(Fault.DISK_STALL, List.of(node), stall, node.drive()::stall));
+            faults.after(100 * MILLI, () -> workload.writeAndInterrupt(spared, written, inside, origin));
+            faults.after(105 * MILLI, () -> workload.writeAndInterrupt(spared, written, outside, origin));
+        });
+    }
+
     /** The controllers freeze first, so leases lapse, and then the last node of a chain does. */
     public void lapseThenLoss() {
         List<Ref> chain = objectsApart(timeline.random.nextInt(2, 4));
@@ -278,6 +344,26 @@ public final class Scripts {
             expectErrorInTime(old);
             expectErrorInTime(workload.sleepAtEndOf(chain, origin, SLEEP_NANOS));
         });
+    }
+
+    /** A call waits out short freezes of two nodes in turn, and goes on to a third that freezes for long. */
+    public void freezesInTurn() {
+        List<Ref> chain = objectsApart(3);
+        MemberHost origin = cluster.clients.getFirst();
+        workload.stop();
+        workload.sleepAtEndOf(chain, origin, 0); // an object's first call saves
+        faults.after(20 * SECOND, () -> {
+            pause(owner(chain.getFirst()), 1_500 * MILLI);
+            expectErrorInTime(workload.sleepAtEndOf(chain, origin, 0));
+            faults.after(1_490 * MILLI, () -> pause(owner(chain.get(1)), 1_500 * MILLI));
+            faults.after(2_980 * MILLI, () -> pause(owner(chain.getLast()), 9 * SECOND));
+        });
+    }
+
+    /** The same, but every member is short of CPU. */
+    public void busyWithFreezes() {
+        cluster.members.forEach(member -> stack(member).process.overload());
+        freezesInTurn();
     }
 
     /** Two nodes die in turn, and every member has a thread to stop on one that is too slow to answer. It delays no barrier, and stays. */
@@ -340,11 +426,15 @@ public final class Scripts {
     }
 
     private List<MemberHost> twoCopiesOf(Ref ref) {
+        return copiesOf(ref).subList(0, 2);
+    }
+
+    /** The primary comes first. */
+    private List<MemberHost> copiesOf(Ref ref) {
         Layout layout = (Layout) view().shards();
         Entry entry = layout.entry(ref.shard(layout.count()));
         return IntStream.concat(IntStream.of(entry.primary()), entry.voters().intStream())
                 .distinct()
-                .limit(2)
                 .mapToObj(node -> node(layout.incarnation(node)))
                 .toList();
     }

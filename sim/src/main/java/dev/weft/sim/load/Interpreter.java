@@ -66,14 +66,17 @@ final class Interpreter {
             }
             case SLEEP -> sleep(step);
             case EXPOSE -> {
+                observer.exposing(step, place);
                 threads.expose();
                 observer.exposed(step.plan);
             }
             case TOKEN -> {
+                observer.exposing(step, place);
                 observer.token(hold(step), place, threads.fencingToken(ref(step)));
                 observer.exposed(step.plan);
             }
             case INTERRUPT -> interrupt(step.plan, Objects.requireNonNull(step.plan.target));
+            case ASK -> ask(Objects.requireNonNull(step.plan.target));
             case WRITE -> write(step, 0);
             case MARK -> mark(step);
             case READ -> {
@@ -202,6 +205,12 @@ final class Interpreter {
             observer.interrupting(target, place);
             threads.interrupt(target.thread);
             observer.interrupted(target);
+        }
+    }
+
+    private void ask(Plan target) {
+        if (target.thread != null && !threads.isAlive(target.thread)) {
+            observer.notAlive(target);
         }
     }
 

@@ -36,6 +36,9 @@ public interface Observer {
     /** The step has found a permit that nobody has taken. */
     default void sparePermit(Step step) {}
 
+    /** The step is about to reach the outside. */
+    default void exposing(Step step, Place place) {}
+
     /** The outside has learnt of all that the plan has seen. */
     default void exposed(Plan plan) {}
 
@@ -48,6 +51,9 @@ public interface Observer {
 
     /** The thread has found its interrupt status set, and cleared it. */
     default void raised(Plan plan) {}
+
+    /** Another thread has been told that this one is not alive. */
+    default void notAlive(Plan target) {}
 
     /** The thread has run its last step. */
     default void lastStep(Plan plan) {}

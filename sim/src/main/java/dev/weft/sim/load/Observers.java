@@ -82,6 +82,11 @@ final class Observers implements Observer {
     }
 
     @Override
+    public void exposing(Step step, Place place) {
+        all.forEach(observer -> observer.exposing(step, place));
+    }
+
+    @Override
     public void exposed(Plan plan) {
         timeline.trace(() -> plan + " is seen from outside");
         all.forEach(observer -> observer.exposed(plan));
@@ -108,6 +113,12 @@ final class Observers implements Observer {
     public void raised(Plan plan) {
         timeline.trace(() -> plan + " finds its interrupt");
         all.forEach(observer -> observer.raised(plan));
+    }
+
+    @Override
+    public void notAlive(Plan target) {
+        timeline.trace(() -> "is told that " + target + " is not alive");
+        all.forEach(observer -> observer.notAlive(target));
     }
 
     @Override

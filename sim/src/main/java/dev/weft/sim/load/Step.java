@@ -25,6 +25,8 @@ public final class Step {
         EXPOSE,
         TOKEN,
         INTERRUPT,
+        /** Asks whether another thread is alive. */
+        ASK,
         WRITE,
         /** A write to the field that no monitor guards. */
         MARK,
@@ -86,6 +88,14 @@ public final class Step {
     /** The step around this one, or this one, that first took that object's monitor. */
     public @Nullable Step holdOn(int wanted) {
         return locks() && object == wanted ? hold : parent == null ? null : parent.holdOn(wanted);
+    }
+
+    /** The object whose method runs this step, or -1 for the thread's own code at its origin. */
+    public int frameObject() {
+        if (parent == null) {
+            return -1;
+        }
+        return parent.kind == Kind.CALL || parent.kind == Kind.VISIT ? parent.object : parent.frameObject();
     }
 
     Step add(Kind childKind, int childObject) {

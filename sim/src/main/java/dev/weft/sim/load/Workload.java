@@ -250,6 +250,44 @@ public final class Workload {
         launch(plan, from);
     }
 
+    /** Starts a thread that holds one object's monitor, writes to another, and then interrupts the target. */
+    public void writeAndInterrupt(Ref from, Ref written, Plan target, MemberHost origin) {
+        Plan plan = blank();
+        plan.target = target;
+        Step at = plan.root.add(Step.Kind.CALL, objects().indexOf(from));
+        mark(at, written);
+        at.add(Step.Kind.INTERRUPT, -1);
+        launch(plan, origin);
+    }
+
+    /** Starts a thread that only asks whether the target is alive. */
+    public void ask(Plan target, MemberHost from) {
+        Plan plan = blank();
+        plan.target = target;
+        plan.root.add(Step.Kind.ASK, -1);
+        launch(plan, from);
+    }
+
+    /** Starts a thread that waits for a permit of the gate, and writes to the other object before it leaves the monitor. */
+    public Plan takeAndWrite(Ref gate, Ref written, MemberHost origin) {
+        Plan plan = blank();
+        Step call = plan.root.add(Step.Kind.CALL, objects().indexOf(gate));
+        call.add(Step.Kind.TAKE, call.object);
+        mark(call, written);
+        launch(plan, origin);
+        return plan;
+    }
+
+    /** Offers the gate a permit now, and again until the taker is over. */
+    public void offer(Ref gate, Plan taker) {
+        give(objects().indexOf(gate), taker);
+    }
+
+    private void mark(Step at, Ref ref) {
+        int object = objects().indexOf(ref);
+        at.add(Step.Kind.VISIT, object).add(Step.Kind.MARK, object);
+    }
+
     public int started() {
         return plans.size();
     }

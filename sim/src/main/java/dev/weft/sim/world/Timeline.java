@@ -26,6 +26,7 @@ public final class Timeline {
     private long added;
     private long count;
     private @Nullable String violation;
+    private @Nullable String knownBug;
 
     /** The process whose code runs now, or last ran. */
     @Nullable
@@ -102,6 +103,18 @@ public final class Timeline {
             violation = invariant + ": " + detail;
             trace(() -> "VIOLATION " + violation);
         }
+    }
+
+    /** A promise is broken by an open bug of the README. The run goes on, and keeps the first. */
+    public void showsKnownBug(String name, String detail) {
+        trace(() -> "KNOWN BUG " + name + ": " + detail);
+        if (knownBug == null) {
+            knownBug = name + ": " + detail;
+        }
+    }
+
+    public @Nullable String knownBug() {
+        return knownBug;
     }
 
     public void crashed(Throwable thrown) {

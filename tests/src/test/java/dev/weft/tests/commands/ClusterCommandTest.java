@@ -52,7 +52,7 @@ class ClusterCommandTest {
 
     private static List<Path> privateFolders(LocalCluster cluster) {
         return Stream.concat(
-                        Stream.of(cluster.dir().resolve("logs")),
+                        Stream.of(cluster.dir().resolve("logs"), cluster.dir().resolve("weft-app")),
                         cluster.processes().stream().map(LocalProcess::dataDir))
                 .toList();
     }

@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.Exposed;
+import dev.weft.LogicalThread;
 import dev.weft.Shared;
 import dev.weft.Weft;
+import dev.weft.claims.SharedClaim;
 import dev.weft.local.ClusterSpec;
 import dev.weft.local.LocalProcess;
 import dev.weft.tests.harness.Command;
@@ -95,6 +97,42 @@ class HttpApiTest {
         @Exposed
         public Map<Yard, Integer> echo(Map<Yard, Integer> levels) {
             return levels;
+        }
+
+        @Exposed
+        public LogicalThread<?> thread() {
+            return Weft.currentThread();
+        }
+
+        @Exposed
+        public int count(Depot depot) {
+            return 1;
+        }
+
+        @Exposed
+        public int weigh(int tons) {
+            return 1;
+        }
+
+        @Exposed
+        public int weigh(String tons) {
+            return 2;
+        }
+
+        @Exposed
+        public int weigh(int tons, int tare) {
+            return tons - tare;
+        }
+    }
+
+    @Shared
+    public abstract static class Depot {}
+
+    /** Leaves a claim as an undone one is: it exists, and nobody has it. */
+    static class Unclaimed {
+        public static void main(String[] args) {
+            assertThat(Weft.get(SharedClaim.class, args[0]).read()).isEmpty();
+            assertThat(Weft.exists(SharedClaim.class, args[0])).isTrue();
         }
     }
 
@@ -254,6 +292,26 @@ class HttpApiTest {
     }
 
     @Test
+    void norIfItsKeyHasAClaimThatNobodyHolds() throws Exception {
+        cluster.run(Unclaimed.class, key).awaitSuccess();
+        assertRefused(404, "there is no Yard[" + key + "]", body("close", ""));
+    }
+
+    @Test
+    void aThreadIsItsIdAsAResult() throws Exception {
+        Web.Answer answer = web.call(key, 60, body(Stock.class, "thread", ""));
+        assertThat(answer.field("result")).isNotEmpty().isEqualTo(answer.field("thread"));
+    }
+
+    @Test
+    void anAbstractSharedClassAndOverloadsOfOneLengthAreRefused() throws Exception {
+        assertRefused(400, "args[0] is not a", body(Stock.class, "count", "\"north\""));
+        assertRefused(400, "weigh", body(Stock.class, "weigh", "7"));
+        assertThat(web.call(key, 60, body(Stock.class, "weigh", "7, 2")).field("result"))
+                .isEqualTo("5");
+    }
+
+    @Test
     void aDispatcherOnlyStartsFollowsAndCancelsCalls() throws Exception {
         Web dispatcher = web.withToken(
                 Files.readString(cluster.dir().resolve("dispatcher.token")).strip());
@@ -305,10 +363,14 @@ class HttpApiTest {
         try (Web small = Web.start(cluster, List.of("-Xmx256m"))) {
             List<Integer> statuses = new ArrayList<>();
             for (int i = 0; i < 20; i++) {
-                statuses.add(small.call(fresh(), 0, body(Stock.class, "print", manifest))
+                statuses.add(small.call(key + "-" + i, 0, body(Stock.class, "print", manifest))
                         .status());
             }
             assertThat(statuses).startsWith(202).endsWith(429);
+            assertThat(small.call(key + "-0", 0, body(Stock.class, "print", manifest))
+                            .field("state"))
+                    .as("a retry needs no room")
+                    .isEqualTo("running");
             assertThat(small.call(fresh(), 60, body(Stock.class, "fill", "")).field("state"))
                     .isEqualTo("succeeded");
         }

@@ -22,11 +22,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * How to list and search the keys of a set or a map that is not the JDK's. It goes by the names of the methods, since those of
- * Vavr and Scala have none of the JDK's interfaces.
+ * Vavr, Scala and HPPC have none of the JDK's interfaces.
  */
 final class KeyTable {
     /** How many tables, each inside the last, are asked for a key. */
     private static final int WRAPPERS = 2;
+
+    /** The interface of HPPC's sets and lists of keys. Their iterators give cursors, not keys. */
+    private static final String CURSORS = "ObjectContainer";
 
     private static final ClassValue<Optional<KeyTable>> TABLES = new ClassValue<>() {
         @Override
@@ -54,7 +57,7 @@ final class KeyTable {
         this.keySet = keySet;
         this.contains = contains;
         this.comparator = maybeMethod(type, "comparator");
-        this.inverse = Map.class.isAssignableFrom(type) ? maybeMethod(type, "inverse") : null;
+        this.inverse = Map.class.isAssignableFrom(type) ? maybeInverse(type) : null;
     }
 
     static @Nullable KeyTable maybeOf(Class<?> type) {
@@ -67,17 +70,30 @@ final class KeyTable {
 
     private static @Nullable KeyTable analyse(Class<?> type) {
         MethodHandle contains = maybeMethod(type, "contains", Object.class);
-        if (contains != null && hasInterface(type, "Set")) {
+        if (contains != null && (hasInterface(type, "Set") || hasInterface(type, "ObjectSet"))) {
             return new KeyTable(type, null, contains);
         }
         MethodHandle elementSet = maybeMethod(type, "elementSet");
         if (contains != null && elementSet != null) {
             return new KeyTable(type, elementSet, contains);
         }
-        MethodHandle keySet = maybeMethod(type, "keySet");
+        MethodHandle keySet = maybeKeySet(type);
         MethodHandle containsKey = maybeMethod(type, "containsKey", Object.class);
         containsKey = containsKey == null && hasInterface(type, "Map") ? contains : containsKey;
         return keySet == null || containsKey == null ? null : new KeyTable(type, keySet, containsKey);
+    }
+
+    /** What {@code keys} gives must be known to hold keys, or each of its elements would be taken for a lost one. */
+    private static @Nullable MethodHandle maybeKeySet(Class<?> type) {
+        MethodHandle keySet = maybeMethod(type, "keySet");
+        MethodHandle keys = keySet != null ? null : maybeMethod(type, "keys");
+        Class<?> given = keys == null ? void.class : keys.type().returnType();
+        return Collection.class.isAssignableFrom(given) || hasInterface(given, CURSORS) ? keys : keySet;
+    }
+
+    private static @Nullable MethodHandle maybeInverse(Class<?> type) {
+        MethodHandle inverse = maybeMethod(type, "inverse");
+        return inverse != null ? inverse : maybeMethod(type, "inverseBidiMap");
     }
 
     private static boolean hasInterface(@Nullable Class<?> type, String name) {
@@ -143,6 +159,10 @@ final class KeyTable {
     }
 
     private static Iterator<?> iterator(Object set) {
+        if (hasInterface(set.getClass(), CURSORS)
+                && call(maybeMethod(set.getClass(), "toArray"), set) instanceof Object[] keys) {
+            return Arrays.asList(keys).iterator();
+        }
         if (set instanceof Iterable<?> iterable) {
             return iterable.iterator();
         }

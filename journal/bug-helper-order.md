@@ -15,5 +15,6 @@ the order is only probed: each call is answered from the key's saved state, or n
 **Tests.** `ReloadingTest.sharedKeysAreSortedAnewAfterAnEditOfOnlyAHelperClass` and `anUnrelatedEditMakesNoLoadWaitForAKeyOrMakeOneOrRunAViewsPredicate`.
 
 **Limit.** A probe cannot ask a key whose order changes its state, or reads what a load hook sets. If all keys are such, an edit of only a helper is not noticed.
+That is open as `unasked-order`, and `ReloadingTest.soAreThoseThatCannotAnswerFromTheirSavedState` shows it. To call such keys is the first fix again.
 
 **Cost.** After any upgrade, each load of such a collection reads its keys' saved states until it is saved again. So does reading one in a call to or from an embedded client.

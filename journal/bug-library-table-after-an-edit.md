@@ -22,3 +22,6 @@ denies an expired key (`recheck4/03`); a key now counts as found if a table insi
 
 **Open.** A table with none of a set's or a map's methods cannot be asked. One that cannot be mended, and was saved with no hash, is refused only if a key's layout has changed. Otherwise a key that had
 been changed in place, under the same classes, would keep released data from opening. An object that has stored its own hash code keeps it.
+
+The other way round, a key that has expired or changed in place looks like one that an edit has lost, and only the old code could tell them apart. That is open as `lost-keys-after-an-edit`.
+`UnnoticedEditsTest.alsoIfOneOfItsKeysHasExpired` shows the refusal, and `LibraryTablesTest.anEditOfOtherCodeLeavesAKeyThatHasChangedInPlaceWhereItWas` the sorting.

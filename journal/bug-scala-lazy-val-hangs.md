@@ -12,4 +12,5 @@ Find `connect3/13`. A model's test found it.
 
 **Cost.** The initialiser runs again after such a failure, as it does in Scala after an exception.
 
-**Not tried.** The mark in the heap is reset by Scala's own `finally`. If a dead thread's handlers are skipped, it would stay until the object is next loaded.
+**Open**, as `stuck-lazy-val`. The mark in the heap is reset by Scala's own `finally`. If a dead thread's handlers are skipped, it stays until the object is next loaded.
+`DeadHoldersTest.aLazyValCanBeReadAfterItsFirstCallersHandlersWereSkipped` shows it on a stand-in, and passes if the initialiser's own `finally` is quick. No fix was tried.

@@ -3,6 +3,7 @@ package dev.weft.tests;
 import static dev.weft.tests.harness.Promises.EVENTUALLY;
 import static dev.weft.tests.harness.Promises.FAILURE_LIMIT;
 import static dev.weft.tests.harness.Promises.retrying;
+import static dev.weft.tests.harness.Promises.since;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -37,6 +38,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import scala.runtime.LazyVals;
 
 /** What a dead thread still runs, and under which locks. */
 @OnCluster
@@ -351,6 +353,62 @@ class DeadHoldersTest {
                 LIBRARY.release();
                 return 0;
             });
+        }
+    }
+
+    /** Has a lazy val as Scala 3 compiles it, but for the latch that later callers wait at. */
+    @Shared
+    static class Lane {
+        private volatile Object rate$lzy1;
+
+        Object rate(Box.Code<Object> initialiser) throws Exception {
+            while (rate$lzy1 instanceof LazyVals.Evaluating$) {
+                Thread.sleep(10);
+            }
+            if (rate$lzy1 == null) {
+                rate$lzy1 = new LazyVals.Evaluating$();
+                Object value = null;
+                try {
+                    value = initialiser.run();
+                } finally {
+                    rate$lzy1 = value;
+                }
+            }
+            return rate$lzy1;
+        }
+
+        String node() {
+            return Weft.nodeName();
+        }
+    }
+
+    @Test
+    @KnownBug(value = "stuck-lazy-val", racy = true) // the lane may be loaded afresh
+    void aLazyValCanBeReadAfterItsFirstCallersHandlersWereSkipped() throws Exception {
+        Box tariff = Box.fresh();
+        String node = tariff.node();
+        Lane lane = Stream.generate(() -> Weft.get(Lane.class, UUID.randomUUID().toString()))
+                .filter(candidate -> !candidate.node().equals(node))
+                .findFirst()
+                .orElseThrow();
+        FutureTask<Object> first = ordinary(() -> lane.rate(() -> {
+            try {
+                return tariff.awaitCount(tariff.add(1) + 1);
+            } finally {
+                long start = System.nanoTime();
+                while (since(start).compareTo(FAILURE_LIMIT) < 0) {
+                    Thread.onSpinWait();
+                }
+            }
+        }));
+        tariff.awaitCount(1);
+        Faults.kill(node);
+        assertFails(first);
+        LogicalThread<Object> second = Weft.start(() -> lane.rate(() -> 42));
+        try {
+            assertThat(second.join(FAILURE_LIMIT)).isEqualTo(42);
+        } finally {
+            second.interrupt();
         }
     }
 

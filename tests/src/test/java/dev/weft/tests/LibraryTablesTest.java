@@ -40,6 +40,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.commons.collections4.bidimap.TreeBidiMap;
 import org.eclipse.collections.impl.map.mutable.UnifiedMap;
 import org.eclipse.collections.impl.set.mutable.UnifiedSet;
 import org.junit.jupiter.api.BeforeEach;
@@ -198,6 +199,16 @@ class LibraryTablesTest {
         }
     }
 
+    /** Shows connect4/03. */
+    @Test
+    void soDoesOneOfCommons() {
+        for (var copy : afterTheEdit(
+                () -> new TreeBidiMap<>(ImmutableBiMap.copyOf(numbered()).inverse()))) {
+            assertThat(lanes(20)).allMatch(lane -> Integer.valueOf(lane.from).equals(copy.getKey(lane)));
+            assertThat(copy.inverseBidiMap()).isEqualTo(numbered());
+        }
+    }
+
     record Views(Set<Lane> keys, Map<Lane, Integer> map, Object same) {
         static Views of(Map<Lane, Integer> map) {
             return new Views(map.keySet(), map, map);
@@ -253,6 +264,19 @@ class LibraryTablesTest {
             return keys;
         })) {
             assertThat(new ArrayList<>(copy)).hasSize(3);
+        }
+    }
+
+    @Test
+    @KnownBug("lost-keys-after-an-edit")
+    void anEditOfOtherCodeLeavesAKeyThatHasChangedInPlaceWhereItWas() {
+        for (Set<StringBuilder> copy : afterTheEdit(() -> {
+            StringBuilder changing = new StringBuilder("a");
+            Set<StringBuilder> keys = ImmutableSortedSet.of(changing, new StringBuilder("b"), new StringBuilder("c"));
+            changing.setCharAt(0, 'd');
+            return keys;
+        })) {
+            assertThat(copy.toString()).isEqualTo("[d, b, c]");
         }
     }
 }

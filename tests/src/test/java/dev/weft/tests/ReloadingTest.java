@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.ImmutableMap;
 import dev.weft.local.ClusterSpec;
 import dev.weft.tests.harness.Command;
+import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.Programs;
 import dev.weft.tests.harness.TestCluster;
 import java.nio.file.Path;
@@ -49,6 +50,19 @@ class ReloadingTest {
                     return players.stream().map(Player::rank).toList()
                             + " finds " + players.stream().filter(players::contains).count();
                 }
+            }
+
+            @Shared class Guest implements Comparable<Guest> {
+                final String name = Weft.keyOf(this);
+                transient int rank;
+                @OnLoad void parse() { rank = Integer.parseInt(name); }
+                int rank() { return rank; }
+                public int compareTo(Guest other) { return Ranking.compare(rank(), other.rank()); }
+            }
+            @Shared class Party {
+                final TreeSet<Guest> guests = new TreeSet<>();
+                synchronized void fill() { for (int i = 1; i <= 5; i++) guests.add(Weft.get(Guest.class, "" + i)); }
+                synchronized long found() { return guests.stream().filter(guests::contains).count(); }
             }
 
             class Price implements Serializable {
@@ -146,6 +160,7 @@ class ReloadingTest {
                     if (args[0].equals("write")) {
                         Weft.get(League.class, "itself").fill(new ByItself());
                         Weft.get(League.class, "helper").fill(new ByHelper());
+                        Weft.get(Party.class, "p").fill();
                         Weft.get(Depot.class, "d").fill(IntStream.of(1, 2, 3).mapToObj(i -> Truck.at(i).numbered(i)).toList());
                         Weft.delete(Truck.class, "3");
                         Weft.get(Offer.class, "plain").set("1200");
@@ -155,6 +170,7 @@ class ReloadingTest {
                     }
                     print("itself", Weft.get(League.class, "itself")::show);
                     print("helper", Weft.get(League.class, "helper")::show);
+                    print("guests", Weft.get(Party.class, "p")::found);
                     print("plain", Weft.get(Offer.class, "plain")::amount);
                     print("comma", Weft.get(Offer.class, "comma")::amount);
                     if (args[0].equals("read")) {
@@ -182,7 +198,7 @@ class ReloadingTest {
         Path older = Programs.compile(dir.resolve("older"), "App", APP, GUAVA);
         Path newer = Programs.compile(dir.resolve("newer"), "App", edited, GUAVA);
         try (TestCluster cluster = TestCluster.start("reloading", ClusterSpec.of(1, List.of(older, GUAVA)))) {
-            assertThat(run(cluster, "write")).contains("helper: [1, 2, 3, 4, 5] finds 5", "ring: true");
+            assertThat(run(cluster, "write")).contains("helper: [1, 2, 3, 4, 5] finds 5", "guests: 5", "ring: true");
             cluster.restart(List.of(newer, GUAVA));
             reloaded = run(cluster, "read");
         }
@@ -203,6 +219,12 @@ class ReloadingTest {
     @Test
     void sharedKeysAreSortedAnewAfterAnEditOfOnlyAHelperClass() {
         assertThat(reloaded).contains("helper: [5, 4, 3, 2, 1] finds 5");
+    }
+
+    @Test
+    @KnownBug("unasked-order")
+    void soAreThoseThatCannotAnswerFromTheirSavedState() {
+        assertThat(reloaded).contains("guests: 5");
     }
 
     @Test

@@ -2,10 +2,13 @@ package dev.weft.tests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.carrotsearch.hppc.ObjectHashSet;
 import dev.weft.RefusedError;
 import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.NoSharedObjects;
 import dev.weft.tests.harness.Programs;
+import dev.weft.tests.harness.TestCluster;
+import dev.weft.values.bytecode.CodeHashes;
 import dev.weft.values.constant.NamedConstants;
 import dev.weft.values.format.TypeLayout;
 import dev.weft.values.graph.GraphCodec;
@@ -32,10 +35,12 @@ class UnnoticedEditsTest {
         Path classes = Programs.compile(
                 Files.createTempDirectory(folder, "v"),
                 "Value",
-                "import java.util.*; import java.util.function.*; public class Value { " + members + " }");
-        return new URLClassLoader(
-                        new URL[] {classes.toUri().toURL()}, getClass().getClassLoader())
-                .loadClass("Value");
+                "import java.util.*; import java.util.function.*; public class Value { " + members + " }",
+                TestCluster.locationOf(ObjectHashSet.class));
+        ClassLoader loader = new URLClassLoader(
+                new URL[] {classes.toUri().toURL()}, getClass().getClassLoader());
+        CodeHashes.declare(loader, members);
+        return loader.loadClass("Value");
     }
 
     private static GraphCodec codec(Class<?> version) {
@@ -91,6 +96,93 @@ class UnnoticedEditsTest {
                 .isIn("true", REFUSED);
     }
 
+    /** javac writes the names that Kotlin's compiler would choose. The saved rule gets the second number. */
+    private void assertKeepsItsCode(String rule, String use) throws Exception {
+        String before = rule.formatted(1, "x / 2") + use;
+        String after = rule.formatted(1, "0") + rule.formatted(2, "x / 2") + use;
+        assertThat(read(before, after, "saved.applyAsInt(100)", TypeLayout::asInFormat1))
+                .isIn("50", REFUSED);
+    }
+
+    @Test
+    @KnownBug("older-numbers")
+    void anotherLanguagesLambdaInWhatTheThirdReleaseWrote() throws Exception {
+        assertKeepsItsCode(
+                "static int choose$lambda$%d(int x) { return %s; }",
+                "interface Op extends IntUnaryOperator, java.io.Serializable {} Op saved = Value::choose$lambda$1;");
+    }
+
+    @Test
+    @KnownBug("older-numbers")
+    void andItsAnonymousClass() throws Exception {
+        assertKeepsItsCode(
+                "static class choose$%d implements IntUnaryOperator { public int applyAsInt(int x) { return %s; } }",
+                "IntUnaryOperator saved = new choose$1();");
+    }
+
+    private void assertIsRefusedOnlyOnceItsKeysHashOtherwise(String table, String add, String finds) throws Exception {
+        String before = """
+                record Lane(int from) {}
+                static List<Lane> lanes() { return java.util.stream.IntStream.range(0, 20).mapToObj(i -> new Lane(i)).toList(); }
+                """ + table + " { lanes().forEach(lane -> all." + add + "); }";
+        String found = "lanes().stream().filter(all::" + finds + ").count()";
+        assertThat(read(before, before + "int added;", found, UnaryOperator.identity()))
+                .isEqualTo("20");
+        String after = before.replace("int from", "int from, int to").replace("Lane(i)", "Lane(i, 0)");
+        assertThat(read(before, after, found, UnaryOperator.identity())).isEqualTo(REFUSED);
+    }
+
+    /** Shows connect4/03. */
+    @Test
+    void aTableThatListsItsKeysByCursors() throws Exception {
+        assertIsRefusedOnlyOnceItsKeysHashOtherwise(
+                "com.carrotsearch.hppc.ObjectSet<Lane> all = new com.carrotsearch.hppc.ObjectHashSet<>();",
+                "add(lane)",
+                "contains");
+        assertIsRefusedOnlyOnceItsKeysHashOtherwise(
+                "com.carrotsearch.hppc.ObjectIntMap<Lane> all = new com.carrotsearch.hppc.ObjectIntHashMap<>();",
+                "put(lane, 1)",
+                "containsKey");
+    }
+
+    @Test
+    void aTableWhoseKeySetIsCalledKeys() throws Exception {
+        assertIsRefusedOnlyOnceItsKeysHashOtherwise("""
+                static class Table<K> {
+                    final Object[] slots = new Object[1024];
+                    void put(K key) { slots[key.hashCode() & 1023] = key; }
+                    public boolean containsKey(K key) { return key.equals(slots[key.hashCode() & 1023]); }
+                    public List<Object> keys() { return Arrays.stream(slots).filter(Objects::nonNull).toList(); }
+                }
+                Table<Lane> all = new Table<>();
+                """, "put(lane)", "containsKey");
+    }
+
+    private String aTableWithAKeyThatLastsUntil(String time) throws Exception {
+        String members = """
+                record Quote(long until) {}
+                static class Quotes extends AbstractSet<Quote> {
+                    final Quote[] all = {new Quote(UNTIL)};
+                    public int size() { return all.length; }
+                    public Iterator<Quote> iterator() { return List.of(all).iterator(); }
+                    public boolean contains(Object key) { return super.contains(key) && ((Quote) key).until > System.currentTimeMillis(); }
+                }
+                Quotes quotes = new Quotes();
+                """.replace("UNTIL", time);
+        return read(members, members + "void unrelated() {}", "quotes.size()", UnaryOperator.identity());
+    }
+
+    @Test
+    void aTableOpensAfterAnEditOfOtherCode() throws Exception {
+        assertThat(aTableWithAKeyThatLastsUntil("Long.MAX_VALUE")).isEqualTo("1");
+    }
+
+    @Test
+    @KnownBug("lost-keys-after-an-edit")
+    void alsoIfOneOfItsKeysHasExpired() throws Exception {
+        assertThat(aTableWithAKeyThatLastsUntil("0")).isEqualTo("1");
+    }
+
     private String withoutItsInterface(String field, String shown) throws Exception {
         String step = "interface Step {} static class Load implements Step {} ";
         return read(
@@ -111,6 +203,24 @@ class UnnoticedEditsTest {
     void anInterfaceThatACollectionNeeds() throws Exception {
         assertThat(withoutItsInterface("List<Step> steps = Collections.singletonList(LOAD);", "steps"))
                 .isEqualTo(REFUSED);
+    }
+
+    /** Shows recheck4/06. Its values are those of the next test's, at every step. */
+    @Test
+    void anInternedValueWithAMemoStaysItself() throws Exception {
+        String members = """
+                static class Tag implements java.io.Serializable {
+                    static final Map<String, Tag> POOL = new HashMap<>();
+                    int uses;
+                    static Tag of() { return POOL.computeIfAbsent("only", _ -> new Tag()); }
+                    Object readResolve() { return of(); }
+                    int uses() { return uses = Math.max(uses, List.of("rail", "road", "sea").size()); }
+                }
+                Tag tag = Tag.of();
+                { tag.uses(); }
+                """;
+        assertThat(read(members, members, "(tag == Tag.of()) + tag.uses()", UnaryOperator.identity()))
+                .isEqualTo("true3");
     }
 
     @Test

@@ -7,6 +7,7 @@ import dev.weft.tests.differential.programs.Constructors;
 import dev.weft.tests.differential.programs.Copies;
 import dev.weft.tests.differential.programs.Escapes;
 import dev.weft.tests.differential.programs.Freight;
+import dev.weft.tests.differential.programs.GroovyCallers;
 import dev.weft.tests.differential.programs.Habits;
 import dev.weft.tests.differential.programs.Interrupts;
 import dev.weft.tests.differential.programs.KotlinLambdas;
@@ -59,6 +60,7 @@ public final class Rounds {
             Language.class,
             OwnThreads.class,
             KotlinLambdas.class,
+            GroovyCallers.class,
             Constructors.class,
             Subclasses.class,
             Escapes.class,

@@ -2,6 +2,7 @@ package dev.weft.tests.differential.programs;
 
 import dev.weft.Shared;
 import dev.weft.tests.differential.Run;
+import dev.weft.tests.harness.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -36,6 +37,10 @@ public final class KotlinLambdas {
             names.add("of " + this$0.legs.size() + " legs");
         }
 
+        private static void count$lambda$2(Plan this$0, List<String> names) {
+            addSize(this$0.legs, names);
+        }
+
         /** It is static, so that javac's own lambda does not enter the object. */
         private static Consumer<Integer> adder(Plan plan) {
             return leg -> add$lambda$0(10, plan, leg);
@@ -43,6 +48,15 @@ public final class KotlinLambdas {
 
         private static Consumer<List<String>> namer(Plan plan) {
             return names -> name$lambda$1(plan, names);
+        }
+
+        private static Consumer<List<String>> counter(Plan plan) {
+            return names -> count$lambda$2(plan, names);
+        }
+
+        synchronized List<Integer> byHelper(Carrier carrier) {
+            carrier.collect(counter(this));
+            return legs;
         }
 
         synchronized List<Integer> byTask() {
@@ -60,6 +74,10 @@ public final class KotlinLambdas {
         }
     }
 
+    private static void addSize(List<Integer> sizes, List<String> names) {
+        sizes.add(names.size());
+    }
+
     public static Object aTaskChangesItsObjectsList(Run run) {
         return run.get(Plan.class).byTask();
     }
@@ -70,5 +88,10 @@ public final class KotlinLambdas {
 
     public static Object aCallbackThatOnlyReadsItsObjectChangesItsArgument(Run run) {
         return run.get(Plan.class).names(run.get(Carrier.class));
+    }
+
+    @KnownBug("kotlin-callback")
+    public static Object oneWithAMutableArgumentChangesItsObjectsListByAHelper(Run run) {
+        return run.get(Plan.class).byHelper(run.get(Carrier.class, 1));
     }
 }

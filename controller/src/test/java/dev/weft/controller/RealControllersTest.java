@@ -28,6 +28,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -234,6 +235,39 @@ class RealControllersTest {
             CodeInjectionForTesting.remove(entriesArrive);
         }
         assertThat(awaitSettled().members().getFirst().draining()).isTrue();
+    }
+
+    /** Shows tools4/01. */
+    @Test
+    void aControllerThatDiesWhileItCatchesUpGetsItsVoteBackThoughTheLogNeverRests() {
+        int follower = (awaitSettled().leader() + 1) % 3;
+        stop(follower);
+        String entriesArrive = "RaftServerImpl.appendEntries";
+        CompletableFuture<String> doomed = new CompletableFuture<>();
+        CodeInjectionForTesting.put(entriesArrive, (seat, _, _) -> {
+            if (seat.toString().startsWith(follower + "-")
+                    && (doomed.complete(seat.toString()) || doomed.join().equals(seat.toString()))) {
+                throw new IllegalStateException("this seat takes no entries");
+            }
+            return false;
+        });
+        AtomicBoolean loaded = new AtomicBoolean(true);
+        CompletableFuture<Void> load = CompletableFuture.runAsync(() -> {
+            while (loaded.get()) {
+                admin.undrain("n1", LIMIT);
+            }
+        });
+        try {
+            start(follower);
+            await(doomed::isDone);
+            stop(follower);
+            start(follower);
+            await(() -> admin.status(LIMIT).controllers().get(follower).caughtUp());
+        } finally {
+            loaded.set(false);
+            CodeInjectionForTesting.remove(entriesArrive);
+        }
+        load.join();
     }
 
     /** Thread IDs are made of incarnations, and a backup may hold some. A tool repeats a command that gets no answer. */

@@ -177,6 +177,9 @@ final class RatisSeat {
             forgetWaits();
             return;
         }
+        if (changingVoters.get()) {
+            Staging.check(member);
+        }
         // A new leader is not ready until its own first entry commits.
         unreadyLooks = told.leads() ? 0 : unreadyLooks + 1;
         if (loopLooks.getAndIncrement() == 0) {

@@ -6,6 +6,7 @@ import dev.weft.loop.VirtualThreads;
 import dev.weft.thread.api.Threads;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.state.Death;
+import dev.weft.thread.state.Lifetime;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
 import java.util.function.Supplier;
@@ -87,9 +88,14 @@ final class CurrentSegment {
         return attached;
     }
 
+    /** Others may have taken a thread whose handle is out for failed, and its interrupts miss it. So it must hear of that first. */
     private static boolean isReborn(ThreadSegment segment, Death death) {
         try (var _ = segment.loop().lock()) {
-            if (segment.lifetime() == null || !segment.lifetime().ordinary || segment.isInside()) {
+            Lifetime lifetime = segment.lifetime();
+            if (lifetime == null
+                    || !lifetime.ordinary
+                    || segment.isInside()
+                    || (lifetime.isNamed() && !death.wasThrown())) {
                 death.forgetError();
                 return false;
             }

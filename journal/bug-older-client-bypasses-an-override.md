@@ -12,4 +12,11 @@ Find `connect/06`, by a model's test.
 
 **Cost.** None.
 
-**Open.** If the client's class does not declare `equals`, `hashCode` or `toString` and the owner's does, the handle answers by itself (`anOlderClientReachesTheOwnersToString`). A fix needs a call to the owner for each use of these on any handle, or an exchange of each class's overrides when a client joins. Neither was tried.
+**Open.** If the client's class does not declare `equals`, `hashCode` or `toString` and the owner's does, the handle answers by itself (`anOlderClientReachesTheOwnersToString`).
+
+**Tried.** The weaver gave each shared class a `toString` of its own, so that every handle asked the owner. The test then passed, but programs with one version broke: printing a handle made its object,
+so that `Weft.exists` became true, and printing one in a static initialiser was refused. It would also block, and could fail, in any log line. It was not kept.
+
+**What a fix needs.** The caller must know without a call which classes override these on the nodes. No node knows its shared classes before they are used, and an embedded client states no digest, so that
+takes a scan of the application at each start, and a new field in the controllers' stored profile of a member. Even then `equals` and `hashCode` could not follow a roll under a running client:
+its hash tables would lose the handles that are in them.

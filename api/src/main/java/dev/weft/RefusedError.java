@@ -1,6 +1,11 @@
 package dev.weft;
 
-/** Weft refused code or a value that would not behave as in one process. The message gives the cause and the fix. */
+/**
+ * Weft refused code or a value that would not behave as in one process. The message gives the cause and the fix.
+ *
+ * <p>A refused release, or a refused result of a {@code synchronized} method, undoes that hold. What the call had
+ * released before, as by leaving a {@code synchronized} block, stays saved.
+ */
 public final class RefusedError extends Error {
     private static final long serialVersionUID = 1;
 

@@ -12,4 +12,4 @@ The rest of find `history/05`. A model's test found it in the simulation; it has
 
 **Cost.** Three more messages to each node for each batch of such deaths.
 
-**Open: `lone-origin`.** If the origin reaches the controllers but no node, nobody hears until it is evicted. 15 seeds of 150 lose the write (`error_leaves_a_lone_origin`). The error would have to wait for a node's answer or for the eviction. That changes the time limit, and has not been tried.
+**Later.** The origin now picks its relays, and waits for one; see [lone-origin](bug-lone-origin.md).

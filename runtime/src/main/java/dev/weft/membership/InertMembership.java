@@ -40,5 +40,8 @@ public abstract class InertMembership implements Membership {
     public void report(long epoch, List<View.Stuck> stuck) {}
 
     @Override
+    public void condemn(List<Long> threads) {}
+
+    @Override
     public void place(byte[] report) {}
 }

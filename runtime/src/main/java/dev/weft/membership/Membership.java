@@ -42,6 +42,9 @@ public interface Membership {
      */
     void report(long epoch, List<View.Stuck> stuck);
 
+    /** Asks for these threads of this member's, by their numbers, to be {@linkplain View#condemned condemned}. The caller repeats it. */
+    void condemn(List<Long> threads);
+
     /** Gives the shard map a node's report. Each is applied once and in order, unless the incarnation ends first. */
     void place(byte[] report);
 

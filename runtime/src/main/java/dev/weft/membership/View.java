@@ -39,7 +39,7 @@ public interface View {
         return 0;
     }
 
-    /** Threads that an operator declared dead after {@link #stableEpoch}, with the reasons. */
+    /** Threads that an operator or their origin declared dead after {@link #stableEpoch}, with the reasons. */
     Map<ThreadId, String> condemned();
 
     /** Dead threads that a live member could not stop. Their monitors stay locked while they are listed. */

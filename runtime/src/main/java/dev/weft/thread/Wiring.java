@@ -272,6 +272,8 @@ final class Wiring implements Upcalls {
             case Message.Probe probe -> bodyWaits.follow(probe);
             case Dead dead -> fencing.told(from, dead);
             case Message.GivenUp news -> fencing.told(news);
+            case Message.Relay relay -> local.givenUp.relay(from, relay.end());
+            case Message.Relayed relayed -> local.givenUp.relayed(relayed.end());
             case Message.Reclaim reclaim -> fencing.asked(from, reclaim);
             case Message.Reclaimed reclaimed -> fencing.answered(reclaimed);
             case Stopped stopped -> fencing.confirmed(from, stopped);

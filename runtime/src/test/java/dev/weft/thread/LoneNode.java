@@ -76,6 +76,9 @@ final class LoneNode implements AutoCloseable {
     /** The epochs that the node has reported to the barrier. */
     final BlockingQueue<Long> reports = new LinkedBlockingQueue<>();
 
+    /** The numbers of the threads that it has asked the controllers to condemn. */
+    final BlockingQueue<List<?>> condemnRequests = new LinkedBlockingQueue<>();
+
     private final CompletableFuture<Throwable> bug = new CompletableFuture<>();
     private final CarrierLoop loop = CarrierLoop.start(bug::complete);
     private final BlockingQueue<Message> toPeer = new LinkedBlockingQueue<>();
@@ -84,6 +87,7 @@ final class LoneNode implements AutoCloseable {
     private long epoch = 10;
     private long stableUpTo = Long.MAX_VALUE;
     private boolean peerEvicted;
+    private Map<ThreadId, String> condemned = Map.of();
     private long written;
     private long lastSavable = Long.MAX_VALUE;
     private byte @Nullable [] stored;
@@ -94,7 +98,11 @@ final class LoneNode implements AutoCloseable {
 
     /** {@code nodes} is how many the view lists. */
     LoneNode(int nodes) {
-        View.Member someNode = fake(View.Member.class, (name, _) -> name.equals("isNode") ? (Object) true : PEER);
+        View.Member someNode = fake(View.Member.class, (name, _) -> switch (name) {
+            case "isNode" -> (Object) true;
+            case "machine" -> "another machine";
+            default -> PEER;
+        });
         ShardMap map = fake(ShardMap.class, (name, _) -> switch (name) {
             case "primary" -> (Object) primary;
             case "isRecovering" -> recovering;
@@ -108,7 +116,7 @@ final class LoneNode implements AutoCloseable {
             case "member" -> isEvicted(arguments[0]) ? null : fake(View.Member.class, (_, _) -> "a member");
             case "isFenced" -> isEvicted(arguments[0]) && stableUpTo >= epoch;
             case "describeGone" -> "evicted by the test";
-            case "condemned" -> Map.of();
+            case "condemned" -> condemned;
             case "stuck" -> List.of();
             case "members" -> Collections.nCopies(nodes, someNode);
             case "stableEpoch" -> Math.min(epoch, stableUpTo);
@@ -121,6 +129,7 @@ final class LoneNode implements AutoCloseable {
             case "view" -> view;
             case "leased", "leasedAt", "evictsInTime" -> leased;
             case "listen" -> listeners.add((Membership.Listener) arguments[0]);
+            case "condemn" -> condemnRequests.add((List<?>) arguments[0]);
             case "report" -> reports.add((Long) arguments[0]);
             default -> true;
         });
@@ -275,6 +284,14 @@ final class LoneNode implements AutoCloseable {
     void evictPeer() {
         try (var _ = loop.lock()) {
             peerEvicted = true;
+            openBarrier();
+        }
+    }
+
+    /** Leaves the barrier open. */
+    void condemn(ThreadId thread) {
+        try (var _ = loop.lock()) {
+            condemned = Map.of(thread, "by the test");
             openBarrier();
         }
     }

@@ -4,16 +4,21 @@ import static dev.weft.thread.LoneNode.PEER;
 import static dev.weft.thread.LoneNode.SELF;
 import static dev.weft.thread.LoneNode.ended;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.ThreadFailedError;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.message.Message;
 import dev.weft.thread.message.Message.Call;
 import dev.weft.thread.message.Message.GivenUp;
+import dev.weft.thread.message.Message.Relay;
+import dev.weft.thread.message.Message.Relayed;
 import dev.weft.thread.message.Message.Return;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.state.Outcome;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -67,7 +72,56 @@ class ToldDeadTest {
     void aRelaySendsTheNewsToANodeThatItHasNothingElseToSayTo() throws Exception {
         try (LoneNode node = new LoneNode(1)) {
             node.hear(new GivenUp(3, 0, new long[] {0, 7}));
-            assertThat(((GivenUp) node.next(GivenUp.class)).entries()).containsExactly(0, 7);
+            node.hear(new Relay(1));
+            assertThat(((GivenUp) node.next(GivenUp.class, Relayed.class)).entries())
+                    .containsExactly(0, 7);
+            assertThat(node.next(Relayed.class)).isEqualTo(new Relayed(1));
+        }
+    }
+
+    /** lone-origin */
+    @Test
+    void anOrdinaryThreadGetsItsErrorOnlyOnceARelayHasPassedTheNewsOn() throws Exception {
+        try (LoneNode node = new LoneNode(1)) {
+            node.handOver();
+            FutureTask<byte[]> call = new FutureTask<>(() -> node.threads.call(LoneNode.COUNTER, Reply.EMPTY));
+            Thread.ofPlatform().start(call);
+            node.kill(((Call) node.next(Call.class)).thread());
+            node.awaitTicks(6);
+            assertThat(call.isDone()).isFalse();
+
+            node.hear(new Relayed(((Relay) node.next(Relay.class)).end()));
+            assertThatThrownBy(call::get).hasCauseInstanceOf(ThreadFailedError.class);
+        }
+    }
+
+    /** lone-origin */
+    @Test
+    void withNoRelayAJoinerGetsTheErrorOnlyOnceTheViewHasIt() throws Exception {
+        try (LoneNode node = new LoneNode(1)) {
+            node.handOver();
+            Outcome failed = node.call();
+            node.next(Call.class);
+            node.kill(failed.thread());
+            assertThat(node.condemnRequests.take())
+                    .isEqualTo(List.of(failed.thread().number()));
+            node.awaitTicks(4);
+            assertThat(failed.isDone()).isFalse();
+
+            node.condemn(failed.thread());
+            assertThat(ended(failed).thrown()).isInstanceOf(ThreadFailedError.class);
+        }
+    }
+
+    @Test
+    void aCondemnedThreadsCallIsTurnedAway() throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            ThreadId condemned = new ThreadId(PEER, 1);
+            node.condemn(condemned);
+            node.hearCall(condemned, 0);
+            ThreadId living = new ThreadId(PEER, 2);
+            node.hearCall(living, 0);
+            assertThat(((Return) node.next(Return.class)).thread()).isEqualTo(living);
         }
     }
 
@@ -88,6 +142,23 @@ class ToldDeadTest {
             node.hear(new GivenUp(PEER, 0, new long[] {0, 1}));
             result.complete((byte) 0);
             assertThat(dead.join()).isTrue();
+        }
+    }
+
+    /** core4/08 */
+    @Test
+    void anOrdinaryThreadWhoseHandleIsOutHearsOfItsDeathBetweenCalls() {
+        try (LoneNode node = new LoneNode()) {
+            node.kill(node.threads.current());
+            node.threads.call(LoneNode.COUNTER, Reply.EMPTY); // nobody could know of that one
+
+            ThreadId named = node.threads.current();
+            node.threads.segment().markNamed();
+            node.kill(named);
+            assertThatThrownBy(() -> node.threads.call(LoneNode.COUNTER, Reply.EMPTY))
+                    .isInstanceOf(ThreadFailedError.class);
+            node.threads.call(LoneNode.COUNTER, Reply.EMPTY);
+            assertThat(node.threads.current()).isNotEqualTo(named);
         }
     }
 

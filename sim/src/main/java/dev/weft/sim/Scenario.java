@@ -22,6 +22,7 @@ enum Scenario {
     ORIGIN_CUT_OFF(5, Scripts::originCutOff),
     PERMIT_COMES_BACK(5, Scripts::permitComesBack),
     INTERRUPT_BEHIND_A_SAVE(5, Scripts::interruptBehindASave),
+    ERROR_LEAVES_AN_UNHEARD_ORIGIN(5, Scripts::errorLeavesAnUnheardOrigin),
     LAPSE_THEN_LOSS(5, Scripts::lapseThenLoss),
     BUSY_WITHOUT_EVICTIONS(5, Scripts::busyWithoutEvictions),
     FREEZES_IN_TURN(5, Scripts::freezesInTurn),

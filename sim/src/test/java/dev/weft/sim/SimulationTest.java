@@ -70,15 +70,21 @@ class SimulationTest {
         assertPasses(50, Scenario.ERROR_GOES_BY_THE_OUTSIDE);
     }
 
-    /** The open bug {@code lone-origin}. It is reported as skipped while it shows, and fails once it does not. */
+    /** lone-origin */
     @Test
     void norIfItsOriginReachesNoNode() throws InterruptedException {
-        assertThat(sweep(60, Scenario.ERROR_LEAVES_A_LONE_ORIGIN))
-                .as("if lone-origin is fixed, require these seeds to pass, and take its line from the README")
+        assertPasses(60, Scenario.ERROR_LEAVES_A_LONE_ORIGIN);
+    }
+
+    /** The open bug {@code unheard-origin}. It is reported as skipped while it shows, and fails once it does not. */
+    @Test
+    void norIfItReachesNoControllerEither() throws InterruptedException {
+        assertThat(sweep(150, Scenario.ERROR_LEAVES_AN_UNHEARD_ORIGIN))
+                .as("if unheard-origin is fixed, require these seeds to pass, and take its line from the README")
                 .filteredOn(result -> result.violation() != null)
                 .isNotEmpty()
                 .allMatch(result -> String.valueOf(result.violation()).contains("followed its error"));
-        Assumptions.abort("the known bug lone-origin shows");
+        Assumptions.abort("the known bug unheard-origin shows");
     }
 
     /** history/12 */

@@ -21,6 +21,7 @@ import dev.weft.membership.protocol.FromController;
 import dev.weft.membership.protocol.ToController;
 import dev.weft.membership.protocol.ViewDelta;
 import dev.weft.model.Address;
+import dev.weft.model.ThreadId;
 import dev.weft.net.Network;
 import dev.weft.wire.In;
 import java.util.List;
@@ -225,6 +226,11 @@ public final class ControllerCore {
             case ToController.Report report -> toLeader(new PeerMessage.Reported(from, report));
             case ToController.Complain complain -> toLeader(new PeerMessage.Complained(from, complain.peer()));
             case ToController.Place place -> submit(new Command.Place(from, place.before(), place.reports()));
+            case ToController.Condemn condemn -> {
+                for (long thread : condemn.threads()) {
+                    submit(new Command.Condemn(new ThreadId(from, thread), "its origin has given it up"));
+                }
+            }
             case ToController.Leave leave ->
                 submit(
                         leave.threadsAbroad() || member.profile().isNode()

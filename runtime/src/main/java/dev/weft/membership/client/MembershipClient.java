@@ -201,6 +201,11 @@ public final class MembershipClient implements Membership {
     }
 
     @Override
+    public void condemn(List<Long> threads) {
+        ask(requests -> requests.saySparingly(new ToController.Condemn(threads)));
+    }
+
+    @Override
     public void place(byte[] report) {
         ask(requests -> requests.place(report));
     }

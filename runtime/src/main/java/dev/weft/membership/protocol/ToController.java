@@ -26,6 +26,7 @@ public sealed interface ToController extends Writable {
             case 9 -> new Place(in.varint(), Encodings.list(in, In::bytes));
             case 10 -> new Leave(in.bool());
             case 11 -> new Ask(Ask.Verb.of(in.u8()), in.string(), in.string());
+            case 12 -> new Condemn(Encodings.numbers(in));
             default -> throw new IllegalArgumentException("malformed input: message type " + tag);
         };
     }
@@ -108,6 +109,14 @@ public sealed interface ToController extends Writable {
         @Override
         public void write(Out out) {
             Encodings.tag(out, 6).varint(peer);
+        }
+    }
+
+    /** See {@link Membership#condemn}. */
+    record Condemn(List<Long> threads) implements ToController {
+        @Override
+        public void write(Out out) {
+            Encodings.numbers(Encodings.tag(out, 12), threads);
         }
     }
 

@@ -1,6 +1,7 @@
 package dev.weft.thread.base;
 
 import dev.weft.link.Links;
+import dev.weft.membership.Timing;
 import dev.weft.membership.View;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.message.Message;
@@ -8,6 +9,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,11 +23,22 @@ import java.util.TreeMap;
  *
  * <p>So each origin lists such threads until they are fenced, and sends the list to every node. Each member also sends
  * what it knows of all lists ahead of its other messages, as it does its view. Whatever follows from the error thus finds
- * the news there before it, by whichever route in the cluster it comes. The error may also go by the outside, to a writer on a
- * node that the origin cannot reach. So a few nodes send each list to every node again. Guarded by the loop lock.
+ * the news there before it, by whichever route in the cluster it comes.
+ *
+ * <p>The error may also go by the outside, to a writer on a node that the origin cannot reach. So the origin asks a few
+ * nodes, its <em>relays</em>, to send the list to every node again, and keeps the error back until one has. If it reaches
+ * none, the controllers put the death in the view instead. Only an origin that does not reach them either gives the error
+ * unheard, to keep the 5 s. Guarded by the loop lock.
  */
 public final class GivenUpThreads {
     private static final int RELAYS = 3;
+    private static final int CONDEMNED_AT_ONCE = 1_024;
+
+    /** What the time limit leaves of the 5 s, less a tick at each end and the grace. */
+    private static final long SPARE_NANOS = 400 * Limits.MILLI;
+
+    /** This much is left of the lease of a member whose last renewal was answered. */
+    private static final long FRESH_LEASE_NANOS = Timing.LEASE - Timing.RENEW - Limits.TICK_NANOS;
 
     /** One origin's list, as far as this member knows it. */
     private static final class Roll {
@@ -47,6 +60,14 @@ public final class GivenUpThreads {
     private long changes;
     private boolean broadcastIsDue;
 
+    /** For each relay, the first place of this member's own list that it has not been asked for. */
+    private final Long2LongOpenHashMap askedUpTo = new Long2LongOpenHashMap();
+
+    /** The entries of that list that neither a relay nor the view has passed on. */
+    private final NavigableMap<Long, Long> untold = new TreeMap<>();
+
+    private boolean retryIsDue;
+
     GivenUpThreads(LocalMember local) {
         this.local = local;
     }
@@ -59,20 +80,21 @@ public final class GivenUpThreads {
     /** For the thread's origin, before anybody has its error. */
     public void add(ThreadId thread) {
         Roll own = rolls.computeIfAbsent(local.self, _ -> new Roll());
-        if (put(own, own.end, thread.number())) {
-            broadcastSoon();
+        if (!put(own, own.end, thread.number())) {
+            return;
         }
-    }
-
-    private void broadcastSoon() {
+        untold.put(own.end - 1, thread.number());
         if (!broadcastIsDue) {
             broadcastIsDue = true;
-            local.loop.atBatchEnd(this::broadcast);
+            local.loop.atBatchEnd(() -> {
+                broadcastIsDue = false;
+                broadcast();
+                askRelays(own, RELAYS);
+            });
         }
     }
 
     private void broadcast() {
-        broadcastIsDue = false;
         for (View.Member member : local.view().members()) {
             if (member.isNode()) {
                 tell(member.incarnation(), Links.Lane.URGENT);
@@ -86,6 +108,7 @@ public final class GivenUpThreads {
         Long place = own == null ? null : own.placeOf.remove(thread.number());
         if (own != null && place != null) {
             own.threadAt.remove(place);
+            untold.remove(place);
             raiseFloor(own, own.threadAt.isEmpty() ? own.end : own.threadAt.firstKey());
         }
     }
@@ -103,23 +126,85 @@ public final class GivenUpThreads {
                 }
             }
         }
-        if (!threads.isEmpty() && relaysFor(news.origin())) {
-            broadcastSoon();
-        }
         return threads;
     }
 
-    private boolean relaysFor(long origin) {
-        long rank = rank(local.self, origin);
-        long ahead = local.view().members().stream()
-                .filter(member -> member.isNode() && member.incarnation() != origin)
-                .filter(node -> rank(node.incarnation(), origin) < rank)
-                .count();
-        return local.hasShards() && ahead < RELAYS;
+    /** Whether this is the origin of the thread, which died at that time, and must not tell of its failure yet. */
+    public boolean isUntold(ThreadId thread, long diedNanos) {
+        if (local.expelled() != null || !untold.containsKey(ownPlace(thread))) {
+            return false;
+        }
+        long now = local.loop.nanoTime();
+        return now - diedNanos < SPARE_NANOS || local.membership.leasedAt(now + FRESH_LEASE_NANOS);
     }
 
-    private static long rank(long node, long origin) {
-        return HashCommon.mix(node ^ HashCommon.mix(origin));
+    /** -1 if this member's own list lacks the thread. */
+    private long ownPlace(ThreadId thread) {
+        Roll own = thread.origin() == local.self ? rolls.get(local.self) : null;
+        return own == null ? -1 : own.placeOf.getOrDefault(thread.number(), -1L);
+    }
+
+    /** Asks that many. While none answers, it asks more at each tick, and after two ticks the controllers as well. */
+    private void askRelays(Roll own, int count) {
+        long end = own.end;
+        List<Long> relays = relays();
+        if (relays.isEmpty()) {
+            relayed(end);
+            return;
+        }
+        for (long relay : relays.subList(0, Math.min(count, relays.size()))) {
+            if (askedUpTo.put(relay, end) < end) {
+                local.send(relay, Links.Lane.URGENT, new Message.Relay(end));
+            }
+        }
+        if (count > 2 * RELAYS) {
+            local.membership.condemn(
+                    untold.values().stream().limit(CONDEMNED_AT_ONCE).toList());
+        }
+        if (!retryIsDue) {
+            retryIsDue = true;
+            local.loop.schedule(Limits.TICK_NANOS, () -> {
+                retryIsDue = false;
+                if (!untold.isEmpty() && local.expelled() == null) {
+                    askRelays(own, untold.firstKey() < end ? count + RELAYS : RELAYS);
+                }
+            });
+        }
+    }
+
+    /** In the order of asking. Nodes on this machine may share its fault, so they count only if there are no others. */
+    private List<Long> relays() {
+        View.Member self = local.view().member(local.self);
+        List<View.Member> nodes = local.view().members().stream()
+                .filter(member -> member.isNode() && member.incarnation() != local.self)
+                .toList();
+        List<View.Member> elsewhere = nodes.stream()
+                .filter(node -> self == null || !node.machine().equals(self.machine()))
+                .toList();
+        return (elsewhere.isEmpty() ? nodes : elsewhere)
+                .stream()
+                        .map(View.Member::incarnation)
+                        .sorted(Comparator.comparingLong(node -> HashCommon.mix(node ^ HashCommon.mix(local.self))))
+                        .toList();
+    }
+
+    /** On a relay, which has had the origin's list up to that place. */
+    public void relay(long origin, long end) {
+        broadcast();
+        local.send(origin, Links.Lane.URGENT, new Message.Relayed(end));
+    }
+
+    /** On the origin. */
+    public void relayed(long end) {
+        if (!untold.headMap(end).isEmpty()) {
+            untold.headMap(end).clear();
+            local.wakeStalled();
+        }
+    }
+
+    /** The view has the thread's death, so the controllers have sent that to every member. */
+    public void condemned(ThreadId thread) {
+        untold.remove(ownPlace(thread));
     }
 
     private boolean put(Roll roll, long place, long thread) {
@@ -144,6 +229,7 @@ public final class GivenUpThreads {
     /** The view speaks for an origin that is gone. */
     public void forgetGone() {
         rolls.keySet().removeIf(local::isGone);
+        askedUpTo.keySet().removeIf((long relay) -> local.isGone(relay));
         toldAt.keySet().removeIf((long route) -> local.isGone(route >> 1));
         rolls.values().forEach(roll -> roll.sentUpTo.keySet().retainAll(toldAt.keySet()));
     }

@@ -49,7 +49,8 @@ public final class Arrivals {
         ThreadSegment known = segments.get(call.thread());
         if ((known != null && known.death() != null)
                 || heads.hasLostMember(call.callChain())
-                || local.givenUp.has(call.thread())) {
+                || local.givenUp.has(call.thread())
+                || local.view().condemned().containsKey(call.thread())) {
             return; // the caller will hear of the same death or eviction
         }
         ThreadSegment segment = known != null ? known : segments.create(call.thread(), call.callChain());

@@ -10,6 +10,7 @@ import dev.weft.thread.deadline.Deadlines;
 import dev.weft.thread.head.Outcall;
 import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
+import dev.weft.thread.state.Death;
 import dev.weft.thread.state.TaskGroup;
 import dev.weft.thread.state.ThreadSegment;
 import java.util.Objects;
@@ -226,11 +227,22 @@ public final class Calls {
         }
     }
 
+    /** A step for a thread that leaves a call unanswered. Its head may live on, so the nodes must hear first. */
+    private boolean mayHearOfDeath(ThreadSegment segment) {
+        Death death = segment.death();
+        if (death != null && local.givenUp.isUntold(segment.id, death.atNanos)) {
+            local.retryLater(segment);
+            return false;
+        }
+        return true;
+    }
+
     /** The wait for its saves is part of the operation, and counts towards its {@linkplain Deadlines deadline}. */
     private void end(Outgoing call) {
         ThreadSegment segment = call.segment;
         try {
             if (call.away != null) {
+                segment.block(() -> mayHearOfDeath(segment));
                 try (var _ = local.loop.lock()) {
                     unstack(call, false);
                 }

@@ -219,7 +219,8 @@ final class DeadThreads {
 
         // A started thread that goes on outside all shared calls stays watched, so that its polls can end it.
         boolean runs = inside || ThreadSegments.runs(segment);
-        if (segment.lifetime() != null && (!runs || graceIsOver)) {
+        boolean mustWait = inside && local.givenUp.isUntold(segment.id, thread.death.atNanos);
+        if (segment.lifetime() != null && (!runs || graceIsOver) && !mustWait) {
             origin.failed(segment);
         }
         if (runs) {

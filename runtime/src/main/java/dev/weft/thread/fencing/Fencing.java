@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Declares threads dead, so that they are stopped and their monitors are freed once no part of them can run (P6, P7).
  *
- * <p>A thread dies on this member when a member of its call chain or a callee is evicted, an operator condemns it,
+ * <p>A thread dies on this member when a member of its call chain or a callee is evicted, the view condemns it,
  * another member says {@link Dead}, or this member gives up on it. The origin is told, and so are the later members of
  * its chain. From then on it is a {@link DeadThread}, which {@link DeadThreads} follows up.
  */
@@ -210,6 +210,7 @@ public final class Fencing implements TerminationEcho.Cluster {
 
     public void viewChanged(View view) {
         view.condemned().forEach((thread, reason) -> {
+            local.givenUp.condemned(thread);
             ThreadSegment segment = segments.get(thread);
             if (segment != null) {
                 kill(segment, reason, false);

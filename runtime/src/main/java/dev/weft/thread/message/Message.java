@@ -52,6 +52,8 @@ public sealed interface Message extends Writable {
             case 70 -> new GivenUp(in.varint(), in.varint(), Baggage.readNumbers(in));
             case 71 -> new Reclaim(ThreadId.read(in), in.i64(), in.string());
             case 72 -> new Reclaimed(ThreadId.read(in), in.i64(), in.bool());
+            case 73 -> new Relay(in.varint());
+            case 74 -> new Relayed(in.varint());
             case 60 -> new Piece(ThreadId.read(in), in.bool(), in.bytes());
             case 61 -> new PieceTaken();
             default -> throw new IllegalArgumentException("unknown thread message " + tag);
@@ -290,6 +292,22 @@ public sealed interface Message extends Writable {
         @Override
         public void write(Out out) {
             Baggage.writeNumbers(out.u8(70).varint(origin).varint(floor), entries);
+        }
+    }
+
+    /** Asks a node to send the sender's {@link GivenUp} list, which has gone ahead, to every node. */
+    record Relay(long end) implements Message {
+        @Override
+        public void write(Out out) {
+            out.u8(73).varint(end);
+        }
+    }
+
+    /** The entries before that place have been sent to every node. */
+    record Relayed(long end) implements Message {
+        @Override
+        public void write(Out out) {
+            out.u8(74).varint(end);
         }
     }
 

@@ -218,6 +218,19 @@ public final class Scripts {
         tellAnotherClient(true);
     }
 
+    /** The same, and shortly before the call's time limit the client loses the controllers too. */
+    public void errorLeavesAnUnheardOrigin() {
+        MemberHost origin = cluster.clients.getFirst();
+        tellAnotherClient(true);
+        faults.after(
+                23_500 * MILLI,
+                () -> faults.strike(
+                        Fault.ISOLATE,
+                        List.of(origin),
+                        5 * SECOND,
+                        () -> cluster.wires.cut((from, to) -> from != to && (from == origin || to == origin))));
+    }
+
     private void tellAnotherClient(boolean reachesNoNode) {
         Ref target = workload.hotObject();
         MemberHost origin = cluster.clients.getFirst();

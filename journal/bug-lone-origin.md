@@ -1,0 +1,28 @@
+# An origin that reached no node told of a failure before the nodes knew
+
+Known issue `lone-origin`. A model's test found it in the simulation; it has not been shown on real processes.
+
+**How it showed.** A client reached the controllers but no node. The time limit gave its error before it was evicted. It told another client, which wrote, and the failed call overwrote that, in 15 seeds of 150.
+
+**Cause.** The origin gave the error as it sent the news, and did not wait to see whether that got anywhere.
+
+**Fix.** The thread dies at once, but neither its own code nor a joiner hears of it (`GivenUpThreads.isUntold`) until a node on another machine answers that it has sent the news to every node.
+After 0.2 s the origin also asks the controllers to condemn the thread, and the view that says so counts as well. Calls of a condemned thread are turned away.
+
+**Test.** The scenario `error_leaves_a_lone_origin`, with no loss in 300 seeds, and `ToldDeadTest`.
+
+**Cost.** Such an error comes a round trip later; 0.2 s and a barrier later if no relay answers; up to 0.7 s later if the controllers do not either.
+If they grant leases but cannot write their log, and no node answers, it waits for one of them, past the 5 s. There are three new messages, and no stored format changes.
+
+**Tried first.**
+
+| the error waits for | random seeds in which it was later than 5 s |
+| --- | --- |
+| a relay, or the origin's expulsion | 12 of 3,000 |
+| a relay, but only while the controllers answer | 5 of 4,000. Paused relays look the same as a cut |
+| a relay or the view, while the controllers answer | 2 of 6,000. Both are late without the change too, and are counted in each row |
+
+**Open: `unheard-origin`.** The origin is cut off from the controllers too, just before a call's time limit. Its error can then come up to 3 s before its eviction. The scenario `error_leaves_an_unheard_origin` loses the write.
+An origin that can tell nobody must break the 5 s or risk that write: the nodes cannot tell its silence from a short pause, and it cannot tell theirs from a power cut.
+The first row above keeps the write and breaks P6 in plain overlapping faults, where no head is left to write. It was not kept.
+Nobody waits for each node's own answer either, since one paused node would then make every error late. So a node that neither the origin nor its relays reach hears late too.

@@ -7,6 +7,7 @@ import dev.weft.model.ThreadId;
 import dev.weft.objects.shared.Identity;
 import dev.weft.objects.shared.IdentityMap;
 import dev.weft.objects.shared.SharedType;
+import dev.weft.thread.state.Snapshots;
 import dev.weft.values.Values;
 import dev.weft.values.codec.KeyUse;
 import dev.weft.values.graph.ObjectTable;
@@ -130,5 +131,10 @@ final class Catalog implements Values.References {
     @Override
     public IdentityHashMap<Object, Object> identityMap() {
         return new IdentityMap<>();
+    }
+
+    @Override
+    public boolean partsMayBeLocked() {
+        return Snapshots.isBesidePrivateLocks();
     }
 }

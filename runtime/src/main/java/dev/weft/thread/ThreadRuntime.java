@@ -24,6 +24,7 @@ import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.Outcome;
 import dev.weft.thread.state.RemoteHold;
 import dev.weft.thread.state.ResidentObject;
+import dev.weft.thread.state.Snapshots;
 import dev.weft.thread.state.TaskGroup;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.timers.WakeUpKey;
@@ -328,8 +329,11 @@ public final class ThreadRuntime implements Threads {
         ThreadSegment segment = segments.get();
         if (segment != null && segment.frame() != null) {
             segment.frame().endPrivateWait();
+            Snapshots.notePrivateLock(segment.frame());
         }
-        if (segment != null && segment.death() == null) {
+        // An initialiser's locks guard none of the call's changes, and its save would wait for threads that wait for
+        // the class.
+        if (segment != null && segment.death() == null && !ClassInits.isRunning(Thread.currentThread())) {
             try {
                 CallParts.of(segment).unlocked().checkpoint(segment);
                 segment.resume();

@@ -16,19 +16,30 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Saves that come while the JDK has called the application back from inside a container. */
+/** Saves that come while the JDK has called the application back from inside a container, or runs a static initialiser. */
 @OnCluster
 class MidwayTest {
     private static final int JOBS = 64;
@@ -218,5 +229,237 @@ class MidwayTest {
         }
         Faults.kill(desk.node());
         assertThat(retrying(desk::show)).isEqualTo("4[[1, 2, 3]]");
+    }
+
+    @Shared
+    static class Tariff {
+        private final Map<String, Integer> hashed = new ConcurrentHashMap<>(Map.of("a", 1, "b", 2));
+        private final Map<String, Integer> sorted = new ConcurrentSkipListMap<>(hashed);
+        private final List<Integer> listed = new CopyOnWriteArrayList<>(List.of(1, 2));
+        private int surcharge;
+
+        synchronized int raise(Box pause) {
+            stay(pause);
+            return ++surcharge;
+        }
+
+        synchronized int surcharge() {
+            return surcharge;
+        }
+
+        Void reprice(int way, Box begun) {
+            UnaryOperator<Integer> raised = price -> {
+                begun.add(1);
+                return price + surcharge();
+            };
+            switch (way) {
+                case 0 -> hashed.replaceAll((_, price) -> raised.apply(price));
+                case 1 -> sorted.replaceAll((_, price) -> raised.apply(price));
+                default -> listed.replaceAll(raised);
+            }
+            return null;
+        }
+
+        String show(int way) {
+            return List.of(hashed.values(), sorted.values(), listed).get(way).toString();
+        }
+    }
+
+    /** core4/06 */
+    @Test
+    void aReplaceAllOfAConcurrentContainerMayWaitForTheMonitor() throws Exception {
+        for (int way : IntStream.range(0, 3).toArray()) {
+            Tariff tariff = Weft.get(Tariff.class, tag + way);
+            Box pause = Box.fresh();
+            Box begun = Box.fresh();
+            LogicalThread<Integer> holder = Weft.start(() -> tariff.raise(pause));
+            pause.awaitCount(1);
+            LogicalThread<Void> repricer = Weft.start(() -> tariff.reprice(way, begun));
+            begun.awaitCount(1);
+            pause.add(1);
+            assertThat(holder.join(EVENTUALLY)).isOne();
+            repricer.join(EVENTUALLY);
+            assertThat(tariff.show(way)).isEqualTo("[2, 3]");
+        }
+    }
+
+    static final class Progress {
+        static final CountDownLatch QUOTING = new CountDownLatch(2);
+        static final CountDownLatch CHARGING = new CountDownLatch(2);
+        static volatile boolean booking;
+
+        private Progress() {}
+    }
+
+    /** Its initialiser runs until a release has begun, and a while longer. */
+    static final class Roads {
+        static final Map<Integer, Integer> LENGTHS = new HashMap<>();
+
+        static {
+            while (!Progress.booking) {
+                LockSupport.parkNanos(1_000_000);
+            }
+            for (int road = 0; road < 100; road++) {
+                LENGTHS.put(road, road * 2);
+                LockSupport.parkNanos(1_000_000);
+            }
+        }
+
+        private Roads() {}
+    }
+
+    @Shared
+    static class Planner {
+        private int bookings;
+
+        int quote(int road) {
+            Progress.QUOTING.countDown();
+            return Roads.LENGTHS.get(road);
+        }
+
+        synchronized int book() throws InterruptedException {
+            Progress.QUOTING.await();
+            Thread.sleep(100);
+            Progress.booking = true;
+            return ++bookings;
+        }
+    }
+
+    /** core4/07. The JVM holds one caller back until the other has run the initialiser, and reports it as running. */
+    @Test
+    void aSaveLetsAStaticInitialiserEndThatAnotherCallWaitsFor() throws Exception {
+        Planner planner = Weft.get(Planner.class, tag);
+        LogicalThread<Integer> booker = Weft.start(planner::book);
+        LogicalThread<Integer> first = Weft.start(() -> planner.quote(4));
+        LogicalThread<Integer> second = Weft.start(() -> planner.quote(9));
+        assertThat(booker.join(EVENTUALLY)).isOne();
+        assertThat(List.of(first.join(EVENTUALLY), second.join(EVENTUALLY))).containsExactly(8, 18);
+    }
+
+    static final class Tolls {
+        static final int RATE;
+
+        static {
+            while (Progress.CHARGING.getCount() > 0) {
+                LockSupport.parkNanos(1_000_000);
+            }
+            LockSupport.parkNanos(100_000_000);
+            synchronized (Tolls.class) {
+                RATE = 2;
+            }
+        }
+
+        private Tolls() {}
+    }
+
+    @Shared
+    static class Booth {
+        private final AtomicInteger charges = new AtomicInteger();
+
+        int charge() {
+            charges.incrementAndGet();
+            Progress.CHARGING.countDown();
+            return Tolls.RATE;
+        }
+    }
+
+    /** core4/07 */
+    @Test
+    void aStaticInitialiserThatLeavesALockSavesNothing() throws Exception {
+        Booth booth = Weft.get(Booth.class, tag);
+        List<LogicalThread<Integer>> callers = List.of(Weft.start(booth::charge), Weft.start(booth::charge));
+        for (LogicalThread<Integer> caller : callers) {
+            assertThat(caller.join(EVENTUALLY)).isEqualTo(2);
+        }
+    }
+
+    static class Truck {
+        private final int id;
+
+        Truck(int id) {
+            this.id = id;
+        }
+
+        synchronized void park(Box pause) {
+            stay(pause);
+        }
+
+        @Override
+        public synchronized int hashCode() {
+            return id;
+        }
+
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof Truck truck && truck.id == id;
+        }
+    }
+
+    @SuppressWarnings("UnusedVariable")
+    static final class MovingTruck extends Truck {
+        int miles;
+
+        MovingTruck(int id) {
+            super(id);
+        }
+    }
+
+    @SuppressWarnings("UnusedVariable")
+    static final class CachingTruck extends Truck {
+        transient String route;
+
+        CachingTruck(int id) {
+            super(id);
+        }
+    }
+
+    @Shared
+    static class Fleet {
+        private final Set<Truck> trucks = ConcurrentHashMap.newKeySet();
+        private int bookings;
+
+        synchronized void add(Truck truck) {
+            trucks.add(truck);
+        }
+
+        synchronized int book() {
+            return ++bookings;
+        }
+
+        Void parkFirst(Box pause) {
+            trucks.iterator().next().park(pause);
+            return null;
+        }
+
+        String node() {
+            return Weft.nodeName();
+        }
+    }
+
+    /** core4/10. In the second round the keys have been hashed only by a load. */
+    @Test
+    void aSaveDoesNotWaitForTheMonitorOfAKey() throws Exception {
+        List<IntFunction<Truck>> kinds = List.of(MovingTruck::new, CachingTruck::new);
+        for (int kind = 0; kind < kinds.size(); kind++) {
+            Fleet fleet = Weft.get(Fleet.class, tag + kind);
+            fleet.add(kinds.get(kind).apply(0));
+            fleet.add(kinds.get(kind).apply(1));
+        }
+        for (int round = 0; round < 2; round++) {
+            if (round == 1) {
+                Faults.kill(Weft.get(Fleet.class, tag + 0).node());
+            }
+            for (int kind = 0; kind < kinds.size(); kind++) {
+                Fleet fleet = Weft.get(Fleet.class, tag + kind);
+                Box pause = Box.fresh();
+                retrying(fleet::node);
+                retrying(() -> pause.add(0));
+                LogicalThread<Void> parker = Weft.start(() -> fleet.parkFirst(pause));
+                pause.awaitCount(1);
+                assertThat(Weft.start(fleet::book).join(EVENTUALLY)).isEqualTo(1 + round);
+                pause.add(1);
+                parker.join(EVENTUALLY);
+            }
+        }
     }
 }

@@ -1,5 +1,6 @@
 package dev.weft.thread.state;
 
+import dev.weft.thread.jvm.ClassInits;
 import java.util.Objects;
 
 /**
@@ -51,8 +52,13 @@ final class Activity {
 
     static boolean mustKeepOut(ThreadSegment segment) {
         ResidentObject resident = segment.activeIn;
-        ThreadSegment freezer = resident == null ? null : resident.frozenBy;
-        return freezer != null && freezer != segment;
+        if (resident == null) {
+            return false;
+        }
+        ThreadSegment freezer = resident.frozenBy;
+        return freezer != null
+                && freezer != segment
+                && !(resident.sparesInitialisers && ClassInits.isRunning(Objects.requireNonNull(segment.thread)));
     }
 
     static boolean keepOut(ThreadSegment segment) {

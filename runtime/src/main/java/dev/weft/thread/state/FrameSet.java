@@ -170,6 +170,14 @@ public final class FrameSet {
         return some;
     }
 
+    boolean anyBeside(ThreadSegment segment) {
+        Frame frame = first;
+        while (frame != null && frame.segment == segment) {
+            frame = frame.next;
+        }
+        return frame != null;
+    }
+
     /** A copy. */
     public List<Frame> all() {
         List<Frame> all = new ArrayList<>();

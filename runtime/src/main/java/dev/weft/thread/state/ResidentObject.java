@@ -147,6 +147,12 @@ public final class ResidentObject extends Monitor {
     /** While set, no other thread runs in the object. */
     volatile @Nullable ThreadSegment frozenBy;
 
+    /** While set, a thread that is in a static initialiser runs on. The saver has not begun to look. */
+    volatile boolean sparesInitialisers;
+
+    /** Whether code in the object has left a private lock. Entering a plain object's method is not reported. */
+    volatile boolean usesPrivateLocks;
+
     /** The threads that the saver has armed in the {@link WriteBarrier}. */
     @Nullable
     List<Thread> stopping;

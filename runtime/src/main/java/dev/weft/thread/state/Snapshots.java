@@ -2,11 +2,13 @@ package dev.weft.thread.state;
 
 import dev.weft.loop.Attention;
 import dev.weft.thread.base.Limits;
+import dev.weft.thread.jvm.ClassInits;
 import dev.weft.thread.jvm.WriteBarrier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets one thread, the saver, read or restore an object's state while no other thread changes it.
@@ -38,7 +40,22 @@ public final class Snapshots {
                             .matches(
                                     "java\\.(math\\.|util\\.(regex\\.|zip\\.|DualPivotQuicksort)).*|(com\\.)?sun\\.(security|crypto).*"));
 
+    /** The outermost object that this thread has frozen while others may have private locks in it. */
+    private static final ThreadLocal<@Nullable ResidentObject> BESIDE_LOCKS = new ThreadLocal<>();
+
     private Snapshots() {}
+
+    /** Code in the frame is about to leave a private lock. */
+    public static void notePrivateLock(Frame frame) {
+        if (!frame.resident.usesPrivateLocks) {
+            frame.resident.usesPrivateLocks = true;
+        }
+    }
+
+    /** Whether the calling thread is a saver that would wait for ever if it asked for a private lock that is held. */
+    public static boolean isBesidePrivateLocks() {
+        return BESIDE_LOCKS.get() != null;
+    }
 
     /** A step: done once the segment is the object's saver. */
     public static boolean claim(ThreadSegment segment, ResidentObject resident) {
@@ -76,6 +93,13 @@ public final class Snapshots {
         if (first != null && (first != saver || saver.nextActive != null)) {
             stopOthers(saver, resident, harmless);
         }
+        if (resident.usesPrivateLocks && !isBesidePrivateLocks()) {
+            try (var _ = saver.loop().lock()) {
+                if (resident.frames.anyBeside(saver) || resident.isPinnedBeside(saver, Frame.ALL_FIELDS)) {
+                    BESIDE_LOCKS.set(resident);
+                }
+            }
+        }
     }
 
     private static void stopOthers(
@@ -96,15 +120,35 @@ public final class Snapshots {
             threads.forEach(WriteBarrier::arm);
             Attention.raise();
         }
-        for (int i = 0; i < others.size(); i++) {
-            for (int tries = 0; isRunning(others.get(i), threads.get(i), resident); tries++) {
-                if (tries < YIELDS) {
-                    Thread.yield();
-                } else if (harmless.test(threads.get(i).getStackTrace())) {
-                    break;
-                } else {
-                    saver.pause(Limits.MILLI);
+        do {
+            resident.sparesInitialisers = false;
+            for (int i = 0; i < others.size(); i++) {
+                awaitStop(saver, resident, others.get(i), threads.get(i), threads, harmless);
+            }
+        } while (resident.sparesInitialisers);
+    }
+
+    /**
+     * A thread that waits for a class counts as runnable, and the thread that initialises the class may have been stopped. So
+     * that one is let go, and afterwards all must be seen to stop again.
+     */
+    private static void awaitStop(
+            ThreadSegment saver,
+            ResidentObject resident,
+            ThreadSegment other,
+            Thread thread,
+            List<Thread> threads,
+            Predicate<StackTraceElement[]> harmless) {
+        for (int tries = 0; isRunning(other, thread, resident); tries++) {
+            if (tries < YIELDS) {
+                Thread.yield();
+            } else if (harmless.test(thread.getStackTrace())) {
+                return;
+            } else {
+                if (threads.stream().anyMatch(each -> !each.equals(thread) && ClassInits.isRunning(each))) {
+                    resident.sparesInitialisers = true;
                 }
+                saver.pause(Limits.MILLI);
             }
         }
     }
@@ -130,6 +174,7 @@ public final class Snapshots {
 
     public static void thaw(ResidentObject resident) {
         resident.frozenBy = null;
+        resident.sparesInitialisers = false;
         List<Thread> stopped = resident.stopping;
         if (stopped != null) {
             resident.stopping = null;
@@ -142,6 +187,9 @@ public final class Snapshots {
     public static void finish(ResidentObject resident) {
         ThreadSegment saver = Objects.requireNonNull(resident.saver);
         thaw(resident);
+        if (resident.usesPrivateLocks && BESIDE_LOCKS.get() == resident) {
+            BESIDE_LOCKS.remove();
+        }
         try (var _ = saver.loop().lock()) {
             countIfElsewhere(saver, resident, -1);
             saver.snapshots--;

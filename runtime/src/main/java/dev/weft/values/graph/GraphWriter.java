@@ -185,6 +185,9 @@ final class GraphWriter implements WriteContext {
             walk();
             unrepeatableIf((keys != null && !keys.isEmpty()) || carried != null);
             if (keys != null) {
+                if (codecs.partsMayBeLocked()) {
+                    keys.spareOriginals();
+                }
                 keys.run(graphs, "cannot save " + body.getClass().getName(), () -> orderCheck(start));
             }
             if (carried != null) {
@@ -464,7 +467,9 @@ final class GraphWriter implements WriteContext {
         }
         if (mutable < parts.length) {
             unrepeatableIf(true);
-            DistinctKeys.require(parts, first, stride);
+            if (!codecs.partsMayBeLocked()) {
+                DistinctKeys.require(parts, first, stride);
+            }
         }
     }
 

@@ -96,6 +96,12 @@ final class KeyCheck {
                         || HAS_EQUALS.get(key.getClass()));
     }
 
+    /** Has {@link #run} compare only copies, whose locks are free. */
+    void spareOriginals() {
+        ordered.addAll(doubtful.values());
+        doubtful.clear();
+    }
+
     boolean isEmpty() {
         return doubtful.isEmpty() && ordered.isEmpty();
     }

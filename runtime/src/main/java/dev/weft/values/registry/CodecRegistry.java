@@ -232,4 +232,9 @@ public final class CodecRegistry {
             throw new IllegalStateException("the chosen codec reads");
         }
     }
+
+    /** If so, no check may run the application's code on the live parts. A load keeps every key without those checks. */
+    public boolean partsMayBeLocked() {
+        return references.partsMayBeLocked();
+    }
 }

@@ -20,4 +20,9 @@ public interface SharedReferences {
     default IdentityHashMap<Object, Object> identityMap() {
         return new IdentityHashMap<>();
     }
+
+    /** Whether a thread that cannot go on until this save ends may have the lock of one of the state's parts. */
+    default boolean partsMayBeLocked() {
+        return false;
+    }
 }

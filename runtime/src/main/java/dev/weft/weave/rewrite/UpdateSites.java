@@ -22,7 +22,7 @@ final class UpdateSites {
             Pattern.compile("java/util/.*(Collection|List|Set|Map|Queue|Deque|View|Vector|Stack|Hashtable|Properties)");
     private static final Pattern CALLS_BACK = Pattern.compile("Ljava/util/(function/\\w+|Comparator|Collection|Map);");
     private static final Set<String> OF_MAPS = Names.words("compute computeIfAbsent computeIfPresent merge");
-    private static final Set<String> SWEEPS = Names.words("removeIf removeAll retainAll");
+    private static final Set<String> SWEEPS = Names.words("removeIf removeAll retainAll replaceAll");
 
     private static final String HELPING = "helping";
     private static final Set<String> MAY_HELP = Names.words("""

@@ -1,0 +1,13 @@
+# A replaceAll had another thread's release refused
+
+**Find:** `core4/06`, by a model's test.
+
+**How it showed.** A call without the monitor ran `replaceAll` on a concurrent map, with a `synchronized` getter. The holder's release threw `RefusedError`.
+
+**Cause.** `replaceAll` counted as an update that tears its container, though it only stores values.
+
+**Fix.** It counts as a sweep, which leaves a concurrent container whole at each callback.
+
+**Test.** `MidwayTest.aReplaceAllOfAConcurrentContainerMayWaitForTheMonitor`.
+
+**Cost.** Another thread's save may take along the values replaced so far, as with a loop of `put`.

@@ -1,0 +1,18 @@
+# A save waited for a key's monitor
+
+**Find:** `core4/10`, by a model's test.
+
+**How it showed.** The keys of a set had a `synchronized` `hashCode`. Under plain load the object hung after three calls.
+
+**Cause.** The check for keys that have become equal, which came with the fix of `field/02`, hashes the live keys while all other threads are stopped. One of those had the key's monitor.
+The check for keys that depend on transient fields did the same.
+
+**Fix.** An object notes that its code has left a private lock. If another thread is in such an object, the save leaves the first check out, and makes the second on copies.
+No data depends on the first, since a load keeps every key.
+
+**Wrong guesses.** I meant to throw when the saver asks for a lock, or to mark the frames that hold one. Entering a plain object's `synchronized` method has no hook, so neither works.
+Hashing copies for the first check too would run `readObject` and initialisers at each save.
+
+**Test.** `MidwayTest.aSaveDoesNotWaitForTheMonitorOfAKey`, also after a load.
+
+**Cost.** There, keys that have become equal are refused only at the next save that is alone in the object.

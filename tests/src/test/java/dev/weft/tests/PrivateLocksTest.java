@@ -24,6 +24,7 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -260,6 +261,89 @@ class PrivateLocksTest {
             rival.join(EVENTUALLY);
             assertThat(table.order()).containsExactly("holder", "rival");
         }
+    }
+
+    /** It uses its superclass's methods directly. */
+    @SuppressWarnings({"serial", "LockNotBeforeTry"})
+    static class AutoLock extends ReentrantLock {
+        void open(int way) throws InterruptedException {
+            switch (way) {
+                case 0 -> super.lock();
+                case 1 -> super.lockInterruptibly();
+                case 2 -> assertThat(super.tryLock()).isTrue();
+                case 3 -> assertThat(super.tryLock(1, TimeUnit.SECONDS)).isTrue();
+                default -> lock();
+            }
+        }
+
+        void close(boolean onSuper) {
+            if (onSuper) {
+                super.unlock();
+            } else {
+                unlock();
+            }
+        }
+    }
+
+    /** Its overrides lead to other methods of the lock. */
+    @SuppressWarnings("serial")
+    static class EagerLock extends AutoLock {
+        @Override
+        @SuppressWarnings("LockNotBeforeTry")
+        public void lock() {
+            if (!tryLock()) {
+                super.lock();
+            }
+        }
+
+        @Override
+        public void unlock() {
+            close(true);
+        }
+    }
+
+    @Shared
+    static class Dock {
+        private final List<AutoLock> locks = List.of(new AutoLock(), new EagerLock());
+
+        void enter(int lock, int way) throws InterruptedException {
+            locks.get(lock).open(way);
+        }
+
+        void leave(int lock, boolean onSuper) {
+            locks.get(lock).close(onSuper);
+        }
+
+        boolean isLocked(int lock) {
+            return locks.get(lock).isLocked();
+        }
+    }
+
+    /** core4/05. A delete is refused exactly while a hold is counted. */
+    @Test
+    void aSubclassOfALockHasEachHoldCountedOnce() throws Exception {
+        for (int lock = 0; lock < 2; lock++) {
+            for (int way = 0; way < 5; way++) {
+                for (boolean onSuper : new boolean[] {false, true}) {
+                    String key = UUID.randomUUID().toString();
+                    Dock dock = Weft.get(Dock.class, key);
+                    dock.enter(lock, way);
+                    assertThat(dock.isLocked(lock)).isTrue();
+                    assertThatThrownBy(() -> deleteElsewhere(key)).hasCauseInstanceOf(RefusedError.class);
+                    dock.leave(lock, onSuper);
+                    assertThat(dock.isLocked(lock)).isFalse();
+                    deleteElsewhere(key);
+                }
+            }
+        }
+    }
+
+    private static void deleteElsewhere(String key) throws Exception {
+        Weft.start(() -> {
+                    Weft.delete(Dock.class, key);
+                    return true;
+                })
+                .join(EVENTUALLY);
     }
 
     @Test

@@ -5,7 +5,9 @@ import dev.weft.objects.shared.Identity;
 import dev.weft.thread.state.Frame;
 import dev.weft.values.jdk.BorrowedPermits;
 import dev.weft.values.object.Reachable;
+import java.util.ArrayList;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
@@ -53,12 +55,26 @@ public final class SemaphorePermits {
         return handlers == others ? handlers : Math.min(Math.max(handlers, others), HANDLER);
     }
 
+    /** For the frame's own thread. */
+    static boolean hasLoans(Frame frame) {
+        IdentityHashMap<Semaphore, Integer> borrowed = frame.permits();
+        return borrowed != null
+                && borrowed.keySet().stream().anyMatch(semaphore -> BorrowedPermits.has(semaphore, frame));
+    }
+
     public static void releasing(Semaphore semaphore, int count) {
         if (count <= 0 || CurrentThreads.maybe() == null) {
             return;
         }
         Frame frame = CurrentThreads.frame();
-        BorrowedPermits.release(semaphore, frame, count, borrower -> mayRepay(frame, (Frame) borrower, semaphore))
+        PermitHeirs.Heir task = PermitHeirs.current();
+        List<Frame> givers = task == null
+                ? List.of()
+                : task.givers().stream()
+                        .filter(giver -> !Objects.equals(handlersOf(giver, semaphore), ALWAYS_RETURNED))
+                        .toList();
+        BorrowedPermits.release(
+                        semaphore, frame, count, givers, borrower -> mayRepay(frame, (Frame) borrower, semaphore))
                 .forEach((borrower, repaid) -> {
                     if (frame != null && outlastsHold((Frame) borrower, frame)) {
                         try (var _ = frame.segment.loop().lock()) {
@@ -106,7 +122,8 @@ public final class SemaphorePermits {
 
     /**
      * Comes before the frame's last save. A failed thread gives its permits back, since its handlers may have been skipped
-     * and its writes are undone. One that it took for good from a semaphore outside the state stays taken.
+     * and its writes are undone. One that it took for good from a semaphore outside the state stays taken, and one that a task
+     * of its may have stays borrowed; see {@link PermitHeirs}.
      */
     public static void settle(Frame frame) {
         IdentityHashMap<Semaphore, Integer> borrowed = frame.permits();
@@ -119,14 +136,21 @@ public final class SemaphorePermits {
             open = new IdentityHashMap<>(borrowed);
             borrowed.clear();
         }
-        open.forEach((semaphore, handlers) -> {
-            int count = BorrowedPermits.settle(semaphore, frame);
-            if (count > 0 && !frame.isDead()) {
-                ChangeReports.changing(semaphore);
-            } else if (count > 0 && (handlers >= HANDLER || isInState(semaphore, frame))) {
-                semaphore.release(count);
-            }
-        });
+        List<Semaphore> left = new ArrayList<>();
+        try {
+            open.forEach((semaphore, handlers) -> {
+                boolean owes = frame.isDead() && BorrowedPermits.has(semaphore, frame);
+                if (owes && handlers == ALWAYS_RETURNED) {
+                    BorrowedPermits.giveBack(semaphore, frame);
+                } else if (owes && (handlers == HANDLER || isInState(semaphore, frame))) {
+                    left.add(semaphore);
+                } else if (BorrowedPermits.settle(semaphore, frame) > 0 && !owes) {
+                    ChangeReports.changing(semaphore);
+                }
+            });
+        } finally {
+            PermitHeirs.bequeath(frame, left);
+        }
     }
 
     @SuppressWarnings("ReferenceEquality") // parts are known by identity

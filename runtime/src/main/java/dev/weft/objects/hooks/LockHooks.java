@@ -8,9 +8,14 @@ import java.lang.reflect.Modifier;
 import java.util.concurrent.locks.Lock;
 import org.jspecify.annotations.Nullable;
 
-/** Sends a {@link Lock}'s methods to their {@link Substitutes} also when they are called by reflection, or by a handle. */
+/** Sends a {@link Lock}'s methods to their {@link Substitutes} also when they are called by reflection, by a handle, or on {@code super}. */
 public final class LockHooks {
     private LockHooks() {}
+
+    /** What to give the substitute for a call on {@code super}. The handle makes that call. */
+    public static Lock superLock(Lock lock, MethodHandle method) {
+        return new SuperLock(lock, method);
+    }
 
     /** The method to invoke in this one's place. */
     public static @Nullable Method invokedMethod(@Nullable Method method, @Nullable Object target) {

@@ -1,5 +1,6 @@
 package dev.weft.objects.hooks;
 
+import dev.weft.ThreadFailedError;
 import dev.weft.model.ThreadId;
 import dev.weft.objects.shared.Constructions;
 import dev.weft.objects.shared.CurrentThreads;
@@ -17,6 +18,7 @@ import java.lang.reflect.Constructor;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Date;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ExecutorService;
@@ -60,6 +62,7 @@ public final class Substitutes {
         if (identity == null) {
             Hooks.awaitingOn(monitor);
             monitor.wait(millis, nanos);
+            woke(monitor::notify);
         } else if (millis < 0) {
             throw new IllegalArgumentException("timeout value is negative");
         } else if (nanos < 0 || nanos > 999_999) {
@@ -68,6 +71,16 @@ public final class Substitutes {
             long total = TimeUnit.MILLISECONDS.toNanos(millis) + nanos;
             // A wait of over a century has no limit, and no deadline that could overflow.
             threads().await(identity.ref, total < 0 || total > Long.MAX_VALUE / 2 ? 0 : total);
+        }
+    }
+
+    /** After a private wait, with the lock. A thread that fails here passes on the notification that it may have had. */
+    private static void woke(Runnable passOn) {
+        try {
+            Hooks.woke();
+        } catch (ThreadFailedError e) {
+            passOn.run();
+            throw e;
         }
     }
 
@@ -108,12 +121,13 @@ public final class Substitutes {
 
     public static void lock(Lock lock) {
         Hooks.locking();
-        if (CurrentThreads.frame() != null && lock.getClass().getClassLoader() == null) {
+        int before = heldAround(lock);
+        if (CurrentThreads.frame() != null && isJdks(lock)) {
             lockUnlessDead(lock);
         } else {
             lock.lock();
         }
-        count(lock, 1);
+        count(lock, 1, before);
     }
 
     /** Only an interrupt can wake a dead thread, and the holder may be dead too, so that it would never unlock. */
@@ -147,31 +161,58 @@ public final class Substitutes {
 
     public static void lockInterruptibly(Lock lock) throws InterruptedException {
         Hooks.locking();
+        int before = heldAround(lock);
         lock.lockInterruptibly();
-        count(lock, 1);
+        count(lock, 1, before);
     }
 
     public static boolean tryLock(Lock lock) {
         Hooks.locking();
+        int before = heldAround(lock);
         boolean locked = lock.tryLock();
-        count(lock, locked ? 1 : 0);
+        count(lock, locked ? 1 : 0, before);
         return locked;
     }
 
     public static boolean tryLock(Lock lock, long time, TimeUnit unit) throws InterruptedException {
         Hooks.locking();
+        int before = heldAround(lock);
         boolean locked = lock.tryLock(time, unit);
-        count(lock, locked ? 1 : 0);
+        count(lock, locked ? 1 : 0, before);
         return locked;
     }
 
     public static void unlock(Lock lock) {
         try {
-            Hooks.unlocking(lock);
+            Hooks.unlocking(SuperLock.unwrap(lock));
         } finally {
+            int before = heldAround(lock);
             lock.unlock();
-            count(lock, -1);
+            count(lock, -1, before);
         }
+    }
+
+    public static void await(Condition condition) throws InterruptedException {
+        condition.await();
+        woke(condition::signal);
+    }
+
+    public static boolean await(Condition condition, long time, TimeUnit unit) throws InterruptedException {
+        boolean inTime = condition.await(time, unit);
+        woke(condition::signal);
+        return inTime;
+    }
+
+    public static long awaitNanos(Condition condition, long nanos) throws InterruptedException {
+        long left = condition.awaitNanos(nanos);
+        woke(condition::signal);
+        return left;
+    }
+
+    public static boolean awaitUntil(Condition condition, Date deadline) throws InterruptedException {
+        boolean inTime = condition.awaitUntil(deadline);
+        woke(condition::signal);
+        return inTime;
     }
 
     /**
@@ -182,15 +223,33 @@ public final class Substitutes {
         Frame frame = CurrentThreads.frame();
         if (frame == null || condition.getClass().getClassLoader() != null) {
             condition.awaitUninterruptibly();
-            return;
+        } else {
+            frame.segment.beginLockWait();
+            try {
+                condition.await();
+            } catch (InterruptedException _) {
+                Thread.currentThread().interrupt();
+            } finally {
+                frame.segment.endWait();
+            }
         }
-        frame.segment.beginLockWait();
-        try {
-            condition.await();
-        } catch (InterruptedException _) {
-            Thread.currentThread().interrupt();
-        } finally {
-            frame.segment.endWait();
+        woke(condition::signal);
+    }
+
+    private static boolean isJdks(Lock lock) {
+        return lock.getClass().getClassLoader() == null && !(lock instanceof SuperLock);
+    }
+
+    /** How many locks the thread has here, if this one's code may be woven and so change that number. */
+    private static int heldAround(Lock lock) {
+        Frame frame = isJdks(lock) ? null : CurrentThreads.frame();
+        return frame == null ? 0 : frame.segment.locks().held();
+    }
+
+    /** A lock's method may call another, of its own, its superclass's or an inner lock's. Only the innermost counts. */
+    private static void count(Lock lock, int change, int heldBefore) {
+        if (heldAround(lock) == heldBefore) {
+            count(SuperLock.unwrap(lock), change);
         }
     }
 

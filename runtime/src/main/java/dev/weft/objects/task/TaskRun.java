@@ -1,6 +1,7 @@
 package dev.weft.objects.task;
 
 import dev.weft.objects.barrier.Parts;
+import dev.weft.objects.barrier.PermitHeirs;
 import dev.weft.objects.shared.Constructions;
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Identity;
@@ -24,6 +25,7 @@ final class TaskRun {
 
     static {
         Parts.admitTasksBy(TaskRun::enterIfFor);
+        PermitHeirs.findBy(() -> current().scope.heir);
     }
 
     private final TaskGroup.Member member;
@@ -135,6 +137,9 @@ final class TaskRun {
                 BodyFrames.leave(CurrentThreads.require(), body, frame);
             }
         } finally {
+            if (scope.heir != null && !scope.repeats) {
+                scope.heir.end();
+            }
             lowest.top = outer;
             member.join(outerGroups);
             member.setAside(outerAside);

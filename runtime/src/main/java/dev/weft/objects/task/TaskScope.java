@@ -1,6 +1,7 @@
 package dev.weft.objects.task;
 
 import dev.weft.objects.barrier.Parts;
+import dev.weft.objects.barrier.PermitHeirs;
 import dev.weft.objects.shared.Constructions;
 import dev.weft.objects.shared.Identity;
 import dev.weft.thread.api.Threads;
@@ -31,6 +32,12 @@ final class TaskScope {
     /** Whether it may be a worker that runs the functions of other threads. A holder's own stream cannot. */
     final boolean mayServe;
 
+    /** Null unless it may have a permit that a frame has borrowed. */
+    final PermitHeirs.@Nullable Heir heir;
+
+    /** Whether it may run more than once, so that the end of a run is not its end. */
+    final boolean repeats;
+
     /** Whether the giver's parts are claimed. A stream puts that off, since it may never leave the giver's thread. */
     private volatile boolean claimed;
 
@@ -47,6 +54,24 @@ final class TaskScope {
         this.waiting = waiting;
         this.mayServe = mayServe && !groups.isEmpty();
         this.claimed = waiting == null;
+        this.heir = null;
+        this.repeats = false;
+    }
+
+    private TaskScope(TaskScope like, PermitHeirs.@Nullable Heir heir, boolean repeats) {
+        this.giver = like.giver;
+        this.groups = like.groups;
+        this.holder = like.holder;
+        this.unclaimed = like.unclaimed;
+        this.waiting = like.waiting;
+        this.mayServe = like.mayServe;
+        this.claimed = like.claimed;
+        this.heir = heir;
+        this.repeats = repeats;
+    }
+
+    TaskScope asHeir(PermitHeirs.@Nullable Heir next, boolean mayRepeat) {
+        return next == null ? this : new TaskScope(this, next, mayRepeat);
     }
 
     /** For a task that the calling thread starts. */
@@ -85,7 +110,9 @@ final class TaskScope {
 
     /** The same, but for no hold. */
     TaskScope outsideHolds() {
-        return groups.isEmpty() ? this : new TaskScope(giver, TaskGroup.constructions(groups), unclaimed, null, false);
+        return groups.isEmpty()
+                ? this
+                : new TaskScope(giver, TaskGroup.constructions(groups), unclaimed, null, false).asHeir(heir, repeats);
     }
 
     boolean isUndone() {

@@ -4,6 +4,7 @@ import dev.weft.RefusedError;
 import dev.weft.ThreadFailedError;
 import dev.weft.loop.SpinLock;
 import dev.weft.objects.barrier.Parts;
+import dev.weft.objects.barrier.PermitHeirs;
 import dev.weft.objects.shared.Constructions;
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Identity;
@@ -22,10 +23,12 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.Timer;
 import java.util.TimerTask;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ForkJoinTask;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.SubmissionPublisher;
 import org.jspecify.annotations.Nullable;
 
@@ -101,6 +104,7 @@ public final class Tasks {
         if (TaskGroup.anyJoined() && !TaskGroup.member().spokenFor(scope.groups).isEmpty()) {
             threads.telling(false); // the new task will not do that for these holds
         }
+        scope = scope.asHeir(PermitHeirs.admit(frame), mayRepeat(runner));
         boolean mayWrap =
                 type.isInterface() && (runner == null || runner.getClass().getClassLoader() == null);
         if (isLambda || task instanceof SharedObject) {
@@ -117,6 +121,12 @@ public final class Tasks {
         }
         GIVEN_CLASSES.add(task.getClass());
         return task;
+    }
+
+    private static boolean mayRepeat(@Nullable Object runner) {
+        return runner instanceof ScheduledExecutorService
+                || runner instanceof Timer
+                || runner instanceof SubmissionPublisher;
     }
 
     /** A pool calls its factory on whichever thread submits, and the new thread then serves everybody. */

@@ -80,11 +80,16 @@ final class JdkSynchronizers {
         return FunctionCodec.<Semaphore>object(
                 name,
                 TypeCodec.REFILLABLE,
-                headOnly((v, w) -> w.out().bool(v.isFair()).i32(v.availablePermits() + BorrowedPermits.of(v))),
+                headOnly((v, w) -> w.out()
+                        .bool(v.isFair())
+                        .i32(BorrowedPermits.withTotal(v, borrowed -> v.availablePermits() + borrowed))),
                 (head, parts, r) -> new Semaphore(0, head.bool()),
                 (v, node) -> {
-                    Counts.STATE.setBits(
-                            Counts.SEMAPHORE.require(v), node.head().i32() - BorrowedPermits.of(v));
+                    int saved = node.head().i32();
+                    BorrowedPermits.withTotal(v, borrowed -> {
+                        Counts.STATE.setBits(Counts.SEMAPHORE.require(v), saved - borrowed);
+                        return borrowed;
+                    });
                     // Wakes whoever can go on now.
                     v.release(0);
                 });

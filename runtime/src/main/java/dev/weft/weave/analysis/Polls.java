@@ -30,6 +30,8 @@ public final class Polls {
             Set.of("java/lang/Throwable", "java/lang/Error", "dev/weft/ThreadFailedError");
     private static final Set<String> CATCHING_INTERRUPTS =
             Set.of("java/lang/InterruptedException", "java/lang/Exception");
+    private static final Set<String> UNLOCKING =
+            Names.words("unlock unlockRead unlockWrite tryUnlockRead tryUnlockWrite");
     private static final Set<Opcode> BOUNDS = Set.of(
             Opcode.IF_ICMPLT,
             Opcode.IF_ICMPLE,
@@ -121,9 +123,11 @@ public final class Polls {
                 return monitor.opcode() == Opcode.MONITOREXIT ? i : last;
             }
             if (listing.at(i) instanceof InvokeInstruction call) {
-                if (call.name().equalsString("unlock")) {
+                String name = call.name().stringValue();
+                if (UNLOCKING.contains(name)) {
                     last = i;
-                } else if (!call.name().stringValue().endsWith("Lock")) {
+                } else if (!name.endsWith("Lock")
+                        && !call.owner().name().equalsString("java/util/concurrent/locks/StampedLock")) {
                     break;
                 }
             }

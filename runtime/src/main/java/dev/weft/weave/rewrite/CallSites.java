@@ -2,13 +2,17 @@ package dev.weft.weave.rewrite;
 
 import dev.weft.weave.analysis.Substitutions;
 import dev.weft.weave.code.Names;
+import java.lang.classfile.ClassFile;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ConstantDescs;
+import java.lang.constant.DirectMethodHandleDesc;
+import java.lang.constant.MethodHandleDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.util.Arrays;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Weaves calls of code that is not itself woven. Calls of shared objects need nothing: see {@link Prologues}. */
 final class CallSites {
@@ -70,8 +74,12 @@ final class CallSites {
             site.hook("pausing");
         }
         var substitution = Substitutions.find(site.owner.hierarchy, call.opcode(), owner, name, type);
+        var ofLock = substituteForSuperLock(site, call);
         if (substitution != null) {
             substitution.call(site.code);
+        } else if (ofLock != null) {
+            wrapSuperLock(site, call);
+            ofLock.call(site.code);
         } else if (name.equals(Names.CONSTRUCTOR)) {
             construct(site, index, call);
         } else if (owner.equals("java/lang/reflect/Method") && name.equals("invoke")) {
@@ -95,6 +103,35 @@ final class CallSites {
         if (blocks(owner, name)) {
             site.hook("woke");
         }
+    }
+
+    /** Null unless a lock calls one of its methods on {@code super}. A class file from before Java 7 can have no handle for that. */
+    private static Substitutions.@Nullable Substitution substituteForSuperLock(
+            WovenMethod site, InvokeInstruction call) {
+        if (call.opcode() != Opcode.INVOKESPECIAL || site.owner.model.majorVersion() < ClassFile.JAVA_7_VERSION) {
+            return null;
+        }
+        var found = Substitutions.find(
+                site.owner.hierarchy,
+                Opcode.INVOKEVIRTUAL,
+                call.owner().asInternalName(),
+                call.name().stringValue(),
+                call.typeSymbol());
+        return found != null && found.owner().equals("java/util/concurrent/locks/Lock") ? found : null;
+    }
+
+    /** Puts a lock in the receiver's place whose method makes this very call. */
+    private static void wrapSuperLock(WovenMethod site, InvokeInstruction call) {
+        int[] slots = site.storeArguments(call.typeSymbol());
+        site.code.loadConstant(MethodHandleDesc.ofMethod(
+                call.isInterface()
+                        ? DirectMethodHandleDesc.Kind.INTERFACE_SPECIAL
+                        : DirectMethodHandleDesc.Kind.SPECIAL,
+                call.owner().asSymbol(),
+                call.name().stringValue(),
+                call.typeSymbol()));
+        site.hook("superLock");
+        site.loadArguments(call.typeSymbol(), slots);
     }
 
     static boolean blocks(String owner, String name) {

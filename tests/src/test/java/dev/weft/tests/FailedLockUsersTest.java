@@ -1,0 +1,378 @@
+package dev.weft.tests;
+
+import static dev.weft.tests.harness.Promises.EVENTUALLY;
+import static dev.weft.tests.harness.Promises.FAILURE_LIMIT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weft.LogicalThread;
+import dev.weft.RefusedError;
+import dev.weft.Shared;
+import dev.weft.ThreadFailedError;
+import dev.weft.Weft;
+import dev.weft.tests.harness.Box;
+import dev.weft.tests.harness.KnownBug;
+import dev.weft.tests.harness.OnCluster;
+import java.util.Date;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.locks.StampedLock;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** What a failed thread leaves of the permits, stamps and notifications that it had in an object which lives on. */
+@OnCluster(nodes = 1)
+class FailedLockUsersTest {
+    private static final ExecutorService POOL = Executors.newCachedThreadPool();
+
+    /** Counts the takers that have had the lock, outside all saved state. */
+    private static final AtomicInteger STEPS = new AtomicInteger();
+
+    private static <T> T fresh(Class<T> type) {
+        return Weft.get(type, UUID.randomUUID().toString());
+    }
+
+    private static void until(BooleanSupplier condition) throws InterruptedException {
+        while (!condition.getAsBoolean()) {
+            Thread.sleep(10);
+        }
+    }
+
+    /** An undoing here replaces a monitor, and so fails the thread that is in it. */
+    @Shared
+    @SuppressWarnings("UnusedVariable")
+    static class Trap {
+        private final Map<String, Object> monitors = new HashMap<>(Map.of("own", new Object()));
+        private @Nullable Object unsavable;
+
+        Object run(Box.Code<?> work) throws Exception {
+            synchronized (Objects.requireNonNull(monitors.get("own"))) {
+                return work.run();
+            }
+        }
+
+        synchronized void spring() {
+            monitors.put("other", new Object());
+            unsavable = Thread.currentThread();
+        }
+    }
+
+    /** A thread that can be failed at will, with no fault. */
+    private record Victim(Trap trap, LogicalThread<?> thread) {
+        static Victim start(Box.Code<?> work) {
+            Trap trap = fresh(Trap.class);
+            return new Victim(trap, Weft.start(() -> trap.run(work)));
+        }
+
+        void kill() {
+            assertThatThrownBy(trap::spring).isInstanceOf(RefusedError.class);
+        }
+
+        void awaitFailure() {
+            assertThatThrownBy(() -> thread.join(EVENTUALLY)).hasCauseInstanceOf(ThreadFailedError.class);
+        }
+    }
+
+    enum Handover {
+        PLAIN,
+        UNLESS_REJECTED,
+        BY_WAY_OF_A_TASK,
+        NOT_AT_ALL
+    }
+
+    @Shared
+    static class Cranes {
+        private final Semaphore cranes = new Semaphore(2);
+
+        int free() {
+            return cranes.availablePermits();
+        }
+
+        boolean hasWaiter() {
+            return cranes.hasQueuedThreads();
+        }
+
+        /** Waits for the third permit until it fails. */
+        boolean lift(Handover way, Box gate) throws InterruptedException {
+            while (true) {
+                if (way == Handover.UNLESS_REJECTED) {
+                    submit(gate);
+                    continue;
+                }
+                cranes.acquire();
+                switch (way) {
+                    case PLAIN -> POOL.execute(() -> work(gate, true));
+                    case BY_WAY_OF_A_TASK -> POOL.execute(() -> POOL.execute(() -> work(gate, true)));
+                    default -> POOL.execute(() -> work(gate, false));
+                }
+            }
+        }
+
+        /** Each box is for a worker that is running already. */
+        long queue(Box boxes) throws InterruptedException {
+            while (true) {
+                cranes.acquire();
+                boxes.add(1);
+            }
+        }
+
+        void giveBack() {
+            cranes.release();
+        }
+
+        private void submit(Box gate) throws InterruptedException {
+            cranes.acquire();
+            try {
+                POOL.execute(() -> work(gate, true));
+            } catch (RejectedExecutionException e) {
+                cranes.release();
+                throw e;
+            }
+        }
+
+        private void work(Box gate, boolean releases) {
+            try {
+                gate.awaitCount(1);
+            } catch (InterruptedException e) {
+                throw new IllegalStateException(e);
+            }
+            if (releases) {
+                cranes.release();
+            }
+            gate.add(1);
+        }
+    }
+
+    /** core4/01 */
+    @Test
+    void aFailedCallersPermitsComeBackOnceAndOnlyAfterItsTasks() throws Exception {
+        for (Handover way : Handover.values()) {
+            Cranes cranes = fresh(Cranes.class);
+            Box gate = Box.fresh();
+            Victim caller = Victim.start(() -> cranes.lift(way, gate));
+            until(cranes::hasWaiter);
+            caller.kill();
+            caller.awaitFailure();
+            until(() -> !cranes.hasWaiter());
+            for (int i = 0; i < 5; i++, Thread.sleep(20)) {
+                assertThat(cranes.free()).as("%s, while the tasks run", way).isZero();
+            }
+            gate.add(1);
+            gate.awaitCount(3);
+            until(() -> cranes.free() >= 2);
+            for (int i = 0; i < 5; i++, Thread.sleep(20)) {
+                assertThat(cranes.free()).as("%s", way).isEqualTo(2);
+            }
+        }
+    }
+
+    @Test
+    @KnownBug("core4/01")
+    void alsoIfItHasHandedThemOnWithNoTask() throws Exception {
+        Cranes cranes = fresh(Cranes.class);
+        Box boxes = Box.fresh();
+        Victim caller = Victim.start(() -> cranes.queue(boxes));
+        until(cranes::hasWaiter);
+        caller.kill();
+        caller.awaitFailure();
+        until(() -> !cranes.hasWaiter());
+        for (long done = 0; done < boxes.count(); done++) {
+            cranes.giveBack();
+        }
+        for (int i = 0; i < 25; i++, Thread.sleep(20)) {
+            assertThat(cranes.free()).isEqualTo(2);
+        }
+    }
+
+    enum Stamp {
+        WRITE,
+        READ,
+        READ_IF_TAKEN,
+        THROUGH_A_HELPER
+    }
+
+    @Shared
+    static class Tariff {
+        private final StampedLock lock = new StampedLock();
+
+        boolean isFree() {
+            return !lock.isWriteLocked() && !lock.isReadLocked();
+        }
+
+        boolean use(Stamp way, Box gate) throws InterruptedException {
+            long stamp = way == Stamp.WRITE ? lock.writeLock() : lock.readLock();
+            switch (way) {
+                case WRITE -> {
+                    try {
+                        return cleanUpSlowly(gate);
+                    } finally {
+                        lock.unlockWrite(stamp);
+                    }
+                }
+                case READ -> {
+                    try {
+                        return cleanUpSlowly(gate);
+                    } finally {
+                        lock.unlockRead(stamp);
+                    }
+                }
+                case READ_IF_TAKEN -> {
+                    try {
+                        return cleanUpSlowly(gate);
+                    } finally {
+                        if (StampedLock.isReadLockStamp(stamp)) {
+                            lock.unlockRead(stamp);
+                        }
+                    }
+                }
+                default -> {
+                    try {
+                        return cleanUpSlowly(gate);
+                    } finally {
+                        leave(stamp);
+                    }
+                }
+            }
+        }
+
+        private void leave(long stamp) {
+            lock.unlock(stamp);
+        }
+
+        /** It takes so long that the handlers further out are skipped. */
+        private static boolean cleanUpSlowly(Box gate) throws InterruptedException {
+            try {
+                return gate.awaitCount(gate.add(1) + 1) > 0;
+            } finally {
+                Thread.sleep(400);
+            }
+        }
+    }
+
+    private static boolean isFreeAfterAFailure(Stamp way) throws InterruptedException {
+        Tariff tariff = fresh(Tariff.class);
+        Box gate = Box.fresh();
+        Victim user = Victim.start(() -> tariff.use(way, gate));
+        gate.awaitCount(1);
+        user.kill();
+        user.awaitFailure();
+        long deadline = System.nanoTime() + FAILURE_LIMIT.toNanos();
+        until(() -> tariff.isFree() || System.nanoTime() - deadline > 0);
+        return tariff.isFree();
+    }
+
+    /** core4/04 */
+    @Test
+    void aSkippedFinallyStillGivesBackItsStamp() throws Exception {
+        assertThat(isFreeAfterAFailure(Stamp.WRITE)).isTrue();
+        assertThat(isFreeAfterAFailure(Stamp.READ)).isTrue();
+        assertThat(isFreeAfterAFailure(Stamp.READ_IF_TAKEN)).isTrue();
+    }
+
+    @Test
+    @KnownBug("core4/04")
+    void alsoIfAHelperWouldHaveDoneThat() throws Exception {
+        assertThat(isFreeAfterAFailure(Stamp.THROUGH_A_HELPER)).isTrue();
+    }
+
+    enum Wait {
+        MONITOR,
+        CONDITION,
+        UNINTERRUPTIBLY,
+        TIMED,
+        NANOS,
+        UNTIL
+    }
+
+    @Shared
+    static class Shelf {
+        private final Object monitor = new Object();
+        private final ReentrantLock lock = new ReentrantLock();
+        private final Condition filled = lock.newCondition();
+        private int items;
+
+        int steps() {
+            return STEPS.get();
+        }
+
+        @SuppressWarnings("JavaUtilDate") // the method takes one
+        int take(Wait way) throws InterruptedException {
+            if (way == Wait.MONITOR) {
+                synchronized (monitor) {
+                    STEPS.incrementAndGet();
+                    while (items == 0) {
+                        monitor.wait();
+                    }
+                    return items--;
+                }
+            }
+            lock.lock();
+            try {
+                STEPS.incrementAndGet();
+                while (items == 0) {
+                    switch (way) {
+                        case CONDITION -> filled.await();
+                        case UNINTERRUPTIBLY -> filled.awaitUninterruptibly();
+                        case TIMED -> filled.await(1, TimeUnit.HOURS);
+                        case NANOS -> filled.awaitNanos(TimeUnit.HOURS.toNanos(1));
+                        default -> filled.awaitUntil(new Date(System.currentTimeMillis() + 3_600_000));
+                    }
+                }
+                return items--;
+            } finally {
+                lock.unlock();
+            }
+        }
+
+        /** Keeps the lock from the notification until the gate opens. */
+        long put(Wait way, Box gate) throws InterruptedException {
+            if (way == Wait.MONITOR) {
+                synchronized (monitor) {
+                    items++;
+                    monitor.notify();
+                    return gate.awaitCount(gate.add(1) + 1);
+                }
+            }
+            lock.lock();
+            try {
+                items++;
+                filled.signal();
+                return gate.awaitCount(gate.add(1) + 1);
+            } finally {
+                lock.unlock();
+            }
+        }
+    }
+
+    /** core4/03 */
+    @Test
+    void aWaiterThatFailsAfterItsNotificationPassesItOn() throws Exception {
+        for (Wait way : Wait.values()) {
+            Shelf shelf = fresh(Shelf.class);
+            Box gate = Box.fresh();
+            int before = shelf.steps();
+            Victim first = Victim.start(() -> shelf.take(way));
+            until(() -> shelf.steps() == before + 1);
+            LogicalThread<Integer> second = Weft.start(() -> shelf.take(way));
+            until(() -> shelf.steps() == before + 2);
+            LogicalThread<Long> put = Weft.start(() -> shelf.put(way, gate));
+            gate.awaitCount(1);
+            first.kill();
+            gate.add(1);
+            put.join(EVENTUALLY);
+            first.awaitFailure();
+            assertThat(second.join(FAILURE_LIMIT)).as("%s", way).isOne();
+        }
+    }
+}

@@ -12,7 +12,11 @@ a task started in a call on another node, and a result or future that the holder
 **Fix.** A task speaks for the other tasks' frames too, and goes on speaking while it runs a stranger's closure. A hand-over to a thread that will not speak for it tells at once, as do an interrupt, a deletion,
 a construction, and a method of the JDK's that changes a concurrent collection among its arguments. Method references to `Phaser.arrive` and the like are woven. None of this adds code to a store.
 
-**Open.** `racy-flag`: a plain object, or a `StringBuffer`, that another thread watches. `signal-passed-on`: a holder that hands its task's latch, result or future to another thread.
+A `StringBuffer` counts as a concurrent object does: a change to one tells, unless the hold has made it or it is a part. Any woven code's `new StringBuffer` is noted for that, since libraries use them as scratch.
+Before, a direct `append` never told, and one through `Appendable` always did; `DetoursTest` failed on both. It costs a weak entry for each buffer that a holder or its task makes. A task that fills a buffer from before the hold now saves at each change.
+
+**Open.** `racy-flag`: a plain object that another thread watches, also a `StringWriter`, or a `StringBuffer` that only the JDK's code fills. `signal-passed-on`: a holder that hands its task's latch, buffer, result or future to another thread.
+To close that, the holder itself must tell, which is the save in the middle of a hold that broke `recheck3/03`. To tell when the other thread first looks is too late once the hold has been undone.
 
 **Two attempts at those failed.** The first let every change in a task tell unless its target was known to be made in the hold, and had a holder tell when it passed on an object that led to a task's result.
 It passed its tests, and a model's test broke it within minutes (`recheck3/01` to `03`, `05` and `06`).
@@ -23,7 +27,7 @@ It passed its tests, and a model's test broke it within minutes (`recheck3/01` t
 The second let a store tell only if a static that the hold had used led to its target, or the hold had given that away. With it `recheck3/01` to `03` held, and so did the tests of plain objects in statics and of latches, results and futures that were passed on.
 It still had a hook at each store, so it was dropped untried against `05` and `06`. A next attempt could put its checks inside the write barrier's present hooks.
 
-**Tests.** `DetoursTest.aWriteStaysIfItsTaskTellsByADetour`: ten ways that tell and three that must still be undone, each in a method and in a block. Nine of the ten failed without the fix.
+**Tests.** `DetoursTest.aWriteStaysIfItsTaskTellsByADetour`: eleven ways that tell and four that must still be undone, each in a method and in a block. Ten of the eleven failed without the fix.
 `TellingTasksTest`'s task that only reads another object now has that object made first, since to construct one tells.
 
 **Cost.** A task that has written, and then is the first to use a shared object, keeps its writes and pays a save. So does one that logs while another task of its hold has written.

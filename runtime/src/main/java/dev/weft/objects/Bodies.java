@@ -298,7 +298,6 @@ final class Bodies implements Application {
     @Override
     public void deleted(Object body) {
         Identity identity = Identity.require(body);
-        Parts.deleted(identity);
         boolean isInside = false;
         for (Frame frame = space.threads.frame(); frame != null; frame = frame.outer) {
             if (frame.maybeBody() == body) {
@@ -311,10 +310,12 @@ final class Bodies implements Application {
         if (isInside) {
             try {
                 identity.setDeletedAs(values.save(body));
+                Parts.deletedFromInside(identity);
             } catch (RefusedError _) {
                 // Deleting it is a way to be rid of what cannot be saved.
             }
         }
+        Parts.deleted(identity);
     }
 
     /** In one process, what a method writes after it has deleted its object is in the new one. */
@@ -322,7 +323,7 @@ final class Bodies implements Application {
         byte[] state = identity.deletedAs();
         long changed = state == null
                 ? 0
-                : (frame.written & fields)
+                : ((frame.written | Parts.changedSinceDeletion(identity)) & fields)
                         | values.compare(frame.body(), state, () -> {}).differing(fields);
         if (changed != 0) {
             frame.refuseResult();

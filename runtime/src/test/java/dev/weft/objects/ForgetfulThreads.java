@@ -288,6 +288,11 @@ public final class ForgetfulThreads implements Threads {
         throw new UnsupportedOperationException();
     }
 
+    /** Leaves only what was saved, as a crash does. */
+    public static void dropBodies() {
+        ((ForgetfulThreads) CurrentThreads.require()).cells.values().forEach(cell -> cell.body = null);
+    }
+
     /** Clears the mark that a call to another object clears. */
     public static void forgetReads() {
         Objects.requireNonNull(CurrentThreads.frame()).hasRead = false;

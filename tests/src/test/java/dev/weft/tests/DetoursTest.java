@@ -11,6 +11,7 @@ import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
 import java.io.OutputStream;
 import java.io.PrintStream;
+import java.io.StringWriter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -31,6 +32,7 @@ import org.junit.jupiter.api.Test;
 
 /** The long ways round by which news of a task's write may leave its hold, and some that look like them and stay inside. */
 @OnCluster
+@SuppressWarnings("JdkObsolete")
 class DetoursTest {
     private static final ExecutorService POOL =
             Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
@@ -53,6 +55,8 @@ class DetoursTest {
         static final Queue<Object> OUTBOX = new ConcurrentLinkedQueue<>();
 
         static final Phaser PHASER = new Phaser(1);
+        static final StringBuffer LOG = new StringBuffer();
+        static final StringWriter TEXT = new StringWriter();
         static final Cell CELL = new Cell();
         static final boolean[] FLAGS = new boolean[1];
         static final Map<String, Object> PLAIN = new HashMap<>();
@@ -92,14 +96,17 @@ class DetoursTest {
         NOTIFY,
         METHOD_REFERENCE,
         LISTENER,
-        // These use no lock, and nothing volatile.
+        STRING_BUFFER,
+        // These change an object that is not made for signals.
         PLAIN_FIELD,
         PLAIN_ARRAY,
         PLAIN_MAP,
+        STRING_WRITER,
         // The rest tell nobody but the holder.
         SILENT_TASK,
         SILENT_LISTENER,
-        SCRATCH;
+        SCRATCH,
+        SCRATCH_BUFFER;
 
         boolean tells() {
             return compareTo(SILENT_TASK) < 0;
@@ -127,6 +134,13 @@ class DetoursTest {
                 case NOTIFY -> notes.wake();
                 case METHOD_REFERENCE -> ((Runnable) Outside.PHASER::arrive).run();
                 case LISTENER -> Outside.LISTENERS.getFirst().run();
+                case STRING_BUFFER -> Outside.LOG.append("booked");
+                case STRING_WRITER -> Outside.TEXT.write("booked");
+                case SCRATCH_BUFFER -> {
+                    StringBuffer text = new StringBuffer().append("a");
+                    ((Appendable) text).append("b");
+                    text.reverse().setLength(1);
+                }
                 case PLAIN_FIELD -> Outside.CELL.set("booked");
                 case PLAIN_ARRAY -> Outside.FLAGS[0] = true;
                 case PLAIN_MAP -> Outside.PLAIN.put("job", "booked");
@@ -152,6 +166,7 @@ class DetoursTest {
     @Shared
     static class Depot {
         private int booked;
+        private final StringBuffer history = new StringBuffer();
 
         @SuppressWarnings("UnusedVariable")
         private Object kept;
@@ -178,9 +193,13 @@ class DetoursTest {
         /** It keeps its task's result to itself, whatever else it says. */
         synchronized void holdAndKeep(Notes notes) throws Exception {
             List<Object> filled = new ArrayList<>();
+            StringBuffer report = new StringBuffer();
             Integer result = POOL.submit(() -> {
                         filled.add("booked");
-                        return book();
+                        int number = book();
+                        report.append(number);
+                        history.append(number);
+                        return number;
                     })
                     .get();
             kept = result;
@@ -189,6 +208,11 @@ class DetoursTest {
             Outside.OUT.println("waiting");
             Outside.OUTBOX.add(new Cell());
             notes.add("waiting");
+            spoil();
+        }
+
+        synchronized void holdAndPassOn(Notes notes) throws Exception {
+            notes.add(POOL.submit(this::book).get());
             spoil();
         }
 
@@ -254,8 +278,17 @@ class DetoursTest {
 
     @Test
     @KnownBug("racy-flag")
-    void alsoIfItChangesAPlainObjectThatOthersCanSee() {
+    void aWriteStaysIfItsTaskChangesAPlainObjectThatOthersCanSee() {
         LogicalThread<?> sleeper = sleeper();
         check(Step::isPlain, (step, depot, notes) -> depot.hold(step, notes, sleeper));
+    }
+
+    @Test
+    @KnownBug("signal-passed-on")
+    void aWriteStaysIfTheHolderPassesItsTasksResultOn() {
+        Depot depot = Weft.get(Depot.class, UUID.randomUUID().toString());
+        Notes notes = Weft.get(Notes.class, UUID.randomUUID().toString());
+        assertThat(catchThrowable(() -> depot.holdAndPassOn(notes))).hasMessageContaining("Depot.kept");
+        assertThat(depot.booked()).isEqualTo(notes.count());
     }
 }

@@ -383,6 +383,16 @@ class UnseenChangesTest {
                 .isInstanceOf(RefusedError.class);
     }
 
+    @Test
+    @KnownBug("unseen-change-from-outside")
+    void aTasksChangeIsSavedEvenWithNoWovenCode() throws Exception {
+        Keeper keeper = keeping(Way.BLIND_CALL, 0);
+        keeper.changeInATask(Way.BLIND_CALL);
+        Weft.get(Stranger.class, tag).finishTask(Weft.keyOf(keeper));
+        Faults.kill(keeper.node());
+        assertThat(retrying(keeper::show)).isEqualTo(Way.BLIND_CALL.changed());
+    }
+
     @Shared
     static class Lender {
         private final List<Limits> limits = new ArrayList<>(List.of(new Limits(8)));
@@ -677,6 +687,105 @@ class UnseenChangesTest {
                     .hasMessageContaining("writes undone");
             assertThat(orders.value()).isZero();
         }
+    }
+
+    /** What a method does after it has deleted its own object. None of it shows in the old body's state. */
+    enum Afterwards {
+        REFILLS,
+        ADDS_AGAIN,
+        SETS_A_PARTS_FIELD,
+        SETS_AN_ELEMENT,
+        CHANGES_THROUGH_A_VIEW,
+        ASSIGNS_AND_CALLS_THE_NEW_ONE,
+        // The rest lose nothing.
+        READS,
+        GIVES_BACK_A_PERMIT,
+        CHANGES_WHAT_IT_TOOK_OUT,
+        FILLS_THE_NEW_ONE
+    }
+
+    @Shared
+    static class Basket {
+        private String owner = "";
+        private final List<String> items = new ArrayList<>();
+        private final Map<String, Cell> cells = new TreeMap<>();
+        private final int[] counts = new int[1];
+        private final Semaphore turn = new Semaphore(1);
+
+        synchronized void fill() {
+            owner = "ann";
+            items.add("tea");
+            cells.put("kept", new Cell());
+            cells.put("taken", new Cell());
+            counts[0] = 1;
+        }
+
+        void deleteAnd(Afterwards what) throws InterruptedException {
+            Cell kept = cells.get("kept");
+            Cell taken = cells.remove("taken");
+            turn.acquire();
+            try {
+                Weft.delete(Basket.class, Weft.keyOf(this));
+                Basket anew = Weft.get(Basket.class, Weft.keyOf(this));
+                switch (what) {
+                    case REFILLS -> {
+                        items.clear();
+                        items.add("tea");
+                    }
+                    case ADDS_AGAIN -> cells.put("kept", kept);
+                    case SETS_A_PARTS_FIELD -> kept.value = 0;
+                    case SETS_AN_ELEMENT -> counts[0] = 1;
+                    case CHANGES_THROUGH_A_VIEW -> items.subList(0, 1).set(0, "tea");
+                    case ASSIGNS_AND_CALLS_THE_NEW_ONE -> {
+                        owner = "ann";
+                        anew.fill();
+                    }
+                    case READS ->
+                        assertThat(owner
+                                        + new ArrayList<>(items)
+                                        + cells
+                                        + items.iterator().next()
+                                        + Arrays.toString(counts))
+                                .contains("tea");
+                    case GIVES_BACK_A_PERMIT -> {}
+                    case CHANGES_WHAT_IT_TOOK_OUT -> taken.value = 7;
+                    case FILLS_THE_NEW_ONE -> anew.fill();
+                }
+            } finally {
+                turn.release();
+            }
+        }
+
+        synchronized void deleteInAHoldAnd(Afterwards what) throws InterruptedException {
+            deleteAnd(what);
+        }
+    }
+
+    /** core3/06 */
+    @Test
+    void aChangeAfterItsOwnDeleteIsRefusedEvenIfItLeavesTheOldValue() {
+        Map<String, Boolean> refused = new TreeMap<>();
+        Map<String, Boolean> expected = new TreeMap<>();
+        for (Afterwards what : Afterwards.values()) {
+            for (boolean holds : new boolean[] {false, true}) {
+                String name = what + (holds ? " in a hold" : "");
+                Basket basket = Weft.get(Basket.class, tag + name);
+                basket.fill();
+                Throwable thrown = catchThrowable(() -> {
+                    if (holds) {
+                        basket.deleteInAHoldAnd(what);
+                    } else {
+                        basket.deleteAnd(what);
+                    }
+                });
+                if (thrown != null) {
+                    assertThat(thrown).isInstanceOf(RefusedError.class).hasMessageContaining("deleted by its own");
+                }
+                refused.put(name, thrown != null);
+                expected.put(name, what.compareTo(Afterwards.READS) < 0);
+            }
+        }
+        assertThat(refused).containsExactlyEntriesOf(expected);
     }
 
     @Shared

@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.WeakHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -116,6 +117,12 @@ public final class Parts {
 
         /** An undoing has begun, so the body no longer shows what is a part. */
         private volatile boolean undoing;
+
+        /** The walk that met all its parts just as one of its own methods deleted it. */
+        private volatile long deletedAt = Long.MAX_VALUE;
+
+        /** The fields of those parts that the method has changed since. Only its thread uses this. */
+        private long changedSinceDeletion;
 
         private Owner(Object name, @Nullable Identity identity) {
             this.name = name;
@@ -265,6 +272,21 @@ public final class Parts {
             identity.setOwner(owner);
             before.identity.clear();
         }
+    }
+
+    /** Comes before {@link #deleted} if a method goes on in the body. A comparison would miss a store of the old value. */
+    public static void deletedFromInside(Identity identity) {
+        watch(identity);
+        Owner owner = ownerOf(identity);
+        if (owner != null) {
+            owner.walks.incrementAndGet(); // what was attached and has been taken out again has that number
+            owner.deletedAt = claimAll(identity, owner);
+        }
+    }
+
+    public static long changedSinceDeletion(Identity identity) {
+        Owner owner = ownerOf(identity);
+        return owner == null ? 0 : owner.changedSinceDeletion;
     }
 
     public static void deleted(Identity identity) {
@@ -547,6 +569,7 @@ public final class Parts {
         Identity identity = owner.identity.get();
         if (rival == null) {
             if (claim.walk < owner.oldestWalk) {
+                noteIfDeleted(claim, part);
                 return false;
             }
             if (identity != null) {
@@ -576,6 +599,19 @@ public final class Parts {
         throw owner.name instanceof Copy copy
                 ? copy.refusal.get()
                 : new RefusedError(refusal(part, owner, rival, identity, claim.fields));
+    }
+
+    /** To give back a borrowed permit changes nothing, and any other change to a semaphore shows in its count. */
+    private static void noteIfDeleted(Claim claim, Object part) {
+        Owner owner = claim.owner;
+        Identity identity = claim.walk < owner.deletedAt ? null : owner.identity.get();
+        if (identity != null
+                && identity.frame() != null
+                && (claim.fields & ~owner.changedSinceDeletion) != 0
+                && !(part instanceof Semaphore)
+                && !isInCodec()) {
+            owner.changedSinceDeletion |= claim.fields;
+        }
     }
 
     /** The object may have attached a part again that it had before an undoing or a load. It then takes the claim over. */

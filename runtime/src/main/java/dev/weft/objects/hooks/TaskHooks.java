@@ -2,6 +2,7 @@ package dev.weft.objects.hooks;
 
 import dev.weft.objects.shared.Constructions;
 import dev.weft.objects.shared.CurrentThreads;
+import dev.weft.objects.task.TaskSignals;
 import dev.weft.objects.task.Tasks;
 import dev.weft.objects.task.Workers;
 import dev.weft.thread.state.Frame;
@@ -79,6 +80,13 @@ public final class TaskHooks {
     /** After a concurrent queue, a latch or the like has been made. */
     public static void madeConcurrent(Object made) {
         Workers.madeConcurrent(made);
+    }
+
+    /** Before a change to a {@code StringBuffer}. */
+    public static void editingText(@Nullable Object buffer) {
+        if (TaskGroup.anyJoined() && buffer != null) {
+            TaskSignals.editingText(buffer);
+        }
     }
 
     /** Before a wait for a signal through the object. */

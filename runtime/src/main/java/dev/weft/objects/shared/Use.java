@@ -1,6 +1,7 @@
 package dev.weft.objects.shared;
 
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /** What code does with a value that it has read from a field, which decides whether a copy will do. */
 public enum Use {
@@ -23,14 +24,16 @@ public enum Use {
             subMap headSet tailSet subSet descendingMap descendingSet firstEntry lastEntry floorEntry ceilingEntry
             higherEntry lowerEntry""".split("\\s+"));
 
-    private static final Set<String> REORDERING = Set.of("""
-            sort parallelSort shuffle reverse swap fill copy rotate replaceAll addAll setAll parallelSetAll
-            parallelPrefix""".split("\\s+"));
+    /** Of {@code Arrays} and {@code Collections}. A change through a wrapper that they give is seen when it is made. */
+    private static final Pattern STATIC_READER = Pattern.compile("""
+            (unmodifiable|synchronized|checked|singleton|empty|deep|compare|copyOf).*|new\\w*SetFromMap|asList|asLifoQueue|\
+            binarySearch|equals|hashCode|mismatch|spliterator|stream|toString|disjoint|enumeration|frequency|\
+            (lastI|i)ndexOfSubList|list|max|min|nCopies|reverseOrder""");
 
-    /** Whether it is a method of {@code Arrays} or {@code Collections} that changes its first argument. */
+    /** Whether it is a method of {@code Arrays} or {@code Collections} that may change its first argument. */
     public static boolean changesFirstArgument(String className, String method) {
         return (className.equals("java.util.Arrays") || className.equals("java.util.Collections"))
-                && REORDERING.contains(method);
+                && !STATIC_READER.matcher(method).matches();
     }
 
     /** Whether a JDK method of this name leaves its receiver as it is. */

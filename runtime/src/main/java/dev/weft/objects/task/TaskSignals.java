@@ -59,6 +59,13 @@ public final class TaskSignals {
         }
     }
 
+    /** Most {@code StringBuffer}s are scratch. Only a hold knows its own, so a task outside one does not save for them. */
+    public static void editingText(Object buffer) {
+        if (TaskGroup.member().speaks() && !Workers.isHoldsOwn(buffer)) {
+            publishingIn(buffer);
+        }
+    }
+
     /** As {@link #publishing}, whatever the object's class. A change to a part is saved by whoever reads it. */
     public static void publishingIn(@Nullable Object via) {
         Threads threads = CurrentThreads.maybe();

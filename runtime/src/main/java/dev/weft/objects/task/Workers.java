@@ -111,7 +111,10 @@ public final class Workers {
 
     /** Comes before a call that changes the target, or waits for it. */
     public static void changing(@Nullable Object target) {
-        if (anyOwn && target != null && target.getClass().getName().startsWith("java.util.concurrent.")) {
+        if (anyOwn
+                && target != null
+                && (target instanceof StringBuffer
+                        || target.getClass().getName().startsWith("java.util.concurrent."))) {
             Long holder = OWN.get(target);
             if (holder != null && holder != TaskRun.current().holder()) {
                 OWN.remove(target);

@@ -75,7 +75,7 @@ public final class Saves {
         if ((resident.touchedBy(segment) != 0 || resident.tasks() != null) && resident.maySave(segment)) {
             save(segment, resident, release);
             for (Frame frame = segment.frame(); frame != null; frame = frame.outer) {
-                if (frame.resident == resident) {
+                if (frame.resident == resident && !frame.isInDeletedBody()) {
                     frame.markSaved();
                 }
             }

@@ -81,6 +81,10 @@ final class SignalSites {
         if (hasReceiver && JdkEffects.isAccessor(owner) && showTarget(call, owner, name)) {
             return;
         }
+        if (hasReceiver && owner.equals(Names.STRING_BUFFER) && JdkEffects.changesReceiver(name)) {
+            showReceiver(call, "editingText");
+            return;
+        }
         boolean isContainer = hasReceiver && isContainer(owner);
         if (isContainer && CallSites.blocks(owner, name)) {
             showReceiver(call, "listening");

@@ -219,9 +219,10 @@ final class WorkerSites {
 
     private boolean isConcurrent(InvokeInstruction call) {
         String type = call.owner().asInternalName();
-        return (CONCURRENT_QUEUE.matcher(type).matches()
-                        || (SIGNAL.matcher(type).matches() && makesClosures()))
-                && isApplications();
+        return type.equals(Names.STRING_BUFFER)
+                || ((CONCURRENT_QUEUE.matcher(type).matches()
+                                || (SIGNAL.matcher(type).matches() && makesClosures()))
+                        && isApplications());
     }
 
     /** Most atomics and maps are made for the state, in methods that start nothing. */

@@ -41,6 +41,7 @@ import java.util.concurrent.atomic.DoubleAdder;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.concurrent.locks.StampedLock;
+import java.util.function.BiPredicate;
 import java.util.function.DoubleBinaryOperator;
 import java.util.stream.DoubleStream;
 import java.util.stream.LongStream;
@@ -97,12 +98,23 @@ class JdkEffectsTest {
 
     @Test
     void noReaderChangesItsReceiver() {
-        samples()
-                .forEach(
-                        sample -> publicTypes(sample.getClass()).distinct().forEach(type -> callReaders(sample, type)));
         // Any thread may wait at a barrier. If that breaks it, the comparison at its call's end saves the change.
-        assertThat(writers).containsExactly("CyclicBarrier.await");
+        assertThat(writersOutside(hooks())).containsExactly("CyclicBarrier.await");
         assertThat(completed).isGreaterThan(10_000);
+    }
+
+    /** Tells by its owner and its name whether a call of a method gets a hook for its receiver. */
+    static BiPredicate<String, String> hooks() {
+        return (owner, name) -> JdkEffects.mayBeStatistics(owner)
+                || (JdkEffects.isChangeable(owner)
+                        && (JdkEffects.changesReceiver(name) || JdkEffects.changesSomeReceivers(owner, name)));
+    }
+
+    Set<String> writersOutside(BiPredicate<String, String> hooks) {
+        samples()
+                .forEach(sample ->
+                        publicTypes(sample.getClass()).distinct().forEach(type -> callReaders(sample, type, hooks)));
+        return writers;
     }
 
     private static Stream<Class<?>> publicTypes(Class<?> type) {
@@ -111,14 +123,11 @@ class JdkEffectsTest {
         return Modifier.isPublic(type.getModifiers()) ? Stream.concat(Stream.of(type), above) : above;
     }
 
-    private void callReaders(Object sample, Class<?> type) {
+    private void callReaders(Object sample, Class<?> type, BiPredicate<String, String> hooks) {
         String owner = type.getName().replace('.', '/');
         for (Method method : type.getMethods()) {
             String name = method.getName();
-            boolean isWoven = JdkEffects.mayBeStatistics(owner)
-                    || (JdkEffects.isChangeable(owner)
-                            && (JdkEffects.changesReceiver(name) || JdkEffects.changesSomeReceivers(owner, name)));
-            if (!isWoven
+            if (!hooks.test(owner, name)
                     && !Modifier.isStatic(method.getModifiers())
                     && method.canAccess(sample)
                     && (changes(method, sample, 0) || changes(method, sample, 1))) {

@@ -147,6 +147,8 @@ final class Bodies implements Application {
             if (frame.group() != null) {
                 Parts.watch(identity); // so that the barrier tells what a task changes from what it only reads
             }
+            OwnCall own =
+                    identity.type.isOwnCall(operation, id) ? new OwnCall(frame, identity, operation, arguments) : null;
             Object result;
             try {
                 result = contexts == null
@@ -156,13 +158,18 @@ final class Bodies implements Application {
             } catch (Throwable thrown) {
                 if (!frame.isDead()) {
                     refuseLateChanges(frame, identity, Frame.ALL_FIELDS); // an exception releases too
+                    refuseLostChanges(own, thrown);
                 }
                 throw thrown;
             } finally {
+                if (own != null) {
+                    own.end();
+                }
                 space.threads.telling(true);
             }
             refuseLateChanges(frame, identity, Frame.ALL_FIELDS);
-            return reply(frame, result, operation);
+            refuseLostChanges(own, result);
+            return reply(frame, result, operation, own);
         } catch (Throwable thrown) {
             return failureIn(frame, thrown);
         } finally {
@@ -177,9 +184,18 @@ final class Bodies implements Application {
         }
     }
 
-    private byte[] reply(Frame frame, @Nullable Object result, Operation operation) {
+    private static void refuseLostChanges(@Nullable OwnCall own, @Nullable Object outcome) {
+        if (own != null) {
+            own.refuseLostChanges(outcome);
+        }
+    }
+
+    private byte[] reply(Frame frame, @Nullable Object result, Operation operation, @Nullable OwnCall own) {
         try {
-            return messages.returned(result, operation.resultName);
+            Object[] parts = own == null ? Messages.NO_ARGUMENTS : own.partsIn(result);
+            return result == null || parts.length == 0
+                    ? messages.returned(result, operation.resultName)
+                    : messages.returnedWithParts(result, parts, operation.resultName);
         } catch (RuntimeException | Error e) {
             frame.refuseResult();
             throw e;

@@ -25,6 +25,7 @@ public final class Dispatch {
 
     /** Runs a method or writes a field. Values are copied only if they come from outside the object. */
     public @Nullable Object call(Identity target, Operation operation, @Nullable Object[] arguments) throws Throwable {
+        boolean isOwnCall = OwnCall.takeAnnouncement(target) || operation.isLambda;
         ClassInits.requireNone();
         Frame own = ownFrame(target);
         if (own != null) {
@@ -32,7 +33,10 @@ public final class Dispatch {
             return operation.run(own, arguments);
         }
         Frame visit = BodyFrames.enter(threads, target);
-        return visit == null ? send(target, operation, arguments) : runInside(target, visit, operation, arguments);
+        if (visit != null) {
+            return runInside(target, visit, operation, arguments);
+        }
+        return isOwnCall ? sendOwnCall(target, operation, arguments) : send(target, operation, arguments);
     }
 
     private @Nullable Object runInside(Identity target, Frame visit, Operation operation, @Nullable Object[] arguments)
@@ -77,10 +81,19 @@ public final class Dispatch {
     private @Nullable Object send(Identity target, Operation operation, @Nullable Object[] arguments) throws Throwable {
         Peeks.calling(operation);
         Ref ref = target.ref; // a parked thread then keeps no handle alive
-        return result(ref, operation, threads.call(ref, messages.request(operation, arguments)));
+        return result(ref, operation, threads.call(ref, messages.request(operation, arguments)), null);
     }
 
-    private @Nullable Object result(Ref target, Operation operation, byte[] reply) throws Throwable {
+    private @Nullable Object sendOwnCall(Identity target, Operation operation, @Nullable Object[] arguments)
+            throws Throwable {
+        Peeks.calling(operation);
+        byte[] reply = threads.call(target.ref, messages.ownRequest(operation, arguments));
+        return result(target.ref, operation, reply, target.type.type);
+    }
+
+    /** {@code own} is the target's class if this was an {@link OwnCall}. */
+    private @Nullable Object result(Ref target, Operation operation, byte[] reply, @Nullable Class<?> own)
+            throws Throwable {
         if (Messages.isNoSuchOperation(reply)) {
             throw new RefusedError("The node that owns " + target + " has a version of its class without " + operation
                     + ". Run the same version of the class on both sides.");
@@ -88,7 +101,7 @@ public final class Dispatch {
         Throwable thrown;
         try {
             if (!Messages.isThrown(reply)) {
-                return messages.value(reply);
+                return own == null ? messages.value(reply) : guarded(messages.valueAndParts(reply), own, operation);
             }
             thrown = messages.thrownBy(operation, reply);
         } catch (RefusedError unreadable) {
@@ -101,6 +114,13 @@ public final class Dispatch {
                     : unreadable;
         }
         throw thrown;
+    }
+
+    private static @Nullable Object guarded(@Nullable Object[] valueAndParts, Class<?> own, Operation operation) {
+        if (valueAndParts.length > 1 && valueAndParts[1] instanceof Object[] parts) {
+            OwnCall.guardParts(parts, own, operation);
+        }
+        return valueAndParts[0];
     }
 
     /** Comes before the operation runs in the calling thread's frame. */

@@ -41,7 +41,16 @@ final class Messages {
     }
 
     byte[] request(Operation operation, @Nullable Object[] arguments) {
-        Out out = scratch.take().i64(operation.id);
+        return request(operation.id, operation, arguments);
+    }
+
+    /** For an {@link OwnCall}. */
+    byte[] ownRequest(Operation operation, @Nullable Object[] arguments) {
+        return request(~operation.id, operation, arguments);
+    }
+
+    private byte[] request(long id, Operation operation, @Nullable Object[] arguments) {
+        Out out = scratch.take().i64(id);
         if (KeyUse.current() != KeyUse.NONE) {
             out.u8(KeyUse.current() == KeyUse.PROBE ? PROBE : FOR_KEYS);
         }
@@ -81,6 +90,13 @@ final class Messages {
 
     byte[] returned(@Nullable Object value, String what) {
         return value == null ? NOTHING_REPLY : reply(RETURNED, Objects.requireNonNull(Borrowed.unwrap(value)), what);
+    }
+
+    /** The parts are objects within the value, so the reader gets the copies that are within its own. */
+    byte[] returnedWithParts(Object value, Object[] parts, String what) {
+        Out out = scratch.take().u8(RETURNED);
+        values.write(out, new Object[] {value, parts}, what);
+        return scratch.finish(out);
     }
 
     byte[] threw(Throwable thrown) {
@@ -123,7 +139,13 @@ final class Messages {
     /** What was returned or thrown. */
     @Nullable
     Object value(byte[] reply) {
-        return reply[0] == NOTHING ? null : values.read(new In(reply, 1, reply.length - 1))[0];
+        return reply[0] == NOTHING ? null : valueAndParts(reply)[0];
+    }
+
+    /** The value, and then the parts in it if the reply names any. */
+    @Nullable
+    Object[] valueAndParts(byte[] reply) {
+        return reply[0] == NOTHING ? new Object[1] : values.read(new In(reply, 1, reply.length - 1));
     }
 
     /** What the calling thread's operation threw, with the caller's frame in its trace. */

@@ -71,7 +71,11 @@ final class Peeks {
     byte @Nullable [] peek(Ref ref, byte[] state, byte[] request, boolean rather) {
         SharedType type = catalog.typeOf(ref);
         In in = new In(request);
-        Operation operation = type.operation(in.i64());
+        long id = in.i64();
+        Operation operation = type.operation(id);
+        if (operation != null && !rather && state.length > 0 && type.isOwnCall(operation, id)) {
+            return null; // only the real object tells the parts in its result
+        }
         Reads reads = operation == null ? null : Reads.maybeOf(type.type, operation);
         KeyUse use = Messages.keyUse(in);
         if (state.length == 0) {

@@ -39,7 +39,16 @@ public class WovenCodeTest {
 
     @TestFactory
     Stream<DynamicTest> wovenCodeBehavesAsInOneProcess() {
-        return Stream.of("Calling", "Comparing", "Glancing", "Locking", "Reading", "Saving", "Refusing", "Watching")
+        return Stream.of(
+                        "Calling",
+                        "CallingBack",
+                        "Comparing",
+                        "Glancing",
+                        "Locking",
+                        "Reading",
+                        "Saving",
+                        "Refusing",
+                        "Watching")
                 .flatMap(WovenCodeTest::testsOf);
     }
 

@@ -31,6 +31,7 @@ import java.util.WeakHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -91,8 +92,8 @@ public final class Parts {
         }
     };
 
-    /** Names the owner of a copy that must not change. */
-    private record Copy(Supplier<RefusedError> refusal) {}
+    /** Names the owner of a copy whose changes would be lost. */
+    private record Copy(Consumer<Object> beforeChange) {}
 
     /** One body between two undoings, one constant of a shared class, or one such copy. */
     static final class Owner implements Identity.PartOwner {
@@ -326,7 +327,15 @@ public final class Parts {
 
     /** Nobody may change this copy of another object's field. */
     public static void freezeCopy(Object copy, Supplier<RefusedError> refusal) {
-        Walk walk = new Walk(new Owner(new Copy(refusal), null), 0);
+        var _ = guardCopy(copy, _ -> {
+            throw refusal.get();
+        });
+    }
+
+    /** The action comes before each object of the copy is first changed, and may refuse that. Returns what ends the guard. */
+    public static Runnable guardCopy(Object copy, Consumer<Object> beforeChange) {
+        Owner owner = new Owner(new Copy(beforeChange), null);
+        Walk walk = new Walk(owner, 0);
         Reachable.walk(copy, value -> {
             // What has a claim already is no part of the copy, but this process's one instance of something.
             boolean isNew = !Immutables.isAtom(value) && CLAIMS.get(value) == null;
@@ -335,6 +344,16 @@ public final class Parts {
             }
             return isNew;
         });
+        return () -> owner.oldestWalk = Long.MAX_VALUE;
+    }
+
+    /** Tells the body's parts by their claims, which takes no pass over the state after the first. */
+    public static Predicate<Object> claimedBy(Identity identity) {
+        watch(identity);
+        return value -> {
+            Claim claim = CLAIMS.get(value);
+            return claim != null && claim.owner == ownerOf(identity) && isCurrent(claim);
+        };
     }
 
     /** Comes before the value is stored in the target, which may be a body, a part or a view of one. */
@@ -381,7 +400,8 @@ public final class Parts {
         Walk walk = new Walk(owner, owner.walks.get() + 1);
         Reachable.walk(root, value -> {
             Claim claim = CLAIMS.get(value);
-            if (Immutables.isAtom(value) || (claim != null && isCurrent(claim))) {
+            if (Immutables.isAtom(value)
+                    || (claim != null && isCurrent(claim) && !(claim.owner.name instanceof Copy))) {
                 return false;
             }
             walk.claim(value, fields);
@@ -540,7 +560,9 @@ public final class Parts {
     /** Nobody would see the JDK's later changes to a part. */
     public static void refuseToLend(Object target) {
         Claim claim = CLAIMS.get(target);
-        if (claim != null && isCurrent(claim)) {
+        if (claim != null && isCurrent(claim) && claim.owner.name instanceof Copy) {
+            admit(claim, target);
+        } else if (claim != null && isCurrent(claim)) {
             throw new RefusedError("A " + target.getClass().getTypeName() + " in the state of " + claim.owner.name
                     + " was given to a class of the JDK that fills it later, so those changes would not be saved. Give it"
                     + " one of its own, and copy the result.");
@@ -596,9 +618,12 @@ public final class Parts {
         if (isInCodec()) {
             return true;
         }
-        throw owner.name instanceof Copy copy
-                ? copy.refusal.get()
-                : new RefusedError(refusal(part, owner, rival, identity, claim.fields));
+        if (owner.name instanceof Copy copy) {
+            copy.beforeChange.accept(part);
+            claim.walk = -1; // the claim is over
+            return false;
+        }
+        throw new RefusedError(refusal(part, owner, rival, identity, claim.fields));
     }
 
     /** To give back a borrowed permit changes nothing, and any other change to a semaphore shows in its count. */

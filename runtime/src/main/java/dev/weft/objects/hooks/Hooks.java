@@ -4,6 +4,7 @@ import dev.weft.RefusedError;
 import dev.weft.loop.Attention;
 import dev.weft.model.Ref;
 import dev.weft.objects.ObjectSpace;
+import dev.weft.objects.OwnCall;
 import dev.weft.objects.ThreadHandle;
 import dev.weft.objects.barrier.Parts;
 import dev.weft.objects.barrier.SemaphorePermits;
@@ -186,6 +187,14 @@ public final class Hooks {
     public static @Nullable Object call(Object target, String key, @Nullable Object[] arguments) throws Throwable {
         Identity identity = Identity.require(target);
         return ObjectSpace.currentDispatch().call(identity, identity.type.operation(key), arguments);
+    }
+
+    /** Before a lambda or an inner object calls a method of its own object. */
+    public static void callingSelf(@Nullable Object self) {
+        Identity identity = Identity.of(self);
+        if (identity != null && identity.frame() == null) {
+            OwnCall.announce(identity);
+        }
     }
 
     /** Whether this is a live body that the calling thread is not in. */

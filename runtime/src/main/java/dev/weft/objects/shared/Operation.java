@@ -3,6 +3,7 @@ package dev.weft.objects.shared;
 import dev.weft.inspect.MethodName;
 import dev.weft.thread.state.Frame;
 import dev.weft.values.bytecode.Fingerprints;
+import dev.weft.values.bytecode.WholeCode;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
@@ -30,6 +31,9 @@ public final class Operation {
 
     public final boolean isSynchronized;
 
+    /** Whether it is the body of a lambda. */
+    public final boolean isLambda;
+
     /** Whether it uses a transient field, which may lead outside the body. The caller then exposes the frame first. */
     public final boolean exposes;
 
@@ -54,6 +58,7 @@ public final class Operation {
         this.looksAt = writes ? 0 : bit;
         this.reaches = mayHoldParts() ? mask : 0;
         this.isSynchronized = member instanceof Method declared && declared.isAnnotationPresent(WasSynchronized.class);
+        this.isLambda = isMethod() && Modifier.isPrivate(member.getModifiers()) && isLambda(member.getName());
     }
 
     /** How woven code names a method, given its class's internal name, and its own name and descriptor. */
@@ -64,6 +69,11 @@ public final class Operation {
     /** Whether a method of this name and these modifiers is a static lambda body, as Kotlin makes them. */
     public static boolean isKotlinLambda(String name, int modifiers) {
         return Modifier.isStatic(modifiers) && Modifier.isPrivate(modifiers) && name.contains("$lambda");
+    }
+
+    /** Whether a compiler gives this name to the body of a lambda, or of a local function. */
+    public static boolean isLambda(String method) {
+        return WholeCode.isNumbered(method);
     }
 
     public static String getterKey(String owner, String field) {

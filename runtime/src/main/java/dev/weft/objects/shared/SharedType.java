@@ -184,7 +184,13 @@ public final class SharedType {
 
     /** Null if this version of the class has none such. */
     public @Nullable Operation operation(long id) {
-        return byId.get(id);
+        Operation operation = byId.get(id);
+        return operation != null ? operation : byId.get(~id);
+    }
+
+    /** A lambda or an inner object that calls its own object sends the complement of the operation's ID. */
+    public boolean isOwnCall(Operation operation, long id) {
+        return id != operation.id && !byId.containsKey(id);
     }
 
     public boolean hasTransients() {

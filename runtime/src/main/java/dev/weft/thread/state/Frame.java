@@ -336,7 +336,7 @@ public final class Frame {
     /** Its code is about to change a part of these fields. */
     public void admit(long fields) {
         reachElements(fields);
-        if (segment != null && (admitted & fields) != fields) {
+        if ((changed() & fields) != fields) {
             admitted |= fields;
         }
     }

@@ -127,6 +127,7 @@ final class MethodWeaver {
             workers.before(i);
             if (listing.at(i) instanceof InvokeInstruction call) {
                 CallSites.before(site, i, call);
+                Prologues.beforeCall(site, i, call);
             }
             guards.before(i);
             updates.before(i);

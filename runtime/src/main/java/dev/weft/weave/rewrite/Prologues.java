@@ -2,6 +2,7 @@ package dev.weft.weave.rewrite;
 
 import dev.weft.objects.shared.Operation;
 import dev.weft.objects.shared.Use;
+import dev.weft.weave.analysis.CallsToSelf;
 import dev.weft.weave.analysis.Polls;
 import dev.weft.weave.analysis.Uses;
 import dev.weft.weave.code.Boxing;
@@ -15,6 +16,7 @@ import java.lang.classfile.Label;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
 import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LoadInstruction;
 import java.lang.classfile.instruction.LocalVariable;
 import java.lang.constant.ClassDesc;
@@ -46,6 +48,25 @@ final class Prologues {
         } else if (site.owner.shareable || !site.owner.pathToOuter.isEmpty()) {
             companion(site);
         }
+    }
+
+    /** A body that has no prologue to send it may run outside its object, so its calls on that object say so. */
+    static void beforeCall(WovenMethod site, int index, InvokeInstruction call) {
+        if (mayRunOutside(site)
+                && CallsToSelf.copiesSomething(site.owner.hierarchy, site.listing, site.operands, index, call)) {
+            int[] slots = site.storeArguments(call.typeSymbol());
+            site.code.dup();
+            site.hook("callingSelf");
+            site.loadArguments(call.typeSymbol(), slots);
+        }
+    }
+
+    /** A bridge, or Kotlin's stub for default arguments, only stands for its caller. */
+    private static boolean mayRunOutside(WovenMethod site) {
+        return site.frameSlot < 0
+                && !site.is(ClassFile.ACC_BRIDGE)
+                && !(site.owner.shareable && site.isNamed(Names.CONSTRUCTOR))
+                && !site.method.methodName().stringValue().endsWith("$default");
     }
 
     private static boolean isTask(WovenMethod site) {

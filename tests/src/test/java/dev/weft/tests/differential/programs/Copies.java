@@ -1,8 +1,10 @@
 package dev.weft.tests.differential.programs;
 
+import dev.weft.RefusedError;
 import dev.weft.Shared;
 import dev.weft.tests.differential.Differs;
 import dev.weft.tests.differential.Run;
+import dev.weft.tests.harness.KnownBug;
 import java.io.IOException;
 import java.io.ObjectInputStream;
 import java.io.Serializable;
@@ -14,8 +16,11 @@ import java.util.Objects;
 import java.util.Timer;
 import java.util.TimerTask;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
-/** What a copy of the fields alone would get wrong: stored hash codes, transient fields and singletons. */
+/** What a copy of the fields alone would get wrong: stored hash codes, transient fields, singletons and callbacks. */
 public final class Copies {
     private Copies() {}
 
@@ -226,5 +231,111 @@ public final class Copies {
     @Differs({"RefusedError", "starts the transient field", "Quote.timer"})
     public static Object aConstructorStartsATransientTimer(Run run) {
         return run.get(Quote.class).price();
+    }
+
+    // Lambdas of one shared object that another one runs: connect4/01
+
+    static final class Booking {
+        String note = "new";
+
+        @Override
+        public String toString() {
+            return note;
+        }
+    }
+
+    @Shared
+    static class Dock {
+        private final List<Booking> bookings = new ArrayList<>(List.of(new Booking()));
+
+        synchronized String each(Consumer<Booking> action) {
+            bookings.forEach(action);
+            return bookings.toString();
+        }
+
+        synchronized String adopt(Supplier<Booking> source) {
+            bookings.add(source.get());
+            bookings.getLast().note = "adopted";
+            return bookings.toString();
+        }
+
+        synchronized boolean remove(Function<List<Booking>, Booking> choice) {
+            return bookings.remove(choice.apply(bookings));
+        }
+    }
+
+    @Shared
+    static class Carrier {
+        private String name = "Kestrel";
+        private final List<Booking> bookings = new ArrayList<>(List.of(new Booking()));
+
+        private Booking first() {
+            return bookings.getFirst();
+        }
+
+        private Booking takeFirst() {
+            return bookings.removeFirst();
+        }
+
+        synchronized String claim(Dock dock) {
+            return dock.each(booking -> booking.note = name);
+        }
+
+        synchronized String settle(Dock dock) {
+            return dock.each(booking -> first().note = "paid with " + booking) + bookings;
+        }
+
+        synchronized String giveUp(Dock dock) {
+            return dock.adopt(() -> {
+                        String before = first().note;
+                        Booking taken = takeFirst();
+                        taken.note = before + " and taken";
+                        return taken;
+                    })
+                    + bookings;
+        }
+
+        synchronized String claimAndKeep(Dock dock) {
+            return dock.each(booking -> {
+                booking.note = name;
+                bookings.add(booking);
+            });
+        }
+
+        synchronized boolean pick(Dock dock) {
+            return dock.remove(all -> all.get(bookings.size() - 1));
+        }
+    }
+
+    private static Object orRefusal(Supplier<Object> program) {
+        try {
+            return program.get();
+        } catch (RefusedError e) {
+            return "refused: " + e.getMessage();
+        }
+    }
+
+    @Differs({"refused: ", "got copies of its arguments"})
+    public static Object aLambdaThatUsesAFieldMayNotChangeItsParameter(Run run) {
+        return orRefusal(() -> run.get(Carrier.class).claim(run.get(Dock.class)));
+    }
+
+    @Differs({"refused: ", "Carrier.first gives a copy of the state"})
+    public static Object aLambdaMayNotChangeAPartThatItsOwnObjectReturns(Run run) {
+        return orRefusal(() -> run.get(Carrier.class).settle(run.get(Dock.class)));
+    }
+
+    public static Object aLambdaMayChangeWhatItHasTakenOut(Run run) {
+        return run.fresh(Carrier.class, 0).giveUp(run.fresh(Dock.class, 1));
+    }
+
+    @KnownBug("connect4/01")
+    public static Object aLambdaChangesAndKeepsItsParameter(Run run) {
+        return run.fresh(Carrier.class, 0).claimAndKeep(run.fresh(Dock.class, 1));
+    }
+
+    @KnownBug("connect4/01")
+    public static Object aLambdaThatUsesAFieldPicksFromItsParameter(Run run) {
+        return run.fresh(Carrier.class, 0).pick(run.fresh(Dock.class, 1));
     }
 }

@@ -1,0 +1,26 @@
+# A callback changed a copy, and its write was lost
+
+**Finds:** `connect4/01` and `connect4/02`, by a model's tests.
+
+**How it showed.** A shared object gave a lambda to another, which ran it. `dock.update(booking -> booking.carrier = name)` left the dock's booking as it was, and
+`dock.each(id -> booking(id).paid = true)` left the giver's. Both returned normally. In Kotlin and Scala, `dock.each { items += it }` did the same, since the property is read through a getter.
+
+**Cause.** A lambda's body that uses a field is sent to its object, so it gets copies of its arguments. Any other body, and an inner class's method, runs where it is called, so each of its calls on its own
+object is a remote one, with copies both ways. The source shows no such call, and nothing guarded those copies.
+
+**Fix.** Such a call says so in its request (`CallsToSelf`, `OwnCall`).
+- The owner has the write barrier note changes to the arguments. It refuses the call at its end if a changed one is neither returned, thrown nor in the state.
+- The reply names the parts of the state that are in the result. A change to their copies is refused at its line, while the callback runs. Whoever gets them from the callback may change them.
+
+**Dropped.**
+- Freezing every argument and result. `b -> { b.x = name; return b; }`, and a helper that gives a new object, work today.
+- Comparing the arguments' bytes. A getter that keeps a view, as Guava's do, changes those.
+- Running a body that reads only immutable fields where it is called. That would make the first example work, but would move the statics and the I/O of lambdas that work today to another process.
+
+**Open,** under the name `connect4/01`. A lambda that uses a field still has copies: if it changes its argument and also keeps or returns it, the caller's original stays as it was. An element that it picks from its argument comes back as a copy.
+The owner cannot tell these from a caller that has handed the value over, which must go on working. A method reference such as `items::add` captures a copy, as the docs say.
+
+**Tests.** The scenario `CallingBack`, with nine ways that are refused and eight that must work, and five programs of the differential suite's `Copies`. The refusals failed without the fix.
+
+**Cost.** A callback that changes an argument or a captured value only as scratch is now refused. One with mutable arguments or results claims them, which switches the write barrier on in both processes, and one that
+returns a mutable value has its object's parts claimed. A call that both changes the state and returns a part costs a pass over the state.

@@ -1,0 +1,236 @@
+package dev.weft.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weft.RefusedError;
+import dev.weft.Shared;
+import dev.weft.Weft;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+
+/** Lambdas and inner objects that another object runs, and the copies that they meet. Shows connect4/01 and connect4/02. */
+public final class CallingBack {
+    private CallingBack() {}
+
+    static final class Booking {
+        String note = "new";
+
+        @Override
+        public String toString() {
+            return note;
+        }
+    }
+
+    @Shared
+    static class Dock {
+        private Booking booking = new Booking();
+
+        void update(Consumer<Booking> change) {
+            change.accept(booking);
+        }
+
+        void replace(UnaryOperator<Booking> change) {
+            booking = change.apply(booking);
+        }
+
+        void handOver(Consumer<Booking> taker) {
+            taker.accept(new Booking());
+        }
+
+        void walk(Consumer<Iterator<String>> walker) {
+            walker.accept(List.of("a", "b").iterator());
+        }
+
+        void each(Consumer<String> action) {
+            List.of("b1", "b1").forEach(action);
+        }
+
+        void adopt(Supplier<Booking> source) {
+            booking = source.get();
+            booking.note += " at the dock";
+        }
+
+        void put(Booking next) {
+            booking = next;
+        }
+
+        void stamp() {
+            booking.note += " stamped";
+        }
+
+        String show() {
+            return booking.note;
+        }
+    }
+
+    enum Way {
+        PARAMETER,
+        PARAMETER_BEFORE_A_THROW,
+        CAPTURED_SET,
+        ARGUMENT_OF_A_HELPER,
+        RESULT_OF_A_HELPER,
+        PART_INSIDE_A_RESULT,
+        RESULT_OF_A_NESTED_LAMBDA,
+        INNER_CLASS,
+        STATIC_BODY,
+        // The rest lose nothing.
+        RETURNS_ITS_PARAMETER,
+        KEEPS_ITS_PARAMETER,
+        USES_UP_AN_ITERATOR,
+        CHANGES_A_NEW_RESULT,
+        CHANGES_WHAT_WAS_TAKEN_OUT,
+        SORTS_A_NEW_LIST_OF_PARTS,
+        GIVES_A_PART_AWAY,
+        CHANGES_ANOTHERS_RESULT
+    }
+
+    @Shared
+    static class Carrier {
+        private String name = "Kestrel";
+        private final Map<String, Booking> bookings = new HashMap<>(Map.of("b1", new Booking()));
+
+        private Booking booking(String id) {
+            return bookings.get(id);
+        }
+
+        private Optional<Booking> find(String id) {
+            return Optional.of(bookings.get(id));
+        }
+
+        private List<Booking> all() {
+            return new ArrayList<>(bookings.values());
+        }
+
+        private Booking made() {
+            return new Booking();
+        }
+
+        private Booking take(String id) {
+            return bookings.remove(id);
+        }
+
+        private void sign(Booking booking) {
+            booking.note = name;
+        }
+
+        /** As Scala compiles a lambda. */
+        private static void $anonfun$run$1(Carrier $this, String id) {
+            $this.booking(id).note = "paid";
+        }
+
+        private static Consumer<String> payer(Carrier carrier) {
+            return id -> $anonfun$run$1(carrier, id);
+        }
+
+        void run(Way way, Dock dock) {
+            switch (way) {
+                case PARAMETER -> dock.update(booking -> booking.note = name);
+                case PARAMETER_BEFORE_A_THROW ->
+                    dock.update(booking -> {
+                        booking.note = name;
+                        throw new IllegalStateException();
+                    });
+                case CAPTURED_SET -> {
+                    Set<String> seen = new HashSet<>();
+                    dock.each(id -> name += seen.add(id));
+                }
+                case ARGUMENT_OF_A_HELPER -> dock.update(booking -> sign(booking));
+                case RESULT_OF_A_HELPER -> dock.each(id -> booking(id).note = "paid");
+                case PART_INSIDE_A_RESULT -> dock.each(id -> find(id).orElseThrow().note = "paid");
+                case RESULT_OF_A_NESTED_LAMBDA ->
+                    dock.each(
+                            id -> Optional.of(id).map(key -> bookings.get(key)).orElseThrow().note = "paid");
+                case INNER_CLASS ->
+                    dock.each(new Consumer<>() {
+                        @Override
+                        public void accept(String id) {
+                            booking(id).note = "paid";
+                        }
+                    });
+                case STATIC_BODY -> dock.each(payer(this));
+                case RETURNS_ITS_PARAMETER ->
+                    dock.replace(booking -> {
+                        booking.note = name;
+                        return booking;
+                    });
+                case KEEPS_ITS_PARAMETER ->
+                    dock.handOver(booking -> {
+                        booking.note = name;
+                        bookings.put("b1", booking);
+                        booking.note += "'s";
+                    });
+                case USES_UP_AN_ITERATOR -> dock.walk(ids -> ids.forEachRemaining(id -> name += id));
+                case CHANGES_A_NEW_RESULT ->
+                    dock.adopt(() -> {
+                        Booking fresh = made();
+                        fresh.note = "made";
+                        return fresh;
+                    });
+                case CHANGES_WHAT_WAS_TAKEN_OUT ->
+                    dock.adopt(() -> {
+                        assertThat(booking("b1")).isNotNull();
+                        Booking taken = take("b1");
+                        taken.note = "taken";
+                        return taken;
+                    });
+                case SORTS_A_NEW_LIST_OF_PARTS -> dock.each(_ -> Collections.reverse(all()));
+                case GIVES_A_PART_AWAY -> dock.adopt(() -> booking("b1"));
+                case CHANGES_ANOTHERS_RESULT -> {
+                    Carrier other = Weft.get(Carrier.class, "other");
+                    dock.each(id -> {
+                        Booking copy = other.booking(id);
+                        copy.note = booking(id) + " copy";
+                        dock.put(copy);
+                    });
+                }
+            }
+        }
+
+        String show() {
+            return name + " " + bookings.values();
+        }
+    }
+
+    private static String run(Way way) {
+        Dock dock = Weft.get(Dock.class, way.name());
+        Carrier carrier = Weft.get(Carrier.class, way.name());
+        carrier.run(way, dock);
+        dock.stamp();
+        return carrier.show() + ", " + dock.show();
+    }
+
+    public static void aChangeThatWouldBeLostWithACopyIsRefused() {
+        assertThat(List.of(Way.values()).subList(0, Way.RETURNS_ITS_PARAMETER.ordinal()))
+                .allSatisfy(way -> assertThatThrownBy(() -> run(way), "%s", way)
+                        .isInstanceOf(RefusedError.class)
+                        .hasMessageContaining("A lambda or an inner object"));
+    }
+
+    public static void anArgumentMayBeChangedIfItIsReturnedOrKept() {
+        assertThat(run(Way.RETURNS_ITS_PARAMETER)).isEqualTo("Kestrel [new], Kestrel stamped");
+        assertThat(run(Way.KEEPS_ITS_PARAMETER)).isEqualTo("Kestrel [Kestrel's], new stamped");
+        assertThat(run(Way.USES_UP_AN_ITERATOR)).isEqualTo("Kestrelab [new], new stamped");
+    }
+
+    public static void aResultMayBeChangedIfItIsNoPart() {
+        assertThat(run(Way.CHANGES_A_NEW_RESULT)).isEqualTo("Kestrel [new], made at the dock stamped");
+        assertThat(run(Way.CHANGES_WHAT_WAS_TAKEN_OUT)).isEqualTo("Kestrel [], taken at the dock stamped");
+        assertThat(run(Way.SORTS_A_NEW_LIST_OF_PARTS)).isEqualTo("Kestrel [new], new stamped");
+    }
+
+    public static void aCopyThatCrossesToAnotherObjectIsThatObjects() {
+        assertThat(run(Way.GIVES_A_PART_AWAY)).isEqualTo("Kestrel [new], new at the dock stamped");
+        assertThat(run(Way.CHANGES_ANOTHERS_RESULT)).isEqualTo("Kestrel [new], new copy stamped");
+    }
+}

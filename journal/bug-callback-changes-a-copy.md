@@ -9,18 +9,20 @@
 object is a remote one, with copies both ways. The source shows no such call, and nothing guarded those copies.
 
 **Fix.** Such a call says so in its request (`CallsToSelf`, `OwnCall`).
-- The owner has the write barrier note changes to the arguments. It refuses the call at its end if a changed one is neither returned, thrown nor in the state.
+- The owner has the write barrier note changes to the arguments. It refuses the call at its end if a changed one is neither returned, thrown nor in the state, and the arguments
+  differ from those that were sent. My first version did not compare, and refused a reader that rewound a buffer over its argument.
 - The reply names the parts of the state that are in the result. A change to their copies is refused at its line, while the callback runs. Whoever gets them from the callback may change them.
 
 **Dropped.**
 - Freezing every argument and result. `b -> { b.x = name; return b; }`, and a helper that gives a new object, work today.
-- Comparing the arguments' bytes. A getter that keeps a view, as Guava's do, changes those.
+- Only comparing the arguments' bytes. A getter that keeps a view, as Guava's do, changes those.
 - Running a body that reads only immutable fields where it is called. That would make the first example work, but would move the statics and the I/O of lambdas that work today to another process.
 
 **Open,** under the name `connect4/01`. A lambda that uses a field still has copies: if it changes its argument and also keeps or returns it, the caller's original stays as it was. An element that it picks from its argument comes back as a copy.
 The owner cannot tell these from a caller that has handed the value over, which must go on working. A method reference such as `items::add` captures a copy, as the docs say.
 
-**Tests.** The scenario `CallingBack`, with nine ways that are refused and eight that must work, and five programs of the differential suite's `Copies`. The refusals failed without the fix.
+**Tests.** The scenario `CallingBack`, with nine ways that are refused and nine that must work, and five programs of the differential suite's `Copies`. The refusals failed without the fix.
 
-**Cost.** A callback that changes an argument or a captured value only as scratch is now refused. One with mutable arguments or results claims them, which switches the write barrier on in both processes, and one that
+**Cost.** A callback that leaves an argument or a captured value changed is now refused, also if that was only scratch. One with mutable arguments or results claims them, which switches the write barrier on in both processes, and one that
 returns a mutable value has its object's parts claimed. A call that both changes the state and returns a part costs a pass over the state.
+In one run on one node, 20,000 callbacks took 0.20 s before and after if they read their argument, 0.18 s and 0.51 s if they read a part of their own object, and 0.29 s and 1.17 s if they changed and kept their argument.

@@ -147,8 +147,14 @@ final class Bodies implements Application {
             if (frame.group() != null) {
                 Parts.watch(identity); // so that the barrier tells what a task changes from what it only reads
             }
-            OwnCall own =
-                    identity.type.isOwnCall(operation, id) ? new OwnCall(frame, identity, operation, arguments) : null;
+            OwnCall own = identity.type.isOwnCall(operation, id)
+                    ? new OwnCall(
+                            frame,
+                            identity,
+                            operation,
+                            arguments,
+                            () -> messages.areAsIn(request, operation, arguments))
+                    : null;
             Object result;
             try {
                 result = contexts == null

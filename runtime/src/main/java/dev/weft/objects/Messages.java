@@ -9,6 +9,7 @@ import dev.weft.values.codec.KeyUse;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import dev.weft.wire.Scratch;
+import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -70,6 +71,17 @@ final class Messages {
             request.skip(1);
         }
         return request.remaining() == 0 ? NO_ARGUMENTS : Workers.received(values.read(request));
+    }
+
+    /** Whether the arguments are still like those that the request gives. */
+    boolean areAsIn(byte[] request, Operation operation, @Nullable Object[] arguments) {
+        In in = new In(request);
+        in.skip(Long.BYTES);
+        try {
+            return Arrays.equals(request(operation, arguments(in)), request(operation, arguments));
+        } catch (RefusedError _) {
+            return false; // they have gained something that cannot be copied
+        }
     }
 
     /** Looks at what follows the ID. */

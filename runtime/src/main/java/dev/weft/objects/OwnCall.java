@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,7 @@ public final class OwnCall {
     private final Identity identity;
     private final Operation operation;
     private final @Nullable Object[] arguments;
+    private final BooleanSupplier areAsSent;
     private final Queue<Object> changed = new ConcurrentLinkedQueue<>();
     private final List<Runnable> guards = new ArrayList<>();
 
@@ -94,8 +96,14 @@ public final class OwnCall {
 
     // The owner's side
 
-    /** Notes the changes to the arguments, until {@link #end}. */
-    OwnCall(Frame frame, Identity identity, Operation operation, @Nullable Object[] arguments) {
+    /** Notes the changes to the arguments, until {@link #end}. The barrier also reports what may be none, so a comparison has the last word. */
+    OwnCall(
+            Frame frame,
+            Identity identity,
+            Operation operation,
+            @Nullable Object[] arguments,
+            BooleanSupplier areAsSent) {
+        this.areAsSent = areAsSent;
         this.frame = frame;
         this.identity = identity;
         this.operation = operation;
@@ -120,9 +128,10 @@ public final class OwnCall {
         Set<Object> returned = reachedFrom(outcome);
         List<Object> lost = new ArrayList<>(changed);
         lost.removeIf(copy -> copy instanceof Iterator || !given.contains(copy) || returned.contains(copy));
-        if (!lost.isEmpty()) {
-            lost.removeIf(Parts.claimedBy(identity));
+        if (lost.isEmpty() || areAsSent.getAsBoolean()) {
+            return;
         }
+        lost.removeIf(Parts.claimedBy(identity));
         if (!lost.isEmpty()) {
             lost.removeIf(Parts.partsNow(identity)::contains);
         }

@@ -87,6 +87,7 @@ public final class CallingBack {
         // The rest lose nothing.
         RETURNS_ITS_PARAMETER,
         KEEPS_ITS_PARAMETER,
+        LEAVES_ITS_SCRATCH_AS_IT_WAS,
         USES_UP_AN_ITERATOR,
         CHANGES_A_NEW_RESULT,
         CHANGES_WHAT_WAS_TAKEN_OUT,
@@ -170,6 +171,14 @@ public final class CallingBack {
                         bookings.put("b1", booking);
                         booking.note += "'s";
                     });
+                case LEAVES_ITS_SCRATCH_AS_IT_WAS -> {
+                    List<String> scratch = new ArrayList<>();
+                    dock.each(id -> {
+                        scratch.add(id);
+                        name += scratch;
+                        scratch.clear();
+                    });
+                }
                 case USES_UP_AN_ITERATOR -> dock.walk(ids -> ids.forEachRemaining(id -> name += id));
                 case CHANGES_A_NEW_RESULT ->
                     dock.adopt(() -> {
@@ -217,9 +226,10 @@ public final class CallingBack {
                         .hasMessageContaining("A lambda or an inner object"));
     }
 
-    public static void anArgumentMayBeChangedIfItIsReturnedOrKept() {
+    public static void anArgumentMayBeChangedIfNothingIsLost() {
         assertThat(run(Way.RETURNS_ITS_PARAMETER)).isEqualTo("Kestrel [new], Kestrel stamped");
         assertThat(run(Way.KEEPS_ITS_PARAMETER)).isEqualTo("Kestrel [Kestrel's], new stamped");
+        assertThat(run(Way.LEAVES_ITS_SCRATCH_AS_IT_WAS)).isEqualTo("Kestrel[b1][b1] [new], new stamped");
         assertThat(run(Way.USES_UP_AN_ITERATOR)).isEqualTo("Kestrelab [new], new stamped");
     }
 

@@ -56,7 +56,7 @@ public final class JdkEffects {
             sequenced|substring|subSequence|offsetBy|compareTo|chars|print).*|.*(Value|Capacity)|elementAt|\
             <init>|capacity|mappingCount|navigableKeySet|descendingKeySet|keys|elements|copyInto|empty|intersects|\
             (stringP|p)ropertyNames|after|before|await|position|limit|remaining|order|slice|duplicate|array|\
-            store|storeToXML|list|arrayOffset|byteSize|mismatch|wait|notify|notifyAll""");
+            store|storeToXML|list|arrayOffset|byteSize|mismatch|wait|notify|notifyAll|rewind""");
 
     /** They are named like readers, but write. */
     private static final Set<String> WRITERS = Names.words("setValue setEmptyValue getThenReset");
@@ -69,7 +69,7 @@ public final class JdkEffects {
     private static final Pattern ARRAY_READER = Pattern.compile("""
             (write|print|copy|compare|encode|of|from|set[A-Z](?!ll)|put|send|format|parse).*|valueOf|append|insert|\
             toString|deepToString|equals|isEqual|hashCode|stream|spliterator|binarySearch|mismatch|wrap|<init>|\
-            nameUUIDFromBytes""");
+            nameUUIDFromBytes|verify""");
 
     /** They read their first argument, and fill any array or buffer after it. */
     private static final Set<String> TRANSFORMING = Names.words("encode decode update doFinal digest");

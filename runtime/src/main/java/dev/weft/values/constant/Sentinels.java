@@ -13,6 +13,7 @@ import dev.weft.values.graph.GraphCodec;
 import dev.weft.values.identity.Constants;
 import dev.weft.values.naming.AppClasses;
 import dev.weft.values.object.ObjectCodec;
+import dev.weft.values.object.ScalaEnums;
 import dev.weft.values.reflect.FieldSlot;
 import dev.weft.values.reflect.Fields;
 import dev.weft.values.registry.CodecRegistry;
@@ -30,7 +31,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sentinels such as {@code static final Object NONE = new Object()}. Code compares them with {@code ==}, which a copy
  * would fail, so they travel as the name of their field. Only an object with no state to lose is treated so. Its field
- * is looked for in its own class, in the class that holds it, and in the woven class that has announced it.
+ * is looked for in its own class, in the class that holds it, and in the woven class that has announced it. The {@link ScalaEnums}
+ * travel so whatever they hold, as Java's enum constants do.
  *
  * <p>One whose fields may differ by process, as a host's name does, is written in full, with its field's name and a hash of its
  * contents as the origin. It is read as the constant where that has the same contents, and as a copy elsewhere.
@@ -117,10 +119,12 @@ final class Sentinels implements ConstantFinder {
 
     @Override
     public TypeCodec codecOf(Object value, ObjectCodec plain, @Nullable GraphNode parent) {
-        if (!plain.mayBeSentinel()) {
-            return plain;
+        Class<?> home = plain.isScalaEnum() ? ScalaEnums.maybeHome(value) : null;
+        TypeCodec named = home == null ? null : maybeNamed(value, home);
+        if (named != null || !plain.mayBeSentinel()) {
+            return named == null ? plain : named;
         }
-        TypeCodec named = maybeNamed(value, value.getClass());
+        named = maybeNamed(value, value.getClass());
         GraphNode holder = parent;
         for (int i = 0; named == null && holder != null && i < HOLDER_DISTANCE; i++, holder = holder.parent()) {
             named = maybeNamed(value, holder.value().getClass());
@@ -144,6 +148,9 @@ final class Sentinels implements ConstantFinder {
 
     private @Nullable Object maybeSentinel(Field field) {
         Object value = maybeValue(field);
+        if (value != null && ScalaEnums.maybeHome(value) == field.getDeclaringClass()) {
+            return value;
+        }
         if (value == null || !(codecs.of(value.getClass()) instanceof ObjectCodec codec && codec.mayBeSentinel())) {
             return null;
         }
@@ -164,8 +171,11 @@ final class Sentinels implements ConstantFinder {
     }
 
     private TypeCodec codec(Field field, Object value) {
+        if (isEnumCase(value)) {
+            return byName(field, Bytes.NONE);
+        }
         ObjectCodec plain = (ObjectCodec) codecs.of(value.getClass());
-        if (plain.slots().isEmpty() || isEnumCase(value) || ConstantOrigins.isLiteral(field)) {
+        if (plain.slots().isEmpty() || ConstantOrigins.isLiteral(field)) {
             return byName(field, Bytes.NONE);
         }
         // A lambda or a numbered class needs the origin for itself, so its contents follow its name.
@@ -174,10 +184,8 @@ final class Sentinels implements ConstantFinder {
                 : byName(field, contentsOf(value));
     }
 
-    /** One of Scala's goes by its name, as Java's do. A copy would resolve itself by its ordinal, which an edit may shift. */
     private static boolean isEnumCase(Object value) {
-        return Arrays.stream(value.getClass().getInterfaces())
-                .anyMatch(type -> type.getName().equals("scala.runtime.EnumValue"));
+        return ScalaEnums.includes(value.getClass());
     }
 
     private String originOf(Field field, Object value) {

@@ -41,6 +41,8 @@ public final class ObjectCodec extends TypeCodec {
     private final boolean mayBeSentinel;
 
     private final boolean mayBeFixed;
+    private final boolean isScalaEnum;
+    private final boolean hasScalasNumbers;
 
     private final boolean dropsFields;
 
@@ -75,6 +77,8 @@ public final class ObjectCodec extends TypeCodec {
         isBody = layout.form() == TypeLayout.Form.BODY;
         mayBeSentinel = base == null && mayBeSentinel(type, slots.values());
         mayBeFixed = base == null && mayBeFixed(type, slots.values());
+        isScalaEnum = ScalaEnums.includes(type);
+        hasScalasNumbers = ScalaEnums.hasNumbers(type);
         dropsFields = transients.any();
         isWoven = base == null
                 && slots.values().stream()
@@ -223,6 +227,11 @@ public final class ObjectCodec extends TypeCodec {
         return mayBeFixed;
     }
 
+    /** Whether its objects are among the {@link ScalaEnums}. */
+    public boolean isScalaEnum() {
+        return isScalaEnum;
+    }
+
     /** Whether the application has declared fields in it that are not written. */
     public boolean dropsFields() {
         return dropsFields;
@@ -298,7 +307,7 @@ public final class ObjectCodec extends TypeCodec {
 
     /** Whether its objects need no look at what they are or hold. */
     public boolean isOrdinary() {
-        return !mayBeSentinel && !dropsFields && constants.isEmpty();
+        return !mayBeSentinel && !isScalaEnum && !dropsFields && constants.isEmpty();
     }
 
     @Override
@@ -419,11 +428,15 @@ public final class ObjectCodec extends TypeCodec {
 
     @Override
     public boolean survivesResolve(ValueException failure) {
-        return transients.survive(failure);
+        return !hasScalasNumbers && transients.survive(failure);
     }
 
     @Override
     public Object resolve(Object copy) {
+        Object today = hasScalasNumbers ? ScalaEnums.maybeToday(copy) : null;
+        if (today != null) {
+            return today;
+        }
         return dropsFields
                 ? SerialHooks.of(type).rebuilt(copy)
                 : SerialHooks.of(type).canonical(copy);

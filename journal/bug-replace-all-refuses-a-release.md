@@ -6,7 +6,7 @@
 
 **Cause.** `replaceAll` counted as an update that tears its container, though it only stores values.
 
-**Fix.** It counts as a sweep, which leaves a concurrent container whole at each callback.
+**Fix.** A save no longer waits for it in the JDK's own containers, which are whole at each callback.
 
 **Test.** `MidwayTest.aReplaceAllOfAConcurrentContainerMayWaitForTheMonitor`.
 

@@ -1,5 +1,6 @@
 package dev.weft.inspect;
 
+import dev.weft.loop.log.LoopLog;
 import dev.weft.model.Address;
 import dev.weft.net.Network;
 import dev.weft.wire.In;
@@ -9,11 +10,10 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Takes the connections of tools at a member's own port, and leaves all others to the member's links. */
 public final class InspectionDesk implements Network {
-    private static final Logger LOG = LoggerFactory.getLogger(InspectionDesk.class);
+    private static final Logger LOG = LoopLog.of(InspectionDesk.class);
     private static final int FRAME_BYTES = 64 << 10;
 
     private final Network network;

@@ -1,6 +1,7 @@
 package dev.weft.net;
 
 import dev.weft.loop.CarrierLoop;
+import dev.weft.loop.log.LoopLog;
 import io.netty.channel.IoEvent;
 import io.netty.channel.IoRegistration;
 import io.netty.channel.epoll.EpollIoHandle;
@@ -13,7 +14,6 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A process's port. It is bound when it is made, and accepts in the loop's turn once it has been started there. */
 final class ListeningSocket implements EpollIoHandle {
@@ -22,7 +22,7 @@ final class ListeningSocket implements EpollIoHandle {
         void accept(int descriptor) throws IOException;
     }
 
-    private static final Logger LOG = LoggerFactory.getLogger(ListeningSocket.class);
+    private static final Logger LOG = LoopLog.of(ListeningSocket.class);
     private static final int ACCEPTS_PER_POLL = 16;
     private static final long PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
 

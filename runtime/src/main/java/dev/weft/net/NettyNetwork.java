@@ -3,6 +3,7 @@ package dev.weft.net;
 import dev.weft.config.ClusterConfig;
 import dev.weft.config.Credentials;
 import dev.weft.loop.CarrierLoop;
+import dev.weft.loop.log.LoopLog;
 import dev.weft.model.Address;
 import io.netty.util.NetUtil;
 import java.io.IOException;
@@ -18,14 +19,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The real network, on the loop's epoll. Its sockets close with the loop. It uses Netty's sockets and TLS engine without
  * the channels above them, which took a fifth of a node's time (journal/links.md).
  */
 public final class NettyNetwork implements Network {
-    private static final Logger LOG = LoggerFactory.getLogger(NettyNetwork.class);
+    private static final Logger LOG = LoopLog.of(NettyNetwork.class);
 
     private static final int MAX_UNPROVEN = 2_048;
     private static final long REFUSAL_LOG_GAP_NANOS = TimeUnit.SECONDS.toNanos(10);

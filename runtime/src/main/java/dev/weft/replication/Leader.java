@@ -1,5 +1,6 @@
 package dev.weft.replication;
 
+import dev.weft.loop.log.LoopLog;
 import dev.weft.membership.View;
 import dev.weft.model.Stamp;
 import dev.weft.placement.Entry;
@@ -16,7 +17,6 @@ import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A shard's primary for one term.
@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
  * </pre>
  */
 final class Leader implements Flusher.Copies {
-    private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
+    private static final Logger LOG = LoopLog.of(Leader.class);
 
     private static final int UNSAVED_BYTES = 2 << 20;
 

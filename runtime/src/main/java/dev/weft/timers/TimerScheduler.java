@@ -1,6 +1,7 @@
 package dev.weft.timers;
 
 import dev.weft.loop.Loop;
+import dev.weft.loop.log.LoopLog;
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
 import dev.weft.spi.Backoff;
@@ -21,7 +22,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Goes to each object when one of its wake-ups is due, for the shards that this node serves. All that it knows is also in
@@ -39,7 +39,7 @@ import org.slf4j.LoggerFactory;
  * </pre>
  */
 public final class TimerScheduler {
-    private static final Logger LOG = LoggerFactory.getLogger(TimerScheduler.class);
+    private static final Logger LOG = LoopLog.of(TimerScheduler.class);
 
     /** A shard's keys are listed in parts, so that the interrupts and errors of a failover do not wait for that. */
     private static final int LISTING_PARTS = 128;

@@ -13,10 +13,14 @@ import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Faults;
 import dev.weft.tests.harness.OnCluster;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -410,6 +414,58 @@ class MidwayTest {
 
         CachingTruck(int id) {
             super(id);
+        }
+    }
+
+    static final class Job {
+        private int steps;
+
+        synchronized int step(Box pause) {
+            stay(pause);
+            return ++steps;
+        }
+
+        synchronized boolean isDone() {
+            return steps > 0;
+        }
+    }
+
+    @Shared
+    static class Yard {
+        private final Job job = new Job();
+        private final List<Collection<Job>> open = List.of(
+                Collections.synchronizedList(new ArrayList<>()),
+                Collections.synchronizedSet(new HashSet<>()),
+                Collections.synchronizedCollection(new ArrayDeque<>()));
+
+        Yard() {
+            open.forEach(jobs -> jobs.addAll(List.of(new Job(), job, new Job())));
+        }
+
+        int step(Box pause) {
+            return job.step(pause);
+        }
+
+        int sweep(int which, Box begun) {
+            open.get(which).removeIf(each -> (!each.equals(job) || begun.add(1) > 0) && each.isDone());
+            return open.get(which).size();
+        }
+    }
+
+    /** core4/12 */
+    @Test
+    void leavingAPrivateLockDoesNotWaitForARemoveIfThatNeedsIt() throws Exception {
+        for (int which : IntStream.range(0, 3).toArray()) {
+            Yard yard = Weft.get(Yard.class, tag + which);
+            Box pause = Box.fresh();
+            Box begun = Box.fresh();
+            LogicalThread<Integer> worker = Weft.start(() -> yard.step(pause));
+            pause.awaitCount(1);
+            LogicalThread<Integer> sweeper = Weft.start(() -> yard.sweep(which, begun));
+            begun.awaitCount(1);
+            pause.add(1);
+            assertThat(worker.join(EVENTUALLY)).isOne();
+            assertThat(sweeper.join(EVENTUALLY)).isEqualTo(2);
         }
     }
 

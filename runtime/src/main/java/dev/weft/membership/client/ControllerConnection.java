@@ -1,5 +1,6 @@
 package dev.weft.membership.client;
 
+import dev.weft.loop.log.LoopLog;
 import dev.weft.membership.protocol.FromController;
 import dev.weft.membership.protocol.FromController.Grant;
 import dev.weft.membership.protocol.ToController;
@@ -8,11 +9,10 @@ import dev.weft.net.Network;
 import dev.weft.wire.In;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A member's connection to one controller, reopened when it breaks or falls silent. Silence is counted in ticks. */
 final class ControllerConnection implements Network.Receiver {
-    private static final Logger log = LoggerFactory.getLogger(ControllerConnection.class);
+    private static final Logger log = LoopLog.of(ControllerConnection.class);
 
     /** A new connection beats waiting out TCP's back-off after a partition. */
     private static final int LEAST_PATIENCE_TICKS = 5;

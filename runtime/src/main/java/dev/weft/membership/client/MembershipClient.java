@@ -1,6 +1,7 @@
 package dev.weft.membership.client;
 
 import dev.weft.loop.Loop;
+import dev.weft.loop.log.LoopLog;
 import dev.weft.membership.Membership;
 import dev.weft.membership.Timing;
 import dev.weft.membership.View;
@@ -24,7 +25,6 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A member's side of the protocol.
@@ -42,7 +42,7 @@ import org.slf4j.LoggerFactory;
  * Every attempt has new connections, so nothing that a controller sent to one incarnation reaches the next.
  */
 public final class MembershipClient implements Membership {
-    private static final Logger log = LoggerFactory.getLogger(MembershipClient.class);
+    private static final Logger log = LoopLog.of(MembershipClient.class);
 
     private static final long LEAVE_LIMIT = 1_000 * Timing.MILLI;
 

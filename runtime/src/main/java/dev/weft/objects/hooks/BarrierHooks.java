@@ -255,6 +255,15 @@ public final class BarrierHooks {
         return container instanceof BlockingQueue ? null : beginUpdate(container, false, null);
     }
 
+    /** Before a {@code removeIf} or {@code replaceAll}. The JDK's plain containers, too, are whole at each callback of those. */
+    public static @Nullable Frame visitingElements(@Nullable Object container) {
+        return container != null
+                        && container.getClass().getPackageName().equals("java.util")
+                        && PartType.behind(container, BarrierHooks::isHeap) == null
+                ? beginUpdate(container, false, null)
+                : sweeping(container);
+    }
+
     /** The target may be a heap, or an iterator over one. */
     public static @Nullable Frame updatingHeap(@Nullable Object target) {
         Object heap = target instanceof Iterator ? PartType.behind(target, BarrierHooks::isHeap) : target;

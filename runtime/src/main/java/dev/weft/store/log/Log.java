@@ -1,6 +1,7 @@
 package dev.weft.store.log;
 
 import dev.weft.loop.Loop;
+import dev.weft.loop.log.LoopLog;
 import dev.weft.store.delta.Slice;
 import dev.weft.store.disk.Background;
 import dev.weft.store.disk.Disk;
@@ -11,7 +12,6 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Appends records, and commits them in groups. Records gather in one buffer while the other is written as a frame.
@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * written again: the same frame goes to a fresh one, and recovery skips it if it finds it twice.
  */
 final class Log {
-    private static final Logger LOG = LoggerFactory.getLogger(Log.class);
+    private static final Logger LOG = LoopLog.of(Log.class);
     private static final long STALL_NANOS = 1_000_000_000L;
     private static final long LAZY_NANOS = 250_000_000;
 

@@ -1,5 +1,6 @@
 package dev.weft.thread.fencing;
 
+import dev.weft.loop.log.LoopLog;
 import dev.weft.membership.View;
 import dev.weft.model.ThreadId;
 import dev.weft.placement.ShardMap;
@@ -19,7 +20,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * What this member tells the controllers' barrier: the epoch up to which its dead threads have stopped or are listed,
@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
  * that had the head can name them. If that one is alive, it lists the thread too, until the others have copied its list.
  */
 final class BarrierReport {
-    private static final Logger LOG = LoggerFactory.getLogger(BarrierReport.class);
+    private static final Logger LOG = LoopLog.of(BarrierReport.class);
 
     private final LocalMember local;
     private final Supplier<Collection<Long>> unclaimedLoans;

@@ -2,6 +2,7 @@ package dev.weft.thread.fencing;
 
 import dev.weft.loop.Attention;
 import dev.weft.loop.Loop;
+import dev.weft.loop.log.LoopLog;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.base.SlicedScan;
@@ -19,7 +20,6 @@ import java.util.Set;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Takes each {@link DeadThread} through its states, and clears up after it once it is fenced.
@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
  * what is freed.
  */
 final class DeadThreads {
-    private static final Logger LOG = LoggerFactory.getLogger(DeadThreads.class);
+    private static final Logger LOG = LoopLog.of(DeadThreads.class);
 
     /** A death takes four checks in a row before its monitors pass on, and a whole queue may have to die in turn. */
     private static final long FIRST_CHECK_NANOS = Limits.MILLI / 5;

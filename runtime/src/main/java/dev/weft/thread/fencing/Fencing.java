@@ -1,5 +1,6 @@
 package dev.weft.thread.fencing;
 
+import dev.weft.loop.log.LoopLog;
 import dev.weft.membership.View;
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
@@ -23,7 +24,6 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Declares threads dead, so that they are stopped and their monitors are freed once no part of them can run (P6, P7).
@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
  * its chain. From then on it is a {@link DeadThread}, which {@link DeadThreads} follows up.
  */
 public final class Fencing implements TerminationEcho.Cluster {
-    private static final Logger LOG = LoggerFactory.getLogger(Fencing.class);
+    private static final Logger LOG = LoopLog.of(Fencing.class);
 
     private final LocalMember local;
     private final ThreadSegments segments;

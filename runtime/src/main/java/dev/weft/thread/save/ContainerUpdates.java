@@ -71,9 +71,13 @@ public final class ContainerUpdates {
                 && containers(frame, false).stream().anyMatch(BlockingQueue.class::isInstance);
     }
 
-    /** Whether the frame must put off its own saves. */
+    /** Whether the frame puts off its own saves. In a plain container that is whole, it would else save once for each element. */
     static boolean isMidway(Frame frame) {
-        return frame.update() != null && !containers(frame, true).isEmpty();
+        return frame.update() != null
+                && (!containers(frame, true).isEmpty()
+                        || containers(frame, false).stream()
+                                .anyMatch(
+                                        each -> each.getClass().getPackageName().equals("java.util")));
     }
 
     /** Comes before any look at the live state. */

@@ -22,7 +22,8 @@ final class UpdateSites {
             Pattern.compile("java/util/.*(Collection|List|Set|Map|Queue|Deque|View|Vector|Stack|Hashtable|Properties)");
     private static final Pattern CALLS_BACK = Pattern.compile("Ljava/util/(function/\\w+|Comparator|Collection|Map);");
     private static final Set<String> OF_MAPS = Names.words("compute computeIfAbsent computeIfPresent merge");
-    private static final Set<String> SWEEPS = Names.words("removeIf removeAll retainAll replaceAll");
+    private static final Set<String> SWEEPS = Names.words("removeAll retainAll");
+    private static final Set<String> VISITS = Names.words("removeIf replaceAll");
 
     private static final String HELPING = "helping";
     private static final Set<String> MAY_HELP = Names.words("""
@@ -72,6 +73,9 @@ final class UpdateSites {
         }
         if (SWEEPS.contains(name) && CONTAINER.matcher(jdk).matches()) {
             return "sweeping";
+        }
+        if (VISITS.contains(name) && CONTAINER.matcher(jdk).matches()) {
+            return "visitingElements";
         }
         // Any change that can run the application's code may be midway then, unless it is known not to be.
         if (CONTAINER.matcher(jdk).matches()

@@ -1,0 +1,2 @@
+/** Logging for code that holds the loop lock. */
+package dev.weft.loop.log;

@@ -7,7 +7,7 @@ Known issue `lone-origin`. A model's test found it in the simulation; it has not
 **Cause.** The origin gave the error as it sent the news, and did not wait to see whether that got anywhere.
 
 **Fix.** The thread dies at once, but neither its own code nor a joiner hears of it (`GivenUpThreads.isUntold`) until a node on another machine answers that it has sent the news to every node.
-After 0.2 s the origin also asks the controllers to condemn the thread, and the view that says so counts as well. Calls of a condemned thread are turned away.
+After 0.2 s the origin also asks the controllers to condemn the thread, and the view that says so counts as well. Calls of a condemned thread are turned away. That also closes a gap in `weft kill`, whose victim could call a node that had seen the view before it.
 
 **Test.** The scenario `error_leaves_a_lone_origin`, with no loss in 300 seeds, and `ToldDeadTest`.
 

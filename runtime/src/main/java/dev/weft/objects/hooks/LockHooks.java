@@ -5,16 +5,28 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.Lock;
 import org.jspecify.annotations.Nullable;
 
-/** Sends a {@link Lock}'s methods to their {@link Substitutes} also when they are called by reflection, by a handle, or on {@code super}. */
+/**
+ * Sends a {@link Lock}'s methods to their {@link Substitutes} also when they are called by reflection, by a handle, or on {@code super},
+ * and a semaphore's to {@link WaitSubstitutes}.
+ */
 public final class LockHooks {
     private LockHooks() {}
 
     /** What to give the substitute for a call on {@code super}. The handle makes that call. */
     public static Lock superLock(Lock lock, MethodHandle method) {
         return new SuperLock(lock, method);
+    }
+
+    public static void awaitPermit(Semaphore semaphore) {
+        WaitSubstitutes.acquireUninterruptibly(semaphore);
+    }
+
+    public static void awaitPermits(Semaphore semaphore, int permits) {
+        WaitSubstitutes.acquireUninterruptibly(semaphore, permits);
     }
 
     /** The method to invoke in this one's place. */

@@ -60,13 +60,15 @@ public final class ThreadSegment implements Loop.Gate, SocketWaits.Waiter, Local
      * NOTHING -> STEP -> NOTHING     a step of {@link #await} is not done, and then is
      * NOTHING -> SOCKET -> NOTHING   the application's code blocks on a socket
      * NOTHING -> LOCK -> NOTHING     it queues for a private lock, where only its death may interrupt it
+     * NOTHING -> JDK -> NOTHING      it is in a wait that no interrupt ends, but for that of its death in a discarded object
      * </pre>
      */
     private enum Wait {
         NOTHING,
         STEP,
         SOCKET,
-        LOCK
+        LOCK,
+        JDK
     }
 
     final LocalMember local;
@@ -488,6 +490,11 @@ public final class ThreadSegment implements Loop.Gate, SocketWaits.Waiter, Local
         beginWait(Wait.LOCK);
     }
 
+    /** As {@link #beginLockWait}. */
+    public void beginUninterruptibleWait() {
+        beginWait(Wait.JDK);
+    }
+
     private void beginWait(Wait wait) {
         try (var _ = local.loop.lock()) {
             waiting = wait;
@@ -504,8 +511,18 @@ public final class ThreadSegment implements Loop.Gate, SocketWaits.Waiter, Local
         }
     }
 
+    /** Whether interrupts are kept for it until {@link #endWait}. */
     public boolean waitsForLock() {
-        return waiting == Wait.LOCK && death == null;
+        return waiting == Wait.LOCK ? death == null : waiting == Wait.JDK && (death == null || !isInDiscarded());
+    }
+
+    private boolean isInDiscarded() {
+        for (Frame next = frame; next != null; next = next.outer) {
+            if (next.resident.isDiscarded()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     public boolean waitsOnSocket() {

@@ -3,6 +3,7 @@ package dev.weft.weave.analysis;
 import dev.weft.objects.hooks.LookupSubstitutes;
 import dev.weft.objects.hooks.Substitutes;
 import dev.weft.objects.hooks.ThreadSubstitutes;
+import dev.weft.objects.hooks.WaitSubstitutes;
 import dev.weft.weave.code.Names;
 import dev.weft.weave.hierarchy.Hierarchy;
 import java.lang.classfile.CodeBuilder;
@@ -32,6 +33,7 @@ public final class Substitutions {
         addAll(Substitutes.class);
         addAll(ThreadSubstitutes.class);
         addAll(LookupSubstitutes.class);
+        addAll(WaitSubstitutes.class);
     }
 
     private static void addAll(Class<?> substitutes) {

@@ -49,7 +49,11 @@ final class PermitSites {
             site.hook("releasingPermits");
         }
         site.loadArguments(type, slots);
-        site.code.with(call);
+        switch (call.name().stringValue() + type.descriptorString()) {
+            case "acquireUninterruptibly()V" -> site.hook("awaitPermit");
+            case "acquireUninterruptibly(I)V" -> site.hook("awaitPermits");
+            default -> site.code.with(call);
+        }
         if (!releases) {
             // The result is whether it got them, or how many.
             if (TypeKind.from(type.returnType()).asLoadable() == TypeKind.INT) {

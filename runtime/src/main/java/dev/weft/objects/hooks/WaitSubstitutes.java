@@ -1,0 +1,115 @@
+package dev.weft.objects.hooks;
+
+import dev.weft.objects.shared.CurrentThreads;
+import dev.weft.thread.state.Frame;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Phaser;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.StampedLock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * As {@link Substitutes}, for the JDK's waits that no interrupt ends, and that another call in the object may be needed to end.
+ * A discarded object lets no call in until its dead threads have left, so these waits must end then.
+ */
+public final class WaitSubstitutes {
+    private interface Wait {
+        long run() throws InterruptedException;
+    }
+
+    private WaitSubstitutes() {}
+
+    public static <T extends @Nullable Object> T join(CompletableFuture<T> future) {
+        Frame frame = frameFor(future);
+        if (frame != null && !future.isDone()) {
+            untilDiscarded(frame, () -> awaitDone(future));
+        }
+        return future.join();
+    }
+
+    private static long awaitDone(CompletableFuture<?> future) throws InterruptedException {
+        try {
+            future.copy().get(); // a waiter on the future itself may run its callbacks
+        } catch (ExecutionException | CancellationException _) {
+            // The join reports it.
+        }
+        return 0;
+    }
+
+    /** Woven code comes by {@link LockHooks}, since it also counts the permits. */
+    static void acquireUninterruptibly(Semaphore semaphore) {
+        if (frameFor(semaphore) == null) {
+            semaphore.acquireUninterruptibly();
+        } else {
+            acquireUninterruptibly(semaphore, 1);
+        }
+    }
+
+    static void acquireUninterruptibly(Semaphore semaphore, int permits) {
+        Frame frame = frameFor(semaphore);
+        if (frame == null) {
+            semaphore.acquireUninterruptibly(permits);
+        } else if (semaphore.isFair() || !semaphore.tryAcquire(permits)) {
+            untilDiscarded(frame, () -> {
+                semaphore.acquire(permits);
+                return 0;
+            });
+        }
+    }
+
+    public static long writeLock(StampedLock lock) {
+        Frame frame = frameFor(lock);
+        if (frame == null) {
+            return lock.writeLock();
+        }
+        long stamp = lock.tryWriteLock();
+        return stamp != 0 ? stamp : untilDiscarded(frame, lock::writeLockInterruptibly);
+    }
+
+    public static long readLock(StampedLock lock) {
+        Frame frame = frameFor(lock);
+        if (frame == null) {
+            return lock.readLock();
+        }
+        long stamp = lock.tryReadLock();
+        return stamp != 0 ? stamp : untilDiscarded(frame, lock::readLockInterruptibly);
+    }
+
+    public static int arriveAndAwaitAdvance(Phaser phaser) {
+        return frameFor(phaser) == null ? phaser.arriveAndAwaitAdvance() : awaitAdvance(phaser, phaser.arrive());
+    }
+
+    public static int awaitAdvance(Phaser phaser, int phase) {
+        Frame frame = frameFor(phaser);
+        return frame == null
+                ? phaser.awaitAdvance(phase)
+                : (int) untilDiscarded(frame, () -> phaser.awaitAdvanceInterruptibly(phase));
+    }
+
+    /** Null outside all objects, and for a subclass of the application's, whose own method must run. */
+    private static @Nullable Frame frameFor(Object synchroniser) {
+        return synchroniser.getClass().getClassLoader() == null ? CurrentThreads.frame() : null;
+    }
+
+    /** The runtime holds its own interrupts back, so the thread keeps its place. One from unwoven code is kept for afterwards. */
+    private static long untilDiscarded(Frame frame, Wait wait) {
+        boolean interrupted = false;
+        while (true) {
+            frame.segment.beginUninterruptibleWait();
+            try {
+                long result = wait.run();
+                if (interrupted) {
+                    Thread.currentThread().interrupt();
+                }
+                return result;
+            } catch (InterruptedException _) {
+                interrupted = true;
+            } finally {
+                frame.segment.endWait();
+            }
+            Hooks.woke();
+        }
+    }
+}

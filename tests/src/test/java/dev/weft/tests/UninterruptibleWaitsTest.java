@@ -1,0 +1,129 @@
+package dev.weft.tests;
+
+import static dev.weft.tests.harness.Promises.EVENTUALLY;
+import static dev.weft.tests.harness.Promises.FAILURE_LIMIT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weft.LogicalThread;
+import dev.weft.RefusedError;
+import dev.weft.Shared;
+import dev.weft.ThreadFailedError;
+import dev.weft.Weft;
+import dev.weft.tests.harness.OnCluster;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Phaser;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.StampedLock;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** The JDK's waits that ignore interrupts, in an object (core4/02). A refused release is what discards it here. */
+@OnCluster(nodes = 1)
+class UninterruptibleWaitsTest {
+    enum Way {
+        JOIN,
+        PERMIT,
+        PERMITS,
+        WRITE,
+        READ,
+        ARRIVE,
+        ADVANCE
+    }
+
+    @Shared
+    @SuppressWarnings("UnusedVariable")
+    static class Desk {
+        private final transient CompletableFuture<String> answer = new CompletableFuture<>();
+        private final transient Semaphore permits = new Semaphore(0, true);
+        private final transient StampedLock lock = new StampedLock();
+        private final transient Phaser phaser = new Phaser(2);
+        private transient long stamp;
+        private transient volatile @Nullable Thread waiter;
+        private @Nullable Object unsavable;
+
+        /** Returns whether the thread is interrupted afterwards. */
+        boolean await(Way way) {
+            stamp = lock.writeLock();
+            waiter = Thread.currentThread();
+            switch (way) {
+                case JOIN -> answer.join();
+                case PERMIT -> permits.acquireUninterruptibly();
+                case PERMITS -> permits.acquireUninterruptibly(2);
+                case WRITE -> lock.unlockWrite(lock.writeLock());
+                case READ -> lock.unlockRead(lock.readLock());
+                case ARRIVE -> phaser.arriveAndAwaitAdvance();
+                case ADVANCE -> phaser.awaitAdvance(phaser.arrive());
+            }
+            return Thread.interrupted();
+        }
+
+        boolean isAwaited() {
+            Thread thread = waiter;
+            return thread != null && thread.getState() == Thread.State.WAITING;
+        }
+
+        void endWaits() {
+            lock.unlockWrite(stamp);
+            answer.complete("done");
+            permits.release(2);
+            phaser.arrive();
+        }
+
+        void fail() {
+            answer.completeExceptionally(new IllegalStateException("no quote"));
+        }
+
+        synchronized void spoil() {
+            unsavable = Thread.currentThread();
+        }
+    }
+
+    private static Desk fresh() {
+        return Weft.get(Desk.class, UUID.randomUUID().toString());
+    }
+
+    private static LogicalThread<Boolean> waitAt(Desk desk, Way way) throws InterruptedException {
+        LogicalThread<Boolean> waiter = Weft.start(() -> desk.await(way));
+        while (!desk.isAwaited()) {
+            Thread.sleep(10);
+        }
+        return waiter;
+    }
+
+    @Test
+    void suchAWaitDoesNotKeepADiscardedObjectOutOfService() throws Exception {
+        for (Way way : Way.values()) {
+            Desk desk = fresh();
+            LogicalThread<Boolean> waiter = waitAt(desk, way);
+            assertThatThrownBy(desk::spoil).isInstanceOf(RefusedError.class);
+            assertThatThrownBy(() -> waiter.join(FAILURE_LIMIT)).hasCauseInstanceOf(ThreadFailedError.class);
+            assertThat(desk.isAwaited()).as("%s", way).isFalse();
+        }
+    }
+
+    @Test
+    void anInterruptEndsNoSuchWaitAndIsKept() throws Exception {
+        for (Way way : Way.values()) {
+            Desk desk = fresh();
+            LogicalThread<Boolean> waiter = waitAt(desk, way);
+            waiter.interrupt();
+            assertThat(desk.isAwaited()).as("%s", way).isTrue();
+            desk.endWaits();
+            assertThat(waiter.join(EVENTUALLY)).as("%s", way).isTrue();
+        }
+    }
+
+    @Test
+    void aJoinReportsAFailureAsTheJdksDoes() throws Exception {
+        Desk desk = fresh();
+        LogicalThread<Boolean> waiter = waitAt(desk, Way.JOIN);
+        desk.fail();
+        assertThatThrownBy(() -> waiter.join(EVENTUALLY))
+                .cause()
+                .isInstanceOf(CompletionException.class)
+                .hasRootCauseMessage("no quote");
+    }
+}

@@ -27,6 +27,7 @@ enum Scenario {
     BUSY_WITHOUT_EVICTIONS(5, Scripts::busyWithoutEvictions),
     FREEZES_IN_TURN(5, Scripts::freezesInTurn),
     BUSY_WITH_FREEZES(5, Scripts::busyWithFreezes),
+    FAULTS_IN_A_ROW(5, Scripts::faultsInARow),
     SLOW_MEMBER(40, Scripts::slowMember),
     TWO_OUT(5, Scripts::twoOut),
     QUEUE_WITH_TWO_OUT(5, Scripts::queueWithTwoOut),

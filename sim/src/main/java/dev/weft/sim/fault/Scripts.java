@@ -379,6 +379,23 @@ public final class Scripts {
         freezesInTurn();
     }
 
+    /** One method calls four nodes in turn. Three freeze briefly as it comes, and the last for long. */
+    public void faultsInARow() {
+        List<Ref> objects = objectsApart(5);
+        List<Ref> callees = objects.subList(1, 5);
+        MemberHost origin = cluster.clients.getFirst();
+        workload.stop();
+        workload.sleepAtEndOf(objects, origin, 0); // an object's first call saves
+        faults.after(20 * SECOND, () -> {
+            for (int i = 0; i < callees.size(); i++) {
+                MemberHost callee = owner(callees.get(i));
+                long nanos = i < callees.size() - 1 ? 1_110 * MILLI : 9 * SECOND;
+                faults.after(i * 1_100 * MILLI, () -> pause(callee, nanos));
+            }
+            faults.after(MILLI, () -> expectErrorInTime(workload.callInTurn(objects.getFirst(), callees, origin)));
+        });
+    }
+
     /** Two nodes die in turn, and every member has a thread to stop on one that is too slow to answer. It delays no barrier, and stays. */
     public void slowMember() {
         List<Ref> objects = objectsApart(3);

@@ -147,6 +147,15 @@ public final class Workload {
         return plan;
     }
 
+    /** Starts a thread that calls each of the others in turn from the first object. */
+    public Plan callInTurn(Ref from, List<Ref> callees, MemberHost origin) {
+        Plan plan = blank();
+        Step at = plan.root.add(Step.Kind.VISIT, objects().indexOf(from));
+        callees.forEach(callee -> at.add(Step.Kind.VISIT, objects().indexOf(callee)));
+        launch(plan, origin);
+        return plan;
+    }
+
     /** Starts a thread that calls one object while it holds the monitor of another. */
     public Plan callUnder(Ref lock, Ref callee, MemberHost origin) {
         Plan plan = new Plan(plans.size(), false);

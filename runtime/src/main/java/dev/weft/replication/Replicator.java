@@ -168,8 +168,8 @@ public final class Replicator implements Shards {
     }
 
     @Override
-    public boolean isEmpty(int shard) {
-        return served(shard).copy().size() == 0;
+    public long size(int shard) {
+        return served(shard).copy().size();
     }
 
     @Override

@@ -66,7 +66,8 @@ public interface Shards {
         return List.of();
     }
 
-    boolean isEmpty(int shard);
+    /** The number of its keys. */
+    long size(int shard);
 
     /** What all the copies here, served or not, take outside the heap. */
     default long offHeapBytes() {

@@ -72,8 +72,8 @@ final class MemoryShard implements Shards {
     }
 
     @Override
-    public boolean isEmpty(int shard) {
-        return values.isEmpty();
+    public long size(int shard) {
+        return values.size();
     }
 
     @Override

@@ -63,7 +63,7 @@ public final class ShardOperations {
             }
             return switch (op) {
                 case LIST -> list(segment, shard, route.ref.type(), new In(payload));
-                case IS_EMPTY -> Reply.of(local.shards().isEmpty(shard));
+                case IS_EMPTY -> Reply.of(isEmpty(shard));
                 case CUT -> exports.cut(segment.id.origin());
                 case RESUME -> exports.resume(segment.id.origin());
                 case EXPORT -> exports.page(segment, shard);
@@ -73,6 +73,11 @@ public final class ShardOperations {
                 default -> throw new IllegalArgumentException(op + " is for one object");
             };
         }
+    }
+
+    /** The mark that an earlier restore has left is no object. */
+    private boolean isEmpty(int shard) {
+        return local.shards().size(shard) == (local.shards().read(shard, FencingTokens.MARK) == null ? 0 : 1);
     }
 
     /** The request is empty, or names one of some equal shares of the shard. */

@@ -79,11 +79,13 @@ public final class FencingTokens {
         return in.i64();
     }
 
-    /** A restore that is run again brings a later mark, but has not raised the terms. */
+    /** It never lowers an earlier restore's tokens. A restore that is run again brings a later mark, but has not raised the terms. */
     public void restore(int shard, SavedState mark) {
-        if (!ranges.containsKey(shard)) {
-            int term = local.shards().term(shard);
-            ranges.put(shard, new Range(term, Math.min(read(mark.state()), Stamp.of(term, 0))));
+        int term = local.shards().term(shard);
+        long first = Math.min(read(mark.state()), Stamp.of(term, 0));
+        Range earlier = ranges.get(shard);
+        if (earlier == null || first > earlier.next) {
+            ranges.put(shard, new Range(term, first));
             reserve(shard);
         }
     }

@@ -103,8 +103,8 @@ public final class WatchedShards implements Shards {
     }
 
     @Override
-    public boolean isEmpty(int shard) {
-        return shards.isEmpty(shard);
+    public long size(int shard) {
+        return shards.size(shard);
     }
 
     @Override

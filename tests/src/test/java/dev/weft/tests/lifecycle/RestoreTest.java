@@ -16,6 +16,7 @@ import dev.weft.tests.harness.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -88,6 +89,22 @@ class RestoreTest {
         try (TestCluster second = TestCluster.start("restore-second", 1)) {
             weft("restore", old, second).awaitSuccess();
             assertAbove(numbers, second);
+        }
+    }
+
+    /** Shows tools4/02. The old backup's tokens are far above the empty one's. */
+    @Test
+    void aRestoreOfNothingLeavesRoomForAnotherWhoseTokensAreHighEnough() throws Exception {
+        Path old = TestCluster.APP.resolve("fixtures/backup-0.1.0");
+        Path empty = folder.resolve("empty");
+        try (TestCluster cluster = TestCluster.start("restore-nothing", 1);
+                BackupFile backup = BackupFile.open(old)) {
+            long least = backup.age().firstTokenAt(Instant.now());
+            weft("backup", empty, cluster).awaitSuccess();
+            weft("restore", empty, cluster).awaitSuccess();
+            weft("restore", old, cluster).awaitSuccess();
+            assertThat(numbers(cluster).get(1)).isGreaterThanOrEqualTo(least);
+            assertRefused(weft("restore", empty, cluster), "has objects");
         }
     }
 

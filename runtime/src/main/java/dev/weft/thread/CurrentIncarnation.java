@@ -23,7 +23,7 @@ final class CurrentIncarnation {
     private final Loop loop;
     private final List<Thread> awaitingJoin = new ArrayList<>();
     private @Nullable Wiring wiring;
-    private boolean closed;
+    private volatile boolean closed;
 
     /** The last incarnation's, until the next has begun. */
     private @Nullable ThreadParts last;
@@ -80,6 +80,11 @@ final class CurrentIncarnation {
         closed = true;
         end(LEFT);
         awaitingJoin.forEach(LockSupport::unpark);
+    }
+
+    /** Needs no lock. */
+    boolean isClosed() {
+        return closed;
     }
 
     @Nullable

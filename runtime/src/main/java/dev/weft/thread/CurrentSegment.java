@@ -19,6 +19,9 @@ final class CurrentSegment {
 
     private static final ScopedValue<Boolean> ASIDE = ScopedValue.newInstance();
 
+    /** Where each of the application's threads last became a logical one. */
+    private static final ThreadLocal<@Nullable CurrentSegment> LAST = new ThreadLocal<>();
+
     private final Loop loop;
     private final CurrentIncarnation current;
     private final ClassLoader loader;
@@ -85,7 +88,17 @@ final class CurrentSegment {
         attached.calls.waitedToJoin((int) ((loop.nanoTime() - askedNanos) / Limits.MILLI));
         ordinary.set(attached);
         ThreadSegments.attached(Thread.currentThread(), attached);
+        forgetClosedSession();
         return attached;
+    }
+
+    /** A segment leads back to its own thread-local, so the thread would keep each session that it has ever used. */
+    private void forgetClosedSession() {
+        CurrentSegment last = LAST.get();
+        LAST.set(this);
+        if (last != null && last != this && last.current.isClosed()) {
+            last.ordinary.remove();
+        }
     }
 
     /** Others may have taken a thread whose handle is out for failed, and its interrupts miss it. So it must hear of that first. */

@@ -77,6 +77,19 @@ class EmbeddedTest {
         }
     }
 
+    /** Its sessions' states together are several times its heap. */
+    static final class ManySessions {
+        private ManySessions() {}
+
+        public static void main(String[] args) {
+            for (int i = 0; i < 40; i++) {
+                try (Session _ = Weft.runInProcess()) {
+                    Weft.get(Cart.class, "large").add(new Line("x".repeat(4 << 20), i));
+                }
+            }
+        }
+    }
+
     static final class JsonClient {
         private JsonClient() {}
 
@@ -211,6 +224,14 @@ class EmbeddedTest {
             // With the agent, the JDK warns of the runtime's native library.
             assertThat(client.awaitSuccess().lines().filter(line -> !line.isEmpty() && !line.startsWith("WARNING:")))
                     .containsExactly("balance 11 true", "balance 11 true");
+        }
+    }
+
+    /** Shows connect4/04. */
+    @Test
+    void aClosedSessionLeavesTheHeap() throws Exception {
+        try (Command client = client(List.of(weftAgent(), "-Xmx160m"), ManySessions.class, List.of())) {
+            client.awaitSuccess();
         }
     }
 

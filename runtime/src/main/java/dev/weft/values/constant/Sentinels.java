@@ -16,6 +16,7 @@ import dev.weft.values.object.ObjectCodec;
 import dev.weft.values.object.ScalaEnums;
 import dev.weft.values.reflect.FieldSlot;
 import dev.weft.values.reflect.Fields;
+import dev.weft.values.reflect.PerClass;
 import dev.weft.values.registry.CodecRegistry;
 import dev.weft.wire.Bytes;
 import dev.weft.wire.In;
@@ -47,7 +48,7 @@ final class Sentinels implements ConstantFinder {
     private final AppClasses classes;
     private final CodecRegistry codecs;
 
-    private final ClassValue<IdentityHashMap<Object, TypeCodec>> declared = new ClassValue<>() {
+    private final PerClass<IdentityHashMap<Object, TypeCodec>> declared = new PerClass<>() {
         @Override
         protected IdentityHashMap<Object, TypeCodec> computeValue(Class<?> type) {
             IdentityHashMap<Object, TypeCodec> constants = new IdentityHashMap<>();
@@ -65,7 +66,7 @@ final class Sentinels implements ConstantFinder {
     };
 
     /** Each class's constants of that very class that have caches, and nothing else that can change. */
-    private final ClassValue<IdentityHashMap<Object, TypeCodec>> caching = new ClassValue<>() {
+    private final PerClass<IdentityHashMap<Object, TypeCodec>> caching = new PerClass<>() {
         @Override
         protected IdentityHashMap<Object, TypeCodec> computeValue(Class<?> type) {
             IdentityHashMap<Object, TypeCodec> constants = new IdentityHashMap<>();

@@ -3,6 +3,7 @@ package dev.weft.values.flat;
 import dev.weft.values.codec.TypeCodec;
 import dev.weft.values.format.TypeLayout;
 import dev.weft.values.object.ObjectCodec;
+import dev.weft.values.reflect.PerClass;
 import dev.weft.values.registry.CodecRegistry;
 import dev.weft.values.registry.TypeDescriptor;
 import dev.weft.wire.Bytes;
@@ -19,14 +20,14 @@ final class FlatClasses {
     private static final int PLACE_BITS = 8;
 
     private final CodecRegistry codecs;
-    private final ClassValue<Optional<FlatClass>> all;
+    private final PerClass<Optional<FlatClass>> all;
     private final @Nullable FlatClass[] byClass = new FlatClass[1 << PLACE_BITS];
     private final @Nullable FlatClass[] byBytes = new FlatClass[1 << PLACE_BITS];
 
     /** {@code codecOf} gives the codec that the general walk would use. */
     FlatClasses(CodecRegistry codecs, Function<Class<?>, TypeCodec> codecOf, FlatScalars scalars) {
         this.codecs = codecs;
-        this.all = new ClassValue<>() {
+        this.all = new PerClass<>() {
             @Override
             protected Optional<FlatClass> computeValue(Class<?> type) {
                 return codecOf.apply(type) instanceof ObjectCodec codec

@@ -23,6 +23,7 @@ import dev.weft.values.naming.UnsupportedTypes;
 import dev.weft.values.object.EvolvedCodec;
 import dev.weft.values.object.ObjectCodec;
 import dev.weft.values.reflect.Classes;
+import dev.weft.values.reflect.PerClass;
 import dev.weft.wire.In;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -44,7 +45,7 @@ public final class CodecRegistry {
     /** Asked before the ordinary codecs. The first answer that is not null counts. */
     private final List<Function<TypeLayout, @Nullable TypeCodec>> specialReaders = new CopyOnWriteArrayList<>();
 
-    private final ClassValue<TypeCodec> byClass = new ClassValue<>() {
+    private final PerClass<TypeCodec> byClass = new PerClass<>() {
         @Override
         protected TypeCodec computeValue(Class<?> type) {
             try {
@@ -60,7 +61,7 @@ public final class CodecRegistry {
         }
     };
 
-    private final ClassValue<ObjectCodec> bodies = new ClassValue<>() {
+    private final PerClass<ObjectCodec> bodies = new PerClass<>() {
         @Override
         protected ObjectCodec computeValue(Class<?> type) {
             return objectCodec(type, new TypeLayout(Form.BODY, type.getName()));

@@ -4,6 +4,7 @@ import dev.weft.model.Replaced;
 import dev.weft.model.StateDiff;
 import dev.weft.values.graph.GraphCodec;
 import dev.weft.values.graph.ObjectTables;
+import dev.weft.values.reflect.PerClass;
 import dev.weft.values.registry.CodecRegistry;
 import dev.weft.values.registry.SharedReferences;
 import java.lang.reflect.Field;
@@ -17,7 +18,7 @@ public final class BodyFields {
     private final GraphCodec graphs;
     private final SharedReferences references;
     private final ObjectTables tables;
-    private final ClassValue<List<BodyField>> byClass;
+    private final PerClass<List<BodyField>> byClass;
 
     /** {@code bitOf} gives a field's place in the masks. */
     public BodyFields(
@@ -30,7 +31,7 @@ public final class BodyFields {
         this.graphs = graphs;
         this.references = references;
         this.tables = tables;
-        this.byClass = new ClassValue<>() {
+        this.byClass = new PerClass<>() {
             @Override
             protected List<BodyField> computeValue(Class<?> type) {
                 return codecs.ofBody(type).slots().values().stream()

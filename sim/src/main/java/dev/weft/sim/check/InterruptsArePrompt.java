@@ -19,7 +19,7 @@ import java.util.Set;
  *
  * <p>The open bug {@code leads/07} holds an interrupt back while all three are true: the head's code has reached the outside,
  * the sender waits for a save, and the cluster has not settled after a fault. That lateness is reported apart, and the 200 ms
- * then run from its end. If the sender fails in that wait, its interrupt is never due.
+ * then run from its end. A sender that fails in that wait withdraws its interrupt, wherever the head is, so it is never due.
  */
 public final class InterruptsArePrompt implements Observer {
     private static final long LIMIT_NANOS = 200 * Timeline.MILLI;
@@ -72,6 +72,7 @@ public final class InterruptsArePrompt implements Observer {
         private final Code head;
         private final Place from;
         private long dueAt = sentAt + LIMIT_NANOS;
+        private boolean awaitsSave;
         private boolean heldBack;
 
         Watch(Plan target, Code head, Place from) {
@@ -86,9 +87,10 @@ public final class InterruptsArePrompt implements Observer {
             }
             long now = timeline.now();
             if (sender.death() == null) {
-                heldBack = (head.object < 0 || exposed.contains(head))
-                        && sender.saveWait() != null
-                        && !weather.isSettled();
+                awaitsSave = sender.saveWait() != null && !weather.isSettled();
+                heldBack = awaitsSave && (head.object < 0 || exposed.contains(head));
+            } else if (awaitsSave && !heldBack) {
+                return;
             }
             if (heldBack) {
                 dueAt = now + LIMIT_NANOS;

@@ -31,7 +31,14 @@ public final class SlowCallsAreSpared implements Observer {
     public void began(Step step, Place place) {
         visited.computeIfAbsent(step.plan, _ -> new HashSet<>()).add(place.host());
         if (step.kind == Step.Kind.SLEEP) {
-            restingSince.put(step.plan, timeline.now());
+            long since = timeline.now();
+            restingSince.put(step.plan, since);
+            // A fault of the controllers touches a member once it has cost the lease.
+            timeline.after(WHILE_NANOS, () -> {
+                if (!place.isLive()) {
+                    restingSince.remove(step.plan, since);
+                }
+            });
         } else {
             restingSince.remove(step.plan);
         }

@@ -390,7 +390,7 @@ public final class Scripts {
             for (int i = 0; i < callees.size(); i++) {
                 MemberHost callee = owner(callees.get(i));
                 long nanos = i < callees.size() - 1 ? 1_110 * MILLI : 9 * SECOND;
-                faults.after(i * 1_100 * MILLI, () -> pause(callee, nanos));
+                faults.after(1_100 * MILLI * i, () -> pause(callee, nanos));
             }
             faults.after(MILLI, () -> expectErrorInTime(workload.callInTurn(objects.getFirst(), callees, origin)));
         });

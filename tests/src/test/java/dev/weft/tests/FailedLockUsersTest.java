@@ -13,10 +13,14 @@ import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
+import java.time.Duration;
 import java.util.Date;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -31,12 +35,14 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
-/** What a failed thread leaves of the permits, stamps and notifications that it had in an object which lives on. */
+/** What a failed thread leaves of the permits, stamps, writes and notifications that it had in an object which lives on. */
 @OnCluster(nodes = 1)
 class FailedLockUsersTest {
     private static final ExecutorService POOL = Executors.newCachedThreadPool();
 
-    /** Counts the takers that have had the lock, outside all saved state. */
+    private static final Semaphore LIBRARY = new Semaphore(0);
+
+    /** Counts how far calls have come, outside all saved state. */
     private static final AtomicInteger STEPS = new AtomicInteger();
 
     private static <T> T fresh(Class<T> type) {
@@ -284,6 +290,100 @@ class FailedLockUsersTest {
     @KnownBug("core4/04")
     void alsoIfAHelperWouldHaveDoneThat() throws Exception {
         assertThat(isFreeAfterAFailure(Stamp.THROUGH_A_HELPER)).isTrue();
+    }
+
+    @Shared
+    static class Truck {
+        private final Object monitor = new Object();
+        private final transient ReentrantLock lock = new ReentrantLock();
+        private final Set<String> booked = new HashSet<>();
+
+        int steps() {
+            return STEPS.get();
+        }
+
+        boolean isQueuedFor() {
+            return lock.hasQueuedThreads();
+        }
+
+        int size() {
+            return booked.size();
+        }
+
+        boolean book(String id) throws InterruptedException {
+            lock.lock();
+            try {
+                return booked.contains(id) || addAndStay(id);
+            } finally {
+                lock.unlock();
+            }
+        }
+
+        boolean bookUnderMonitor(String id) throws InterruptedException {
+            synchronized (monitor) {
+                return addAndStay(id);
+            }
+        }
+
+        private boolean addAndStay(String id) throws InterruptedException {
+            booked.add(id);
+            STEPS.incrementAndGet();
+            Thread.sleep(Duration.ofHours(1));
+            return true;
+        }
+
+        List<Integer> lookTwice() throws InterruptedException {
+            STEPS.incrementAndGet();
+            synchronized (monitor) {
+                int first = booked.size();
+                Thread.sleep(1_000); // an undoing would have come by now
+                return List.of(first, booked.size());
+            }
+        }
+    }
+
+    /** core4/09. The dead thread's handler keeps its fence off until the second call has its answer. */
+    @Test
+    void aDeadCallsWriteStaysOnceTheNextHolderOfItsLockHasToldOfIt() throws Exception {
+        Truck truck = fresh(Truck.class);
+        Box stuck = Box.fresh();
+        int before = truck.steps();
+        Victim first = Victim.start(() -> {
+            try {
+                return truck.book("S-17");
+            } finally {
+                LIBRARY.acquireUninterruptibly();
+            }
+        });
+        until(() -> truck.steps() > before);
+        LogicalThread<Boolean> second = Weft.start(() -> truck.book("S-17"));
+        until(truck::isQueuedFor);
+        first.kill();
+        try {
+            assertThat(second.join(EVENTUALLY)).isTrue();
+        } finally {
+            stuck.call(() -> {
+                LIBRARY.release();
+                return 0;
+            });
+        }
+        first.awaitFailure();
+        Thread.sleep(500); // an undoing would have come by now
+        assertThat(truck.size()).isOne();
+    }
+
+    /** core4/09 */
+    @Test
+    void norIsItUndoneUnderThatHolder() throws Exception {
+        Truck truck = fresh(Truck.class);
+        int before = truck.steps();
+        Victim first = Victim.start(() -> truck.bookUnderMonitor("S-17"));
+        until(() -> truck.steps() > before);
+        LogicalThread<List<Integer>> second = Weft.start(truck::lookTwice);
+        until(() -> truck.steps() > before + 1);
+        first.kill();
+        List<Integer> sizes = second.join(EVENTUALLY);
+        assertThat(sizes).containsOnly(truck.size());
     }
 
     enum Wait {

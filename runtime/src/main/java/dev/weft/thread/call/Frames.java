@@ -96,12 +96,15 @@ public final class Frames {
                         resident.exposeHold();
                     }
                 } else if (segment.death() != null && frame.touched() != 0) {
-                    rollbacks.leftDirty(segment, resident, frame.touched());
+                    rollbacks.leftDirty(frame);
                 }
             }
             // Others may read what a dead thread has written until it is undone.
             if (segment.death() == null ? !Causality.isIndependent(frame) : frame.touched() != 0) {
                 Causality.exchangeDepsOnExit(segment, resident);
+            }
+            if (frame.isDead()) {
+                rollbacks.left(frame);
             }
             resident.pop(frame);
         }

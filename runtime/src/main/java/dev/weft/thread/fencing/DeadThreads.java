@@ -105,6 +105,7 @@ final class DeadThreads {
     /** Makes a thread that has just died notice it. */
     void add(DeadThread thread) {
         unfenced.put(thread.segment, thread);
+        rollbacks.restorer.deadWrites.died(thread.segment);
         interruptIfAsleep(thread);
         setAttention(true);
         if (thread.lostMonitors.askIfNeeded() || thread.runsHere()) {

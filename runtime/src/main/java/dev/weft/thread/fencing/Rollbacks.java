@@ -46,11 +46,17 @@ public final class Rollbacks {
         this.origin = origin;
     }
 
-    /** A dead segment leaves fields that it may have changed without the monitor. */
-    public void leftDirty(ThreadSegment segment, ResidentObject resident, long fields) {
+    /** A dead frame leaves fields that it may have changed without the monitor. */
+    public void leftDirty(Frame frame) {
+        residents.use(frame.resident);
+        restorer.deadWrites.leftDirty(frame);
+        dirty.computeIfAbsent(frame.segment, _ -> new ArrayList<>())
+                .add(new DirtyFields(frame.resident, frame.touched()));
+    }
 
-        residents.use(resident);
-        dirty.computeIfAbsent(segment, _ -> new ArrayList<>()).add(new DirtyFields(resident, fields));
+    /** A dead frame leaves its object, dirty or not. */
+    public void left(Frame frame) {
+        restorer.deadWrites.left(frame);
     }
 
     /** Whether {@link #fenced} has anything to do for the stopped segment. */
@@ -86,20 +92,21 @@ public final class Rollbacks {
         long fields = inObject.stream().mapToLong(DirtyFields::fields).reduce(0, (a, b) -> a | b);
         Runnable forget = () -> {
             for (int i = 0; i < inObject.size(); i++) {
+                restorer.deadWrites.settled(resident);
                 residents.leave(resident);
             }
         };
         if (needsUndoing(resident, fields)) {
             // No monitor kept living threads out of these fields, and putting it back would undo their writes too.
-            undo(resident, () -> fields & ~marksOfLiving(resident), () -> {}, _ -> forget.run());
+            undo(resident, () -> fields & ~keptForLiving(resident, fields), () -> {}, _ -> forget.run());
         } else {
             forget.run();
         }
     }
 
-    private long marksOfLiving(ResidentObject resident) {
+    private long keptForLiving(ResidentObject resident, long fields) {
         try (var _ = local.loop.lock()) {
-            return resident.frames.marksOfLiving();
+            return restorer.deadWrites.handToReaders(resident, fields) | resident.frames.marksOfLiving();
         }
     }
 

@@ -34,6 +34,8 @@ public final class Restorer {
     /** The undone holds that had a fencing token, by which a task's call may yet name them. Under the lock. */
     private final LinkedHashSet<Hold> voided = new LinkedHashSet<>();
 
+    public final DeadWrites deadWrites = new DeadWrites();
+
     private final LocalMember local;
     private final Application app;
     private final ResidentObjects residents;

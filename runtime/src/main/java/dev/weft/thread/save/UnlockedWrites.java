@@ -150,7 +150,19 @@ public final class UnlockedWrites {
     public void calling(ThreadSegment segment) {
         Frame frame = segment.frame();
         if (frame != null && !frame.isPaused()) {
+            if (takeOverDeadWrites(frame)) {
+                checkpoint(segment);
+            }
             pause(frame);
+        }
+    }
+
+    private boolean takeOverDeadWrites(Frame frame) {
+        if (!restorer.deadWrites.mayBeIn(frame.resident) || !frame.resident.maySave(frame)) {
+            return false;
+        }
+        try (var _ = local.loop.lock()) {
+            return restorer.deadWrites.handTo(frame);
         }
     }
 
@@ -199,6 +211,9 @@ public final class UnlockedWrites {
     /** Saves what the innermost frame has written without the monitor, so that a failure further on keeps it. */
     public void checkpoint(ThreadSegment segment) {
         Frame frame = segment.frame();
+        if (frame != null) {
+            takeOverDeadWrites(frame);
+        }
         if (frame != null && !ContainerUpdates.isMidway(frame) && !frame.isInHold() && !leavesSaveToCaller(frame)) {
             save(frame);
             if (frame.isUnsaved() && segment.death() == null) {
@@ -211,6 +226,7 @@ public final class UnlockedWrites {
     }
 
     public void returning(Frame frame) {
+        takeOverDeadWrites(frame);
         if (frame.hasForked()) {
             try (var _ = local.loop.lock()) {
                 frame.refuseSteps();

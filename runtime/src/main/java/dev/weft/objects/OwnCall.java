@@ -9,6 +9,7 @@ import dev.weft.objects.shared.Operation;
 import dev.weft.objects.shared.SharedObject;
 import dev.weft.thread.state.Frame;
 import dev.weft.values.object.Reachable;
+import dev.weft.values.reflect.Fields;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -63,14 +64,28 @@ public final class OwnCall {
     /** The result has these copies of parts. Whoever runs the callback may keep them as its own, and change them. */
     static void guardParts(Object copies, Class<?> type, Operation operation) {
         WeakReference<Object> place = new WeakReference<>(place());
-        var _ = Parts.guardCopy(copies, _ -> {
+        var _ = Parts.guardCopy(copies, copy -> {
+            if (isInGetterOf(copy)) {
+                return false;
+            }
             if (place.refersTo(place()) && isInCallbackOf(type)) {
                 throw new RefusedError("A lambda or an inner object ran outside its shared object, where "
                         + operation.name
                         + " gives a copy of the state, and was about to change that copy. Make the change"
                         + " in a method of the object.");
             }
+            return true;
         });
+    }
+
+    /** A getter that stores into its own object most likely keeps its result, and its caller only reads. */
+    private static boolean isInGetterOf(Object copy) {
+        return StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE)
+                .walk(frames -> frames.dropWhile(
+                                frame -> frame.getClassName().startsWith(OwnCall.class.getPackageName() + "."))
+                        .limit(1)
+                        .anyMatch(frame -> frame.getDeclaringClass().isInstance(copy)
+                                && frame.getDescriptor().matches("\\(\\)[^V].*")));
     }
 
     private static Object place() {
@@ -91,7 +106,8 @@ public final class OwnCall {
         }
         return !SharedObject.class.isAssignableFrom(owner)
                 && Stream.<Class<?>>iterate(type, Objects::nonNull, Class::getSuperclass)
-                        .anyMatch(outer -> owner.getName().startsWith(outer.getName() + "$"));
+                        .anyMatch(outer -> owner.getName().startsWith(outer.getName() + "$"))
+                && Fields.of(owner).stream().anyMatch(field -> field.getName().matches("this\\$.*|.*\\$outer"));
     }
 
     // The owner's side
@@ -110,7 +126,7 @@ public final class OwnCall {
         this.arguments = arguments;
         for (Object argument : arguments) {
             if (argument != null && !Immutables.isAtom(argument)) {
-                guards.add(Parts.guardCopy(argument, changed::add));
+                guards.add(Parts.guardCopy(argument, copy -> !isInGetterOf(copy) && changed.add(copy)));
             }
         }
     }

@@ -25,6 +25,14 @@ public final class CallingBack {
 
     static final class Booking {
         String note = "new";
+        private Integer length;
+
+        int length() {
+            if (length == null) {
+                length = note.length();
+            }
+            return length;
+        }
 
         @Override
         public String toString() {
@@ -82,6 +90,7 @@ public final class CallingBack {
         RESULT_OF_A_HELPER,
         PART_INSIDE_A_RESULT,
         RESULT_OF_A_NESTED_LAMBDA,
+        AFTER_A_LAZY_GETTER,
         INNER_CLASS,
         STATIC_BODY,
         // The rest lose nothing.
@@ -89,6 +98,8 @@ public final class CallingBack {
         KEEPS_ITS_PARAMETER,
         LEAVES_ITS_SCRATCH_AS_IT_WAS,
         USES_UP_AN_ITERATOR,
+        USES_LAZY_GETTERS,
+        PASSES_SCRATCH,
         CHANGES_A_NEW_RESULT,
         CHANGES_WHAT_WAS_TAKEN_OUT,
         SORTS_A_NEW_LIST_OF_PARTS,
@@ -98,6 +109,15 @@ public final class CallingBack {
 
     @Shared
     static class Carrier {
+        static final class Draft {
+            boolean paid;
+
+            void pay() {
+                paid = true;
+            }
+        }
+
+        private final Draft draft = new Draft();
         private String name = "Kestrel";
         private final Map<String, Booking> bookings = new HashMap<>(Map.of("b1", new Booking()));
 
@@ -111,6 +131,10 @@ public final class CallingBack {
 
         private List<Booking> all() {
             return new ArrayList<>(bookings.values());
+        }
+
+        Supplier<Draft> drafts() {
+            return () -> draft;
         }
 
         private Booking made() {
@@ -152,6 +176,12 @@ public final class CallingBack {
                 case RESULT_OF_A_NESTED_LAMBDA ->
                     dock.each(
                             id -> Optional.of(id).map(key -> bookings.get(key)).orElseThrow().note = "paid");
+                case AFTER_A_LAZY_GETTER -> dock.update(booking -> booking.note = name + booking.length());
+                case USES_LAZY_GETTERS -> {
+                    dock.update(booking -> name += booking.length());
+                    dock.each(id -> assertThat(booking(id).length()).isEqualTo(3));
+                }
+                case PASSES_SCRATCH -> dock.each(_ -> sign(new Booking()));
                 case INNER_CLASS ->
                     dock.each(new Consumer<>() {
                         @Override
@@ -231,6 +261,15 @@ public final class CallingBack {
         assertThat(run(Way.KEEPS_ITS_PARAMETER)).isEqualTo("Kestrel [Kestrel's], new stamped");
         assertThat(run(Way.LEAVES_ITS_SCRATCH_AS_IT_WAS)).isEqualTo("Kestrel[b1][b1] [new], new stamped");
         assertThat(run(Way.USES_UP_AN_ITERATOR)).isEqualTo("Kestrelab [new], new stamped");
+    }
+
+    /** recheck5/01, recheck5/02 and recheck5/03 */
+    public static void cachesScratchAndTheRunnersOwnCopyMayChange() {
+        assertThat(run(Way.USES_LAZY_GETTERS)).isEqualTo("Kestrel3 [new], new stamped");
+        assertThat(run(Way.PASSES_SCRATCH)).isEqualTo("Kestrel [new], new stamped");
+        Carrier.Draft mine = Weft.get(Carrier.class, "drafts").drafts().get();
+        mine.pay();
+        assertThat(mine.paid).isTrue();
     }
 
     public static void aResultMayBeChangedIfItIsNoPart() {

@@ -31,7 +31,6 @@ import java.util.WeakHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -93,7 +92,7 @@ public final class Parts {
     };
 
     /** Names the owner of a copy whose changes would be lost. */
-    private record Copy(Consumer<Object> beforeChange) {}
+    private record Copy(Predicate<Object> beforeChange) {}
 
     /** One body between two undoings, one constant of a shared class, or one such copy. */
     static final class Owner implements Identity.PartOwner {
@@ -332,8 +331,8 @@ public final class Parts {
         });
     }
 
-    /** The action comes before each object of the copy is first changed, and may refuse that. Returns what ends the guard. */
-    public static Runnable guardCopy(Object copy, Consumer<Object> beforeChange) {
+    /** The test comes before each change to an object of the copy, until it has said yes for that. It may refuse. Returns what ends the guard. */
+    public static Runnable guardCopy(Object copy, Predicate<Object> beforeChange) {
         Owner owner = new Owner(new Copy(beforeChange), null);
         Walk walk = new Walk(owner, 0);
         Reachable.walk(copy, value -> {
@@ -619,8 +618,9 @@ public final class Parts {
             return true;
         }
         if (owner.name instanceof Copy copy) {
-            copy.beforeChange.accept(part);
-            claim.walk = -1; // the claim is over
+            if (copy.beforeChange.test(part)) {
+                claim.walk = -1; // the claim is over
+            }
             return false;
         }
         throw new RefusedError(refusal(part, owner, rival, identity, claim.fields));

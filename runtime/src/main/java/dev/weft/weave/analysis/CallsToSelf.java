@@ -11,6 +11,7 @@ import java.lang.classfile.instruction.LoadInstruction;
 import java.lang.classfile.instruction.LocalVariable;
 import java.lang.classfile.instruction.TypeCheckInstruction;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /** Finds the calls that a lambda or an inner object makes on the object in whose class it was written. */
 public final class CallsToSelf {
@@ -26,9 +27,18 @@ public final class CallsToSelf {
                 && !call.name().equalsString(Names.CONSTRUCTOR)
                 && hierarchy.isShareable(call.owner().asInternalName())
                 && isOnSelf(listing, operands, index)
+                && !passesScratch(hierarchy, listing, operands, index, call)
                 && !(call.typeSymbol().parameterList().stream().allMatch(hierarchy::isImmutable)
                         && (hierarchy.isImmutable(call.typeSymbol().returnType())
                                 || listing.is(listing.next(index), Opcode.POP)));
+    }
+
+    /** Nobody will miss a change to what was made for this one call. */
+    private static boolean passesScratch(
+            Hierarchy hierarchy, Listing listing, Operands operands, int index, InvokeInstruction call) {
+        return IntStream.range(0, call.typeSymbol().parameterCount())
+                .filter(i -> !hierarchy.isImmutable(call.typeSymbol().parameterType(i)))
+                .anyMatch(i -> listing.is(operands.producerOfArgument(index, call, i), Opcode.NEW));
     }
 
     private static boolean isOnSelf(Listing listing, Operands operands, int consumer) {

@@ -12,6 +12,8 @@ unless the thread is dead and an object that it is in is discarded. In an object
 
 **Test.** `UninterruptibleWaitsTest`.
 
+**It broke** `weft stack`, which hid the wait as the runtime's own. `InspectionTest` showed that, and `StackSections` now names it.
+
 **Cost.** Two turns of the loop lock for each such wait that blocks, and for each `acquireUninterruptibly` of a fair semaphore.
 
 **Left.** The same waits in unwoven code, by reflection, or on a subclass of the application's are library code, and keep the object out of service until they end.

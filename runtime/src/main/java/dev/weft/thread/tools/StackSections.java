@@ -12,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -45,6 +46,16 @@ final class StackSections {
                     "objects", "thread", "values", "context", "loop", "spi", "cli", "console")
             .map(name -> "dev.weft." + name + ".")
             .toList();
+
+    /** The JDK's waits that woven code makes through the runtime. A dead thread can stay in one, so it is shown by its own name. */
+    private static final Map<String, String> WAITS = Map.of(
+            "dev.weft.objects.hooks.WaitSubstitutes.join", "CompletableFuture.join",
+            "dev.weft.objects.hooks.WaitSubstitutes.readLock", "locks.StampedLock.readLock",
+            "dev.weft.objects.hooks.WaitSubstitutes.writeLock", "locks.StampedLock.writeLock",
+            "dev.weft.objects.hooks.WaitSubstitutes.awaitAdvance", "Phaser.awaitAdvance",
+            "dev.weft.objects.hooks.WaitSubstitutes.arriveAndAwaitAdvance", "Phaser.arriveAndAwaitAdvance",
+            "dev.weft.objects.hooks.LockHooks.awaitPermit", "Semaphore.acquireUninterruptibly",
+            "dev.weft.objects.hooks.LockHooks.awaitPermits", "Semaphore.acquireUninterruptibly");
 
     private final List<Presence.Visit> visits = new ArrayList<>();
     private final ArrayDeque<Frame> frames = new ArrayDeque<>();
@@ -86,6 +97,9 @@ final class StackSections {
             String type = element.getClassName();
             String method = type + "." + element.getMethodName();
             if (RUNTIME.stream().anyMatch(type::startsWith)) {
+                if (inApplication && WAITS.containsKey(method)) {
+                    lines.addFirst("java.util.concurrent." + WAITS.get(method) + "(Unknown Source)");
+                }
                 inApplication = false;
                 invoking |= method.equals(INVOKE);
                 if (previous.equals(PERFORM) && !method.equals(RUN) && !outcalls.isEmpty()) {

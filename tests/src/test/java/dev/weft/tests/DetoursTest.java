@@ -211,6 +211,15 @@ class DetoursTest {
             spoil();
         }
 
+        synchronized void holdAndFormat() throws Exception {
+            POOL.submit(() -> new StringWriter()
+                            .append("no. " + book())
+                            .getBuffer()
+                            .append(" booked"))
+                    .get();
+            spoil();
+        }
+
         synchronized void holdAndPassOn(Notes notes) throws Exception {
             notes.add(POOL.submit(this::book).get());
             spoil();
@@ -281,6 +290,14 @@ class DetoursTest {
     void aWriteStaysIfItsTaskChangesAPlainObjectThatOthersCanSee() {
         LogicalThread<?> sleeper = sleeper();
         check(Step::isPlain, (step, depot, notes) -> depot.hold(step, notes, sleeper));
+    }
+
+    @Test
+    @KnownBug("recheck5/04")
+    void aWriteIsUndoneIfItsTaskOnlyFillsABufferThatTheJdkHasMade() {
+        Depot depot = Weft.get(Depot.class, UUID.randomUUID().toString());
+        assertThat(catchThrowable(depot::holdAndFormat)).hasMessageContaining("Depot.kept");
+        assertThat(depot.booked()).isZero();
     }
 
     @Test

@@ -249,6 +249,83 @@ class MisreadingTest {
         assertThat(opened(vector, vector, "saved.equals(Vector0$.MODULE$)")).isEqualTo("true");
     }
 
+    private static final String TRAIT = """
+            interface Limited {
+                int limit(); void limit_$eq(int value); int twice(); void twice_$eq(int value);
+                static void $init$(Limited self) { self.limit_$eq(5); self.twice_$eq(2 * self.limit()); }
+            }
+            static class Dock implements Limited {
+                MODIFIER int twice, limit;
+                Dock() { Limited.$init$(this); MORE }
+                public int limit() { return limit; } public void limit_$eq(int value) { limit = value; }
+                public int twice() { return twice; } public void twice_$eq(int value) { twice = value; }
+            }
+            Dock dock = new Dock();
+            """;
+
+    /** Shows connect4/06 and connect4/07, with what Scala makes of a trait. */
+    @Test
+    void aTraitsFieldGetsItsInitialisersValue() throws Exception {
+        String before = "static class Dock {} Dock dock = new Dock();";
+        String both = "dock.limit + \" \" + dock.twice";
+        String dropped = TRAIT.replace("MODIFIER", "transient").replace("MORE", "");
+        assertThat(opened(dropped, dropped, both)).isEqualTo("5 10");
+        assertThat(opened(before, TRAIT.replace("MODIFIER", "").replace("MORE", ""), both))
+                .isEqualTo("5 10");
+
+        String replaced = TRAIT.replace("MORE", "limit_$eq(6);");
+        refused(before, replaced.replace("MODIFIER", "")).hasMessageContaining("limit");
+        assertThatThrownBy(version(replaced.replace("MODIFIER", "transient"))::fresh)
+                .hasMessageContaining("limit");
+    }
+
+    /** Shows connect4/06, with what Kotlin makes of a default argument. */
+    @Test
+    void anAddedPropertyGetsItsDefaultArgument() throws Exception {
+        String after = """
+                static class Settings {
+                    long id; int retries; String note;
+                    Settings(long id, int retries, String note) { this.id = id; this.retries = retries; this.note = note; }
+                    Settings(long id, int retries, String note, int mask, kotlin.jvm.internal.DefaultConstructorMarker marker) {
+                        if ((mask & 2) != 0) retries = 3;
+                        if ((mask & 4) != 0) note = "none";
+                        this(id, retries, note);
+                    }
+                    void set(int retries, String note) { this.retries = retries; this.note = note; }
+                }
+                Settings kept;
+                """;
+        String before = "static class Settings { long id = 8; } Settings kept = new Settings();";
+        assertThat(opened(before, after, "kept.id + kept.note + kept.retries")).isEqualTo("8none3");
+    }
+
+    /** What Scala 2 makes of lazy vals. Each is worked out as the value of {@code next}, which is then raised. */
+    private static String lazyVals(String... names) {
+        StringBuilder members = new StringBuilder("byte bitmap$0; int next;");
+        for (int i = 0; i < names.length; i++) {
+            members.append("""
+                    long NAME;
+                    long NAME$lzycompute() { NAME = next++; bitmap$0 = (byte) (bitmap$0 | MASK); return NAME; }
+                    long NAME() { return (bitmap$0 & MASK) == 0 ? NAME$lzycompute() : NAME; }
+                    """.replace("NAME", names[i]).replace("MASK", String.valueOf(1 << i)));
+        }
+        return members.toString();
+    }
+
+    /** Shows connect4/06. */
+    @Test
+    void lazyValsKeepTheirValuesWhenOneIsAddedOrRemoved() throws Exception {
+        String before = lazyVals("a", "b", "c") + "{ a(); b(); }";
+        assertThat(opened(before, lazyVals("x", "a", "y", "b", "c"), "a() + b() + c() + x() + y()"))
+                .isEqualTo("01234");
+        assertThat(opened(before, lazyVals("a", "b", "c", "x"), "a() + b() + c() + x()"))
+                .isEqualTo("0123");
+        assertThat(opened(before, lazyVals("b", "c").replace("int next;", "int next; transient long a;"), "b()"))
+                .isEqualTo("1");
+        assertThat(opened(lazyVals("a", "b", "c") + "{ a(); c(); }", lazyVals("b", "c"), "c() + b()"))
+                .isEqualTo("12");
+    }
+
     /** Shows tools/07. */
     @Test
     void aRollsCheckRefusesOldCodeThatWouldDropAField() throws Exception {

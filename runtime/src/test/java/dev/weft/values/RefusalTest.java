@@ -16,6 +16,7 @@ import java.lang.annotation.ElementType;
 import java.nio.charset.StandardCharsets;
 import java.util.AbstractMap;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -250,6 +251,73 @@ class RefusalTest {
         made.stops = new ArrayList<>();
     }
 
+    static final class FillsIfAbsent {
+        final transient Map<String, List<String>> rules = new HashMap<>();
+
+        FillsIfAbsent() {
+            rules.computeIfAbsent("night", _ -> new ArrayList<>()).add("no cranes");
+        }
+    }
+
+    static final class ChecksAndFills {
+        final transient Map<String, Integer> fees = new HashMap<>();
+
+        ChecksAndFills() {
+            register("Hull");
+        }
+
+        private void register(String port) {
+            if (fees.containsKey(port)) {
+                throw new IllegalArgumentException(port);
+            }
+            fees.put(port, 2);
+        }
+    }
+
+    /** Scala reads a field by a getter, and Kotlin casts it and may keep it in a variable. */
+    static final class FillsByDetours {
+        final transient List<String> stops = new ArrayList<>();
+
+        FillsByDetours() {
+            Collection<String> same = stops();
+            same.add("Hull");
+        }
+
+        List<String> stops() {
+            return stops;
+        }
+    }
+
+    static final class Appends {
+        final transient StringBuilder heading = new StringBuilder();
+
+        Appends() {
+            heading.append("Hull");
+        }
+    }
+
+    static final class WarmsUp {
+        final transient Map<String, Integer> lengths = new HashMap<>();
+        final transient StringBuilder scratch = new StringBuilder();
+        final String label;
+
+        WarmsUp() {
+            lengths.computeIfAbsent("Hull", String::length);
+            label = label("Leeds");
+        }
+
+        String label(String stop) {
+            scratch.delete(0, scratch.length());
+            return scratch.append(lengths.computeIfAbsent(stop, String::length)).toString();
+        }
+    }
+
+    @Test
+    void aConstructorMayWarmUpACacheAndUseScratch() {
+        WarmsUp copy = codecs.copy(new WarmsUp());
+        assertThat(copy.label + copy.label("Hull")).isEqualTo("54");
+    }
+
     /** Its constructor only reads and wraps its transient fields. */
     static final class OnlyLooks {
         final transient List<String> cache = new ArrayList<>();
@@ -284,6 +352,10 @@ class RefusalTest {
                 new HandsItOver(),
                 new FillsInALambda(List.of("Hull")),
                 new FillsByReference(Stream.of("Hull")),
+                new FillsIfAbsent(),
+                new ChecksAndFills(),
+                new FillsByDetours(),
+                new Appends(),
                 new SetUpByAnother())) {
             String name = value.getClass().getName();
             assertThatThrownBy(() -> codecs.saveHolding(value))

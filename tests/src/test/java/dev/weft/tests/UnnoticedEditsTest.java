@@ -11,6 +11,7 @@ import dev.weft.tests.harness.TestCluster;
 import dev.weft.values.bytecode.CodeHashes;
 import dev.weft.values.constant.NamedConstants;
 import dev.weft.values.format.TypeLayout;
+import dev.weft.values.format.ValueException;
 import dev.weft.values.graph.GraphCodec;
 import dev.weft.values.naming.AppClasses;
 import dev.weft.values.registry.CodecRegistry;
@@ -203,6 +204,48 @@ class UnnoticedEditsTest {
     void anInterfaceThatACollectionNeeds() throws Exception {
         assertThat(withoutItsInterface("List<Step> steps = Collections.singletonList(LOAD);", "steps"))
                 .isEqualTo(REFUSED);
+    }
+
+    /** It looks like a cache, since any caller may use the method that looks up and fills. */
+    @Test
+    @KnownBug("connect4/07")
+    void aTransientTableThatAConstructorFillsByAPublicMethod() throws Exception {
+        Class<?> type = version("""
+                transient Map<String, Integer> fees = new HashMap<>();
+                { register("Hull"); }
+                public void register(String port) { if (!fees.containsKey(port)) fees.put(port, 2); }
+                public String toString() { return fees.toString(); }
+                """);
+        String copy;
+        try {
+            byte[] bytes = codec(type)
+                    .encodeForStoredHash(type.getConstructor().newInstance(), UnaryOperator.identity())
+                    .bytes();
+            copy = String.valueOf(codec(type).readValues(new In(Objects.requireNonNull(bytes)))[0]);
+        } catch (RefusedError | ValueException _) {
+            copy = REFUSED;
+        }
+        assertThat(copy).isIn("{Hull=2}", REFUSED);
+    }
+
+    /** It has what Scala 2 makes of two lazy vals, which change places. */
+    @Test
+    @KnownBug("connect4/06")
+    void lazyValsInAnotherOrder() throws Exception {
+        String lazy = """
+                int NAME;
+                int NAME$lzycompute() { NAME = next++; bitmap$0 = (byte) (bitmap$0 | MASK); return NAME; }
+                int NAME() { return (bitmap$0 & MASK) == 0 ? NAME$lzycompute() : NAME; }
+                """;
+        String members = "byte bitmap$0; int next = 1; { a(); }"
+                + lazy.replace("NAME", "a").replace("MASK", "%d")
+                + lazy.replace("NAME", "b").replace("MASK", "%d");
+        assertThat(read(
+                        members.formatted(1, 1, 2, 2),
+                        members.formatted(2, 2, 1, 1),
+                        "a() + b()",
+                        UnaryOperator.identity()))
+                .isIn("12", REFUSED);
     }
 
     /** Shows recheck4/06. Its values are those of the next test's, at every step. */

@@ -22,7 +22,9 @@ import java.lang.reflect.AccessFlag;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -31,26 +33,121 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** What the constructors of a class and its superclasses do with a field, themselves or through the class's methods. */
+/**
+ * What the constructors of a class and its superclasses do with a field, themselves or through the class's methods. The
+ * initialiser of a Scala trait counts as a constructor.
+ */
 public final class ConstructorAnalysis {
     private static final Pattern FILLS =
             Pattern.compile("(add|put|offer|push|schedule|start|set|enable|disable|configure|register).*");
     private static final Pattern LOOKS_UP = Pattern.compile("(get|contains|compute).*");
+    private static final Pattern FILLS_CONTAINER = Pattern.compile(
+            "(add|put|offer|push|compute|merge|append|prepend|insert|enqueue).*|update|getOrElseUpdate|(\\$plus)+\\$eq.*");
+    private static final Pattern REUSES = Pattern.compile(LOOKS_UP + "|apply|clear|delete|setLength");
+    private static final String TRAIT_INITIALISER = "$init$";
 
     private static final List<String> JDK_FILLS = List.of("fill", "setAll", "addAll");
     private static final List<String> LOGS = List.of("trace", "debug", "info", "warn", "error");
     static final List<String> NULL_CHECKS = List.of("requireNonNull", "checkNotNull");
+
+    /** Scala 2 works out a lazy val in a method that has this after the field's name. */
+    public static final String LAZY_VAL = "$lzycompute";
 
     private final Class<?> type;
     private final List<MethodModel> methods;
     private final List<String> names;
 
     public ConstructorAnalysis(Class<?> type) {
-        List<ClassModel> chain = ClassFiles.chain(type);
+        List<ClassModel> classes = ClassFiles.chain(type);
+        List<ClassModel> chain =
+                Stream.concat(classes.stream(), traits(classes, type)).toList();
         this.type = type;
         this.methods = chain.stream().flatMap(model -> model.methods().stream()).toList();
         this.names =
                 chain.stream().map(model -> model.thisClass().asInternalName()).toList();
+    }
+
+    private static Stream<ClassModel> traits(List<ClassModel> classes, Class<?> type) {
+        return classes.stream()
+                .flatMap(model -> model.methods().stream())
+                .filter(ClassFiles::isConstructor)
+                .flatMap(method -> ClassFiles.code(method).stream())
+                .flatMap(element ->
+                        element instanceof InvokeInstruction call && call.name().equalsString(TRAIT_INITIALISER)
+                                ? Stream.of(call.owner().asInternalName())
+                                : Stream.empty())
+                .distinct()
+                .flatMap(name -> Stream.ofNullable(ClassFiles.maybeOf(name, type.getClassLoader())));
+    }
+
+    public static boolean isOfTrait(MethodModel method) {
+        return method.methodName().equalsString(TRAIT_INITIALISER);
+    }
+
+    private static boolean isConstructor(MethodModel method) {
+        return ClassFiles.isConstructor(method) || isOfTrait(method);
+    }
+
+    /** A method's code. A trait has no fields, so its initialiser's calls of setters are given as what they do. */
+    public List<CodeElement> code(MethodModel method) {
+        List<CodeElement> code = ClassFiles.code(method);
+        return isOfTrait(method)
+                ? code.stream()
+                        .map(element -> inlined(element, Opcode.PUTFIELD))
+                        .toList()
+                : code;
+    }
+
+    /** The access, if the element calls a method that is only a getter or a setter. Otherwise the element itself. */
+    private CodeElement inlined(CodeElement element, Opcode access) {
+        int loads = access == Opcode.PUTFIELD ? 2 : 1;
+        if (element instanceof InvokeInstruction call
+                && call.opcode() != Opcode.INVOKESTATIC
+                && call.typeSymbol().parameterCount() == loads - 1
+                && names.contains(call.owner().asInternalName())) {
+            List<Instruction> body = named(
+                            methods, call.name().stringValue(), call.type().stringValue())
+                    .limit(1)
+                    .flatMap(method -> ClassFiles.code(method).stream())
+                    .filter(Instruction.class::isInstance)
+                    .map(Instruction.class::cast)
+                    .toList();
+            if (body.size() == loads + 2
+                    && body.subList(0, loads).stream().allMatch(LoadInstruction.class::isInstance)
+                    && body.get(loads).opcode() == access) {
+                return body.get(loads);
+            }
+        }
+        return element;
+    }
+
+    /** Each class's fields in the order of their initialisers. Those of its traits run before its own. */
+    public List<Field> inOrder(List<Field> fields) {
+        List<CodeElement> traits = all().filter(ConstructorAnalysis::isOfTrait)
+                .flatMap(method -> code(method).stream())
+                .toList();
+        if (traits.isEmpty()) {
+            return fields;
+        }
+        List<Class<?>> classes =
+                fields.stream().<Class<?>>map(Field::getDeclaringClass).toList();
+        return fields.stream()
+                .sorted(Comparator.<Field>comparingInt(field -> classes.indexOf(field.getDeclaringClass()))
+                        .thenComparingLong(field -> traits.stream()
+                                .takeWhile(element -> !ClassFiles.assigns(element, field.getName()))
+                                .count()))
+                .toList();
+    }
+
+    /** The class or the trait that has the field's initialiser. */
+    public Class<?> home(Field field) throws ClassNotFoundException {
+        for (MethodModel method : assigning(field)) {
+            if (isOfTrait(method)) {
+                String name = method.parent().orElseThrow().thisClass().asInternalName();
+                return Class.forName(name.replace('/', '.'), false, type.getClassLoader());
+            }
+        }
+        return field.getDeclaringClass();
     }
 
     /** The constructors of the field's own class that assign it. */
@@ -68,16 +165,20 @@ public final class ConstructorAnalysis {
     /** Whether a method without parameters gives it a value, and only constructors lead to that method. */
     public boolean setUp(Field field) {
         List<MethodModel> helpers = helpers();
-        List<MethodModel> usedLater = calledFrom(methods.stream()
-                .filter(method -> !ClassFiles.isConstructor(method) && !helpers.contains(method))
-                .flatMap(method -> ClassFiles.code(method).stream())
-                .toList());
+        List<MethodModel> usedLater = usedLater(helpers);
         return helpers.stream()
                 .anyMatch(method -> method.methodTypeSymbol().parameterCount() == 0
                         && !method.flags().has(AccessFlag.PUBLIC)
                         && !usedLater.contains(method)
                         && assigns(method, field)
                         && ClassFiles.code(method).stream().noneMatch(element -> reads(element, field)));
+    }
+
+    private List<MethodModel> usedLater(List<MethodModel> helpers) {
+        return calledFrom(methods.stream()
+                .filter(method -> !isConstructor(method) && !helpers.contains(method))
+                .flatMap(method -> ClassFiles.code(method).stream())
+                .toList());
     }
 
     /** Whether all that they do with it is {@code this.field = parameter}. */
@@ -97,7 +198,7 @@ public final class ConstructorAnalysis {
     private boolean assignsOnly(Field field, Predicate<CodeElement> isPlain) {
         for (MethodModel method : assigning(field)) {
             CodeElement last = null;
-            for (CodeElement element : ClassFiles.code(method)) {
+            for (CodeElement element : code(method)) {
                 if (ClassFiles.assigns(element, field.getName()) && (!isPlain.test(last) || isOwnLocal(last, method))) {
                     return false;
                 }
@@ -119,7 +220,66 @@ public final class ConstructorAnalysis {
     /** Whether they put something into its value or start it. A method that also looks things up in it fills a cache. */
     public boolean fill(Field field) {
         return Stream.concat(all(), runAtBirth().filter(method -> !calls(method, field, LOOKS_UP)))
-                .anyMatch(method -> calls(method, field, FILLS) || changes(ClassFiles.code(method), field));
+                        .anyMatch(method -> calls(method, field, FILLS) || changes(ClassFiles.code(method), field))
+                || (isContainer(field.getType())
+                        && Stream.concat(all(), runAtBirth())
+                                .flatMap(method -> callsOn(method, field))
+                                .anyMatch(FILLS_CONTAINER.asMatchPredicate())
+                        && !isRefilled(field));
+    }
+
+    private static boolean isContainer(Class<?> type) {
+        return Classes.isAny(type, Map.class, Collection.class, StringBuilder.class, StringBuffer.class)
+                || isScalaContainer(type);
+    }
+
+    public static boolean isScalaContainer(Class<?> type) {
+        return List.of("scala.collection.mutable", "scala.collection.concurrent")
+                .contains(type.getPackageName());
+    }
+
+    /** Whether it is a cache or scratch: a method that may run later looks into it or empties it, and fills it too. */
+    private boolean isRefilled(Field field) {
+        List<MethodModel> helpers = helpers();
+        List<MethodModel> usedLater = usedLater(helpers);
+        return methods.stream()
+                .filter(method -> !isConstructor(method))
+                .filter(method -> !helpers.contains(method)
+                        || usedLater.contains(method)
+                        || !method.flags().has(AccessFlag.PRIVATE)
+                        || !method.methodTypeSymbol().returnType().equals(ConstantDescs.CD_void))
+                .map(method -> Stream.concat(Stream.of(method), calledFrom(ClassFiles.code(method)).stream())
+                        .flatMap(reached -> callsOn(reached, field))
+                        .toList())
+                .anyMatch(called -> called.stream().anyMatch(REUSES.asMatchPredicate())
+                        && called.stream().anyMatch(FILLS_CONTAINER.asMatchPredicate()));
+    }
+
+    /** The names of what the method calls on the field's value, also by way of a getter, a cast or a local variable. */
+    private Stream<String> callsOn(MethodModel method, Field field) {
+        List<CodeElement> code = ClassFiles.code(method);
+        List<String> called = new ArrayList<>();
+        BitSet locals = new BitSet();
+        boolean inHand = false;
+        for (int at = 0; at < code.size(); at++) {
+            CodeElement element = code.get(at);
+            if (element instanceof StoreInstruction store) {
+                locals.set(store.slot(), inHand);
+            }
+            boolean pushes = reads(inlined(element, Opcode.GETFIELD), field)
+                    || (element instanceof LoadInstruction load && locals.get(load.slot()));
+            inHand = pushes || (inHand && element instanceof TypeCheckInstruction);
+            OperandUse use = pushes ? OperandUse.maybeOf(code, at) : null;
+            // Kotlin's extensions are static, and take their receiver first.
+            if (use != null
+                    && use.operand() == 0
+                    && use.by() instanceof InvokeInstruction call
+                    && (call.opcode() != Opcode.INVOKESTATIC
+                            || call.owner().asInternalName().startsWith("kotlin/"))) {
+                called.add(call.name().stringValue());
+            }
+        }
+        return called.stream();
     }
 
     /** Whether the code stores into the field's value, or hands a container to something that can only be filling it. */
@@ -175,7 +335,7 @@ public final class ConstructorAnalysis {
     private Stream<MethodModel> runAtBirth() {
         List<MethodModel> helpers = helpers();
         List<CodeElement> code = Stream.concat(all(), helpers.stream())
-                .flatMap(method -> ClassFiles.code(method).stream())
+                .flatMap(method -> code(method).stream())
                 .toList();
         Stream<MethodModel> loops = loopBodies(code)
                 .filter(body -> isOwnType(body.owner()))
@@ -205,9 +365,12 @@ public final class ConstructorAnalysis {
                         && method.methodType().equalsString(descriptor));
     }
 
-    /** Whether some method tests the field for null, and so expects to find it unset. */
+    /** Whether some method tests the field for null, and so expects to find it unset, or it is a lazy val of Scala 2. */
     public boolean isLazy(Field field) {
         for (MethodModel method : methods) {
+            if (method.methodName().equalsString(field.getName() + LAZY_VAL)) {
+                return true;
+            }
             boolean inHand = false;
             for (CodeElement element : ClassFiles.code(method)) {
                 Opcode opcode = element instanceof Instruction step ? step.opcode() : Opcode.NOP;
@@ -218,7 +381,10 @@ public final class ConstructorAnalysis {
                         || element instanceof StoreInstruction
                         || opcode == Opcode.DUP
                         || opcode == Opcode.NOP;
-                inHand = reads(element, field) || (inHand && onlyMoves);
+                // Scala reads a field by a getter of the same name.
+                boolean isGetter =
+                        element instanceof InvokeInstruction call && call.name().equalsString(field.getName());
+                inHand = reads(isGetter ? inlined(element, Opcode.GETFIELD) : element, field) || (inHand && onlyMoves);
             }
         }
         return false;
@@ -266,12 +432,11 @@ public final class ConstructorAnalysis {
     }
 
     private Stream<MethodModel> all() {
-        return methods.stream().filter(ClassFiles::isConstructor);
+        return methods.stream().filter(ConstructorAnalysis::isConstructor);
     }
 
     private List<MethodModel> helpers() {
-        return calledFrom(
-                all().flatMap(method -> ClassFiles.code(method).stream()).toList());
+        return calledFrom(all().flatMap(method -> code(method).stream()).toList());
     }
 
     /** The class's methods that the code calls, directly or not, with their overrides. */
@@ -282,7 +447,7 @@ public final class ConstructorAnalysis {
             if (due.removeLast() instanceof InvokeInstruction call
                     && names.contains(call.owner().asInternalName())) {
                 for (MethodModel method : methods) {
-                    if (!ClassFiles.isConstructor(method)
+                    if (!isConstructor(method)
                             && method.methodName().equalsString(call.name().stringValue())
                             && method.methodType().equalsString(call.type().stringValue())
                             && !found.contains(method)) {
@@ -296,11 +461,12 @@ public final class ConstructorAnalysis {
     }
 
     private static boolean isBeside(MethodModel method, Field field) {
-        return method.parent()
-                .orElseThrow()
-                .thisClass()
-                .name()
-                .equalsString(ClassFiles.internalName(field.getDeclaringClass()));
+        return isOfTrait(method)
+                || method.parent()
+                        .orElseThrow()
+                        .thisClass()
+                        .name()
+                        .equalsString(ClassFiles.internalName(field.getDeclaringClass()));
     }
 
     private boolean isOwn(CodeElement element) {
@@ -309,7 +475,7 @@ public final class ConstructorAnalysis {
     }
 
     private boolean assigns(MethodModel method, Field field) {
-        return ClassFiles.code(method).stream()
+        return code(method).stream()
                 .anyMatch(element -> isOwn(element) && ClassFiles.assigns(element, field.getName()));
     }
 

@@ -87,6 +87,12 @@ public final class FieldReads {
                         if (method.methodName().equalsString(name)
                                 && method.methodType().equalsString(descriptor)) {
                             due.addAll(ClassFiles.code(method));
+                            // A Scala trait reads its field by an abstract getter of the same name.
+                            if (kind == Opcode.GETFIELD
+                                    && method.code().isEmpty()
+                                    && model.methods().stream().anyMatch(ConstructorAnalysis::isOfTrait)) {
+                                fields.add(name);
+                            }
                             return;
                         }
                     }

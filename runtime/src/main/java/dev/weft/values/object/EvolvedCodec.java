@@ -54,6 +54,7 @@ public final class EvolvedCodec extends TypeCodec {
     private final List<Step> steps = new ArrayList<>();
     private final Set<Field> addedFields = new HashSet<>();
 
+    private final List<LazyValBits> lazyVals;
     private final boolean hasOtherTypeArguments;
 
     /** For a saved field, the added fields that may be the same one under a new name. */
@@ -85,10 +86,11 @@ public final class EvolvedCodec extends TypeCodec {
                 }
             }
         }
+        lazyVals = LazyValBits.of(today.slots(), saved);
         steps.add(new Check(this::checkParts));
         ConstructorAnalysis constructors = new ConstructorAnalysis(today.type());
         // In the order of the source, since one initialiser may use another's field.
-        for (Field field : Fields.of(today.type())) {
+        for (Field field : constructors.inOrder(Fields.of(today.type()))) {
             for (String name : added.keySet()) {
                 FieldSlot slot = Objects.requireNonNull(today.slots().get(name));
                 if (slot.field().equals(field)) {
@@ -207,6 +209,7 @@ public final class EvolvedCodec extends TypeCodec {
                 extra.put(field.name(), value);
             }
         }
+        lazyVals.forEach(bits -> bits.renumber(node.value()));
         if (!extra.isEmpty()) {
             reader.hold(extra);
             today.carried().put(node.value(), this, extra);

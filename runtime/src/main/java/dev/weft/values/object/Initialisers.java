@@ -2,6 +2,7 @@ package dev.weft.values.object;
 
 import dev.weft.values.bytecode.ClassFiles;
 import dev.weft.values.bytecode.ConstructorAnalysis;
+import dev.weft.values.bytecode.DefaultArguments;
 import dev.weft.values.bytecode.FieldReads;
 import dev.weft.values.bytecode.Fingerprints;
 import dev.weft.values.bytecode.Weaving;
@@ -13,6 +14,7 @@ import dev.weft.values.reflect.Fields;
 import dev.weft.values.reflect.JdkAccess;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassHierarchyResolver;
+import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.Label;
 import java.lang.classfile.MethodModel;
@@ -29,9 +31,13 @@ import java.lang.classfile.instruction.StackInstruction;
 import java.lang.classfile.instruction.StoreInstruction;
 import java.lang.classfile.instruction.TableSwitchInstruction;
 import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDesc;
+import java.lang.constant.DirectMethodHandleDesc;
+import java.lang.constant.MethodHandleDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.invoke.LambdaMetafactory;
 import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandleInfo;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Field;
@@ -71,6 +77,9 @@ final class Initialisers {
         if (statement == null && Modifier.isTransient(field.getModifiers())) {
             return null;
         }
+        if (statement == null && constructors.onlyPassOn(field)) {
+            statement = DefaultArguments.maybeStatement(constructors, field);
+        }
         if (statement == null
                 && constructors.onlyPassOn(field)
                 && (constructors.assigning(field).isEmpty() || (!isBody && constructors.mayLeaveUnset(field)))) {
@@ -85,7 +94,8 @@ final class Initialisers {
         if (makesLambda(statement) || (isBody && constructors.callsItself(statement))) {
             throw cannotRunAlone(field, null);
         }
-        return assignment(Step.Kind.ADDED_FIELD, field, define(statement, field), statement, constructors);
+        return assignment(
+                Step.Kind.ADDED_FIELD, field, define(statement, field, constructors), statement, constructors);
     }
 
     /** Null if the field has no initialiser that can run again. */
@@ -94,7 +104,7 @@ final class Initialisers {
         List<CodeElement> statement = expression == null ? maybeStatement(constructors, field) : null;
         if (statement != null && !(isBody && constructors.hasEffects(statement))) {
             try {
-                expression = define(statement, field);
+                expression = define(statement, field, constructors);
             } catch (ValueException e) {
                 return null;
             }
@@ -199,7 +209,8 @@ final class Initialisers {
                     && statement.stream()
                             .allMatch(element -> !(element instanceof InvokeInstruction call)
                                     || call.owner().asInternalName().startsWith("java/"))) {
-                found.add(assignment(Step.Kind.ADDED_FIELD, field, define(statement, field), statement, constructors));
+                found.add(assignment(
+                        Step.Kind.ADDED_FIELD, field, define(statement, field, constructors), statement, constructors));
             }
         }
         return found;
@@ -220,8 +231,14 @@ final class Initialisers {
     /** The value that the constructor without arguments assigns, or else that all agree on which assign one of their own. */
     private static @Nullable List<CodeElement> maybeStatement(ConstructorAnalysis constructors, Field field) {
         Map<Long, List<CodeElement>> statements = new HashMap<>();
-        for (MethodModel method : constructors.assigning(field)) {
-            List<CodeElement> code = ClassFiles.code(method);
+        List<MethodModel> assigning = constructors.assigning(field);
+        // A trait's value holds only if nothing else replaces it while the object is made.
+        if (assigning.stream().anyMatch(ConstructorAnalysis::isOfTrait)
+                && (assigning.size() > 1 || (constructors.assignElsewhere(field) && !constructors.isLazy(field)))) {
+            return null;
+        }
+        for (MethodModel method : assigning) {
+            List<CodeElement> code = constructors.code(method);
             int end = code.size() - 1;
             while (!ClassFiles.assigns(code.get(end), field.getName())) {
                 end--;
@@ -274,7 +291,7 @@ final class Initialisers {
                 case LoadInstruction load when load.slot() != 0 -> needed.set(load.slot());
                 case LoadInstruction _ -> {
                     List<CodeElement> tail = code.subList(start, code.size());
-                    if (maybeCompile(tail, field) != null) {
+                    if (maybeCompile(tail, field, field.getDeclaringClass()) != null) {
                         return needed.isEmpty() ? tail : null;
                     }
                 }
@@ -284,17 +301,16 @@ final class Initialisers {
         return null;
     }
 
-    private static byte @Nullable [] maybeCompile(List<CodeElement> statement, Field field) {
-        Class<?> owner = field.getDeclaringClass();
+    private static byte @Nullable [] maybeCompile(List<CodeElement> statement, Field field, Class<?> owner) {
         TypeKind result = TypeKind.from(field.getType()).asLoadable();
-        MethodTypeDesc signature = signature(field).describeConstable().orElseThrow();
+        MethodTypeDesc signature = signature(field, owner).describeConstable().orElseThrow();
         var resolver = ClassHierarchyResolver.ofClassLoading(owner.getClassLoader());
         try {
             return ClassFile.of(ClassFile.ClassHierarchyResolverOption.of(resolver))
                     .build(
                             ClassDesc.of(owner.getName() + "$Initialiser"),
                             type -> type.withMethodBody("value", signature, ClassFile.ACC_STATIC, code -> {
-                                statement.forEach(code::with);
+                                statement.forEach(element -> copy(element, code));
                                 code.storeLocal(result, 1)
                                         .pop()
                                         .loadLocal(result, 1)
@@ -306,21 +322,43 @@ final class Initialisers {
         }
     }
 
-    private static MethodType signature(Field field) {
-        return MethodType.methodType(field.getType(), field.getDeclaringClass());
+    /** Scala 3 names a lambda's private body by a special handle, which only its own class may use. */
+    private static void copy(CodeElement element, CodeBuilder code) {
+        if (element instanceof InvokeDynamicInstruction site) {
+            code.invokedynamic(site.invokedynamic()
+                    .asSymbol()
+                    .withArgs(site.bootstrapArgs().stream().map(Initialisers::forNestmate).toArray(ConstantDesc[]::new)));
+        } else {
+            code.with(element);
+        }
     }
 
-    private static MethodHandle define(List<CodeElement> statement, Field field) {
+    private static ConstantDesc forNestmate(ConstantDesc argument) {
+        return argument instanceof DirectMethodHandleDesc body && body.refKind() == MethodHandleInfo.REF_invokeSpecial
+                ? MethodHandleDesc.of(
+                        body.isOwnerInterface() ? DirectMethodHandleDesc.Kind.INTERFACE_VIRTUAL : DirectMethodHandleDesc.Kind.VIRTUAL,
+                        body.owner(),
+                        body.methodName(),
+                        body.lookupDescriptor())
+                : argument;
+    }
+
+    private static MethodType signature(Field field, Class<?> owner) {
+        return MethodType.methodType(field.getType(), owner);
+    }
+
+    private static MethodHandle define(List<CodeElement> statement, Field field, ConstructorAnalysis constructors) {
         try {
+            Class<?> owner = constructors.home(field);
             MethodHandles.Lookup defined = JdkAccess.LOOKUP
-                    .in(field.getDeclaringClass())
+                    .in(owner)
                     .defineHiddenClass(
                             Weaving.weave(
-                                    Objects.requireNonNull(maybeCompile(statement, field)),
-                                    field.getDeclaringClass().getClassLoader()),
+                                    Objects.requireNonNull(maybeCompile(statement, field, owner)),
+                                    owner.getClassLoader()),
                             true,
                             MethodHandles.Lookup.ClassOption.NESTMATE);
-            return defined.findStatic(defined.lookupClass(), "value", signature(field));
+            return defined.findStatic(defined.lookupClass(), "value", signature(field, owner));
         } catch (ReflectiveOperationException | VerifyError e) {
             throw cannotRunAlone(field, e);
         }

@@ -73,7 +73,7 @@ final class TransientFields {
         // An exception keeps what cannot travel in transient fields, and refusing it would hide the failure.
         boolean trusted = hooks.reads() || (hooks.mayRebuild() && !isBody) || Throwable.class.isAssignableFrom(type);
         boolean needsArguments = isBody || Classes.isAny(type, Map.class, Collection.class);
-        for (Field field : fields) {
+        for (Field field : constructors.inOrder(fields)) {
             Step initialiser = Initialisers.maybeOfTransient(constructors, field, isBody);
             if (initialiser != null) {
                 steps.add(initialiser);
@@ -213,7 +213,17 @@ final class TransientFields {
             case null -> false;
             case Collection<?> elements when byFilling -> !elements.isEmpty();
             case Map<?, ?> map when byFilling -> !map.isEmpty();
-            default -> true;
+            case CharSequence text when byFilling -> !text.isEmpty();
+            default -> !(byFilling && isEmptyScalaContainer(value));
         };
+    }
+
+    private static boolean isEmptyScalaContainer(Object value) {
+        try {
+            return ConstructorAnalysis.isScalaContainer(value.getClass())
+                    && (boolean) value.getClass().getMethod("isEmpty").invoke(value);
+        } catch (ReflectiveOperationException _) {
+            return false;
+        }
     }
 }

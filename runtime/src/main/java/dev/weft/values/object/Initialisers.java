@@ -327,7 +327,9 @@ final class Initialisers {
         if (element instanceof InvokeDynamicInstruction site) {
             code.invokedynamic(site.invokedynamic()
                     .asSymbol()
-                    .withArgs(site.bootstrapArgs().stream().map(Initialisers::forNestmate).toArray(ConstantDesc[]::new)));
+                    .withArgs(site.bootstrapArgs().stream()
+                            .map(Initialisers::forNestmate)
+                            .toArray(ConstantDesc[]::new)));
         } else {
             code.with(element);
         }
@@ -336,7 +338,9 @@ final class Initialisers {
     private static ConstantDesc forNestmate(ConstantDesc argument) {
         return argument instanceof DirectMethodHandleDesc body && body.refKind() == MethodHandleInfo.REF_invokeSpecial
                 ? MethodHandleDesc.of(
-                        body.isOwnerInterface() ? DirectMethodHandleDesc.Kind.INTERFACE_VIRTUAL : DirectMethodHandleDesc.Kind.VIRTUAL,
+                        body.isOwnerInterface()
+                                ? DirectMethodHandleDesc.Kind.INTERFACE_VIRTUAL
+                                : DirectMethodHandleDesc.Kind.VIRTUAL,
                         body.owner(),
                         body.methodName(),
                         body.lookupDescriptor())

@@ -76,7 +76,9 @@ final class Bodies implements Application {
         identity.setConstructing(true);
         try {
             Object body = Constructions.construct(identity, frame);
+            identity.noteFirstValues();
             identity.type.callbacks.onLoad(body);
+            identity.noteFirstValues();
             return body;
         } finally {
             SemaphorePermits.settle(frame);
@@ -100,6 +102,7 @@ final class Bodies implements Application {
         bind.accept(body);
         Parts.loading(
                 identity, () -> catalog.loading(body, () -> identity.setHasAddedFields(values.load(body, state))));
+        identity.noteFirstValues();
         return body;
     }
 
@@ -224,8 +227,10 @@ final class Bodies implements Application {
 
     @Override
     public boolean loaded(Object body) {
-        Callbacks callbacks = Identity.require(body).type.callbacks;
+        Identity identity = Identity.require(body);
+        Callbacks callbacks = identity.type.callbacks;
         callbacks.onLoad(body);
+        identity.noteFirstValues();
         return callbacks.hasOnLoad();
     }
 

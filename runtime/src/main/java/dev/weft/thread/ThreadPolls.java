@@ -33,6 +33,14 @@ public final class ThreadPolls {
         }
     }
 
+    /** After a wait that has given the thread something to give back. */
+    static void pollWithoutStopping() {
+        ThreadSegment segment = current();
+        if (segment != null) {
+            holdBack(segment, segment.mustKeepOut());
+        }
+    }
+
     /**
      * Before a step that may reach the outside, and after a wait for that. A dead thread whose member has its lease still
      * has its locks, so it is not stopped here, where it may be in the middle of cleaning up.

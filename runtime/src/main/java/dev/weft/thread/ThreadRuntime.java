@@ -390,6 +390,16 @@ public final class ThreadRuntime implements Threads {
     @Override
     public void poll() {
         segments.poll();
+        takeBaselineIfDue();
+    }
+
+    @Override
+    public void pollWithoutStopping() {
+        ThreadPolls.pollWithoutStopping();
+        takeBaselineIfDue();
+    }
+
+    private void takeBaselineIfDue() {
         Frame frame = frame();
         if (frame != null) {
             frame.takeBaselineIfDue();

@@ -6,6 +6,7 @@ import dev.weft.model.Ref;
 import dev.weft.model.StateDiff;
 import dev.weft.model.ThreadId;
 import dev.weft.objects.shared.CurrentThreads;
+import dev.weft.objects.shared.Identity;
 import dev.weft.spi.SharedClasses;
 import dev.weft.thread.api.Application;
 import dev.weft.thread.api.Threads;
@@ -208,6 +209,11 @@ public final class ForgetfulThreads implements Threads {
     }
 
     @Override
+    public void pollWithoutStopping() {
+        POLLS.incrementAndGet();
+    }
+
+    @Override
     public void pollInHandler() {
         if (DEAD.get() && frame() != null) {
             throw new ThreadFailedError("dead");
@@ -291,6 +297,11 @@ public final class ForgetfulThreads implements Threads {
     /** Leaves only what was saved, as a crash does. */
     public static void dropBodies() {
         ((ForgetfulThreads) CurrentThreads.require()).cells.values().forEach(cell -> cell.body = null);
+    }
+
+    /** Whether the shared object is in the heap. */
+    public static boolean hasBody(Object shared) {
+        return ((ForgetfulThreads) CurrentThreads.require()).cell(Identity.require(shared).ref).body != null;
     }
 
     /** Clears the mark that a call to another object clears. */

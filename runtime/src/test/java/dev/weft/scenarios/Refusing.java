@@ -8,6 +8,7 @@ import dev.weft.RefusedError;
 import dev.weft.Shared;
 import dev.weft.Weft;
 import dev.weft.objects.ForgetfulThreads;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -201,5 +202,31 @@ public final class Refusing {
                     }
                 },
                 "Fine.lock");
+    }
+
+    interface Berth {
+        int next();
+    }
+
+    /** Nothing uses this class. */
+    @Shared
+    static class Quay implements Berth {
+        @Override
+        public int next() {
+            return 1;
+        }
+    }
+
+    /** Shows connect4/08. */
+    public static void refusesTheLockOfAProxyBeforeItsSharedClassIsUsed() {
+        Object lazy =
+                Proxy.newProxyInstance(Berth.class.getClassLoader(), new Class<?>[] {Berth.class}, (_, _, _) -> 1);
+        assertThatThrownBy(() -> {
+                    synchronized (lazy) {
+                        ((Berth) lazy).next();
+                    }
+                })
+                .isInstanceOf(RefusedError.class)
+                .hasMessageContaining("is a proxy for a shared object");
     }
 }

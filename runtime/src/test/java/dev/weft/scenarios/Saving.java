@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.Shared;
 import dev.weft.Weft;
+import dev.weft.objects.ForgetfulThreads;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Every way of changing state marks it, or the forgetful runtime would lose the change. */
@@ -148,5 +150,98 @@ public final class Saving {
 
     public static void keepsABodyWhoseTransientFieldIsInUse() throws Exception {
         assertThat(after("transient")).isEqualTo("[] 0 0 0 0 1");
+    }
+
+    static final class Gate {
+        final transient Semaphore permit = new Semaphore(1);
+        final String name = "gate";
+        transient int passed;
+    }
+
+    @Shared
+    static class Dock {
+        private final List<Gate> gates = new ArrayList<>();
+
+        void addGate() {
+            gates.add(new Gate());
+        }
+
+        boolean enter() {
+            return gates.getFirst().permit.tryAcquire();
+        }
+
+        int count() {
+            return ++gates.getFirst().passed;
+        }
+
+        int look() {
+            return gates.getFirst().passed;
+        }
+
+        void useAGate(boolean keeps) {
+            Gate gate = new Gate();
+            gate.passed++;
+            if (keeps) {
+                gates.add(gate);
+            }
+        }
+
+        void keepTheSecondGate(Dock other) {
+            useAGate(false);
+            other.visit(this);
+            useAGate(true);
+        }
+
+        void visit(Dock other) {
+            other.useAGate(false);
+        }
+    }
+
+    @Shared
+    static class Ticket {
+        private transient boolean unused = true;
+
+        boolean use() {
+            boolean was = unused;
+            unused = false;
+            return was;
+        }
+    }
+
+    private static Dock dockWithAGate(String key) {
+        Dock dock = Weft.get(Dock.class, key);
+        dock.addGate();
+        return dock;
+    }
+
+    /** Shows core4/13. */
+    public static void keepsABodyWhosePartsTransientFieldIsInUse() {
+        Dock entered = dockWithAGate("entered");
+        assertThat(List.of(entered.enter(), entered.enter())).containsExactly(true, false);
+        Dock counted = dockWithAGate("counted");
+        assertThat(List.of(counted.count(), counted.count())).containsExactly(1, 2);
+    }
+
+    public static void keepsABodyThatGetsSuchAPartLater() {
+        Dock dock = Weft.get(Dock.class, "later");
+        dock.keepTheSecondGate(Weft.get(Dock.class, "visitor"));
+        assertThat(dock.look()).isEqualTo(1);
+    }
+
+    public static void dropsABodyThatUsesNoTransientFieldOfAPart() {
+        Dock looked = dockWithAGate("looked");
+        looked.look();
+        assertThat(ForgetfulThreads.hasBody(looked)).isFalse();
+        Dock stranger = Weft.get(Dock.class, "stranger");
+        stranger.useAGate(false);
+        assertThat(ForgetfulThreads.hasBody(stranger)).isFalse();
+    }
+
+    /** Shows core4/13. */
+    public static void keepsABodyWhoseTransientFieldWasSetToZero() {
+        Ticket ticket = Weft.get(Ticket.class, "t");
+        assertThat(List.of(ticket.use(), ticket.use())).containsExactly(true, false);
+        ForgetfulThreads.dropBodies();
+        assertThat(List.of(ticket.use(), ticket.use())).containsExactly(true, false);
     }
 }

@@ -11,13 +11,18 @@ import dev.weft.objects.ForgetfulThreads;
 import java.io.File;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Polls and exposure: how the runtime keeps watch on running code. */
 @SuppressWarnings("WaitNotInLoop")
 public final class Watching {
+    private static final BlockingQueue<String> POOL = new ArrayBlockingQueue<>(2);
+
     private static int outside;
 
     private Watching() {}
@@ -131,6 +136,37 @@ public final class Watching {
             assertThat(ForgetfulThreads.POLLS.get()).isEqualTo(before + 5);
         } finally {
             Attention.lower();
+        }
+    }
+
+    @Shared
+    static class Borrower {
+        /** The sleep stands for the work, and is the first place where the thread may be stopped. */
+        void borrow(String how) throws InterruptedException {
+            if (how.equals("put")) {
+                POOL.put("place");
+            }
+            String item = switch (how) {
+                case "take" -> POOL.take();
+                case "poll" -> POOL.poll(1, TimeUnit.SECONDS);
+                default -> null;
+            };
+            try {
+                Thread.sleep(1);
+            } finally {
+                var _ = item == null ? POOL.remove("place") : POOL.add(item);
+            }
+        }
+    }
+
+    /** Shows core4/14. */
+    public static void stopsADeadThreadOnlyInsideTheTryThatFollowsAQueue() {
+        Borrower borrower = Weft.get(Borrower.class, "b");
+        POOL.add("item");
+        ForgetfulThreads.DEAD.set(true);
+        for (String how : List.of("take", "poll", "put")) {
+            assertThatThrownBy(() -> borrower.borrow(how)).isInstanceOf(ThreadFailedError.class);
+            assertThat(POOL).as(how).containsExactly("item");
         }
     }
 

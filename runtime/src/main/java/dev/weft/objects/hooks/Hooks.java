@@ -478,6 +478,11 @@ public final class Hooks {
         CurrentThreads.tell(CurrentThreads.POLL);
     }
 
+    /** The same after a call of a blocking queue has returned, but a dead thread goes on to its next poll. */
+    public static void wokeInQueue() {
+        CurrentThreads.tell(CurrentThreads.POLL_WITHOUT_STOPPING);
+    }
+
     /** Takes and gives whether this run of the calling method has been exposed. */
     public static boolean expose(boolean already) {
         if (!already) {

@@ -13,6 +13,8 @@ import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.StampedLock;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A <em>cache</em> is a transient field that can hold data, in a body or in one of its parts. What such a field holds just
@@ -37,7 +39,37 @@ public final class Caches {
         }
     };
 
+    /** {@code getter} is null for a primitive. */
+    private record Cache(String name, @Nullable Function<Object, ? extends @Nullable Object> getter) {}
+
+    /** Those that a part of the class would lose at a load. */
+    private static final ClassValue<List<Cache>> OF_PARTS = new ClassValue<>() {
+        @Override
+        protected List<Cache> computeValue(Class<?> type) {
+            try {
+                return Loggers.isLogger(type) || Reachable.savesTransients(type)
+                        ? List.of()
+                        : TRANSIENTS.get(type).stream()
+                                .map(field -> new Cache(
+                                        field.getName(), field.getType().isPrimitive() ? null : Fields.getter(field)))
+                                .toList();
+            } catch (NoClassDefFoundError _) {
+                return List.of(); // it names a missing class, so it cannot be saved either
+            }
+        }
+    };
+
     private Caches() {}
+
+    /** Whether this access to a plain object's field may change a cache: it assigns one, or reads one that holds mutable data. */
+    static boolean isUse(Object owner, String field, boolean assigns) {
+        for (Cache cache : OF_PARTS.get(owner.getClass())) {
+            if (cache.name.equals(field) && (assigns || (cache.getter != null && isData(cache.getter.apply(owner))))) {
+                return true;
+            }
+        }
+        return false;
+    }
 
     public static boolean anyIn(Object body) {
         boolean[] found = {hasOne(body)};
@@ -51,11 +83,11 @@ public final class Caches {
 
     private static boolean hasOne(Object owner) {
         return TRANSIENTS.get(owner.getClass()).stream()
-                .anyMatch(field -> !Modifier.isFinal(field.getModifiers()) || holdsData(field, owner));
+                .anyMatch(field -> !Modifier.isFinal(field.getModifiers())
+                        || isData(Fields.getter(field).apply(owner)));
     }
 
-    private static boolean holdsData(Field field, Object owner) {
-        Object value = Fields.getter(field).apply(owner);
+    private static boolean isData(@Nullable Object value) {
         return value != null
                 && value.getClass() != Object.class
                 && !Immutables.isAtom(value)

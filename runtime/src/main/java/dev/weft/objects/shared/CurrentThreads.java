@@ -12,6 +12,7 @@ public final class CurrentThreads {
     // Linked here, since compiled code that reaches an unlinked lambda is thrown away, in every thread parked in it.
     public static final Consumer<Threads> POLL = Threads::poll;
     public static final Consumer<Threads> POLL_IN_HANDLER = Threads::pollInHandler;
+    public static final Consumer<Threads> POLL_WITHOUT_STOPPING = Threads::pollWithoutStopping;
 
     private static volatile @Nullable Threads installed;
 

@@ -62,6 +62,12 @@ public final class Identity {
     /** Whether code in this body has started a thread or a task. */
     private volatile boolean spawned;
 
+    /** Whether a load gives its own transient fields values, so that it would not bring back a null, zero or false either. */
+    private volatile boolean startsWithTransients;
+
+    /** Null until this body's code has used a cache of a plain object. */
+    private volatile @Nullable UsedCaches usedCaches;
+
     /** Some frame in this body. Threads race to set it, and each trusts it only if it is running there itself. */
     private @Nullable Frame cached;
 
@@ -187,6 +193,10 @@ public final class Identity {
         tableState = state;
         table = objects;
         listed = null;
+        UsedCaches used = usedCaches;
+        if (used != null) {
+            used.saved(objects);
+        }
     }
 
     /** Null unless the last table was for this state. */
@@ -245,7 +255,34 @@ public final class Identity {
 
     /** Whether a task may refer to the body's objects, or it has something that a load would not bring back. */
     public boolean mustStay() {
-        return spawned || type.hasUnsavedState(Objects.requireNonNull(body)) || hasStampOut();
+        Object own = Objects.requireNonNull(body);
+        UsedCaches used = usedCaches;
+        return spawned
+                || startsWithTransients
+                || type.hasUnsavedState(own)
+                || hasStampOut()
+                || (used != null && used.anyIn(own));
+    }
+
+    /** The body's constructor, its load or its load hook has ended. */
+    public void noteFirstValues() {
+        if (type.hasTransientValues(Objects.requireNonNull(body))) {
+            startsWithTransients = true;
+        }
+    }
+
+    /** This body's code is about to read or assign a transient field of a plain object, which may be a part. */
+    public void usingTransient(Object owner, String field, boolean assigns) {
+        UsedCaches used = usedCaches;
+        if ((used == null || !used.covers(owner.getClass())) && Caches.isUse(owner, field, assigns)) {
+            usedCaches().add(owner.getClass());
+        }
+    }
+
+    private synchronized UsedCaches usedCaches() {
+        UsedCaches used = Objects.requireNonNullElseGet(usedCaches, UsedCaches::new);
+        usedCaches = used;
+        return used;
     }
 
     public synchronized void using(StampedLock lock) {

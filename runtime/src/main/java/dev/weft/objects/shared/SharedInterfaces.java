@@ -1,8 +1,10 @@
 package dev.weft.objects.shared;
 
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 
-/** Knows the interfaces of the shared classes that this process has used. */
+/** Knows the interfaces of the shared classes that this process has used, or has found on a class path. */
 public final class SharedInterfaces {
     private static final ClassValue<AtomicBoolean> IMPLEMENTED = new ClassValue<>() {
         @Override
@@ -11,17 +13,28 @@ public final class SharedInterfaces {
         }
     };
 
+    private static final Set<String> DECLARED = ConcurrentHashMap.newKeySet();
+
     private SharedInterfaces() {}
+
+    /** Told by whoever scans for shared classes, which loads none. */
+    public static void declare(String name) {
+        DECLARED.add(name);
+    }
+
+    /** A mere mark, such as Serializable, says nothing of whom a proxy stands for. */
+    private static boolean isMark(Class<?> face) {
+        return face.getMethods().length == 0;
+    }
 
     static void noteAllOf(Class<?> type) {
         for (Class<?> face : type.getInterfaces()) {
-            // A mere mark, such as Serializable, says nothing of whom a proxy stands for.
-            IMPLEMENTED.get(face).set(face.getMethods().length > 0);
+            IMPLEMENTED.get(face).set(!isMark(face));
             noteAllOf(face);
         }
     }
 
     public static boolean includes(Class<?> face) {
-        return IMPLEMENTED.get(face).get();
+        return IMPLEMENTED.get(face).get() || (DECLARED.contains(face.getName()) && !isMark(face));
     }
 }

@@ -214,7 +214,7 @@ public final class SharedType {
         return blank(new Identity(this, ref));
     }
 
-    /** Whether a stamp is out, or any transient field is other than null, zero or false. */
+    /** Whether a stamp is out, or a transient field has a value. */
     boolean hasUnsavedState(Object body) {
         try {
             for (Field field : stampedLocks) {
@@ -222,6 +222,15 @@ public final class SharedType {
                     return true;
                 }
             }
+            return hasTransientValues(body);
+        } catch (IllegalAccessException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    /** Whether any of its own transient fields is other than null, zero or false. */
+    boolean hasTransientValues(Object body) {
+        try {
             for (Field field : transients) {
                 if (field.getType().isPrimitive()
                         ? !field.get(body).equals(field.get(unused))

@@ -90,6 +90,9 @@ public interface Threads {
     /** As {@link #poll}, at the start of a handler: throws only once a dead thread may no longer run its handlers. */
     void pollInHandler();
 
+    /** As {@link #poll}, where the thread has just taken something that only a handler will give back: never throws. */
+    void pollWithoutStopping();
+
     /**
      * Called before code that the outside could observe, or that reaches memory outside the frame's object. Waits until
      * every release that this thread has seen is saved. Cheap after the first time in an object.

@@ -4,6 +4,7 @@ import dev.weft.RenamedFrom;
 import dev.weft.Shared;
 import dev.weft.objects.shared.Homes;
 import dev.weft.objects.shared.Immutables;
+import dev.weft.objects.shared.SharedInterfaces;
 import dev.weft.values.naming.FormerNames;
 import dev.weft.weave.code.Names;
 import dev.weft.weave.hierarchy.ClassInfo.FieldInfo;
@@ -91,7 +92,20 @@ public final class Hierarchy implements ClassHierarchyResolver {
                 }
             });
         }
+        shared.forEach(this::declareInterfaces);
         return shared;
+    }
+
+    /** A proxy may be locked before the class that it stands for is used. */
+    private void declareInterfaces(String name) {
+        for (String parent : parents(info(name))) {
+            if (isWoven(parent)) {
+                if (info(parent).isInterface()) {
+                    SharedInterfaces.declare(Names.dotted(parent));
+                }
+                declareInterfaces(parent);
+            }
+        }
     }
 
     /** A file that is no class is refused when it is loaded, if it ever is. */

@@ -99,9 +99,10 @@ final class CallSites {
             site.code.dup().aload(accessor).swap().aload(accessor + 1).swap();
             site.hook("reflecting");
         }
-        // A lock that has been taken must reach its try block, so nothing is thrown after lock().
+        // A lock, an item or a place in a queue that has been taken must reach its try block, so nothing is thrown
+        // after those.
         if (blocks(owner, name)) {
-            site.hook("woke");
+            site.hook(BLOCKING_IN_QUEUES.contains(name) && !name.equals("get") ? "wokeInQueue" : "woke");
         }
     }
 

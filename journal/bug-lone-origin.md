@@ -22,7 +22,11 @@ If they grant leases but cannot write their log, and no node answers, it waits f
 | a relay, but only while the controllers answer | 5 of 4,000. Paused relays look the same as a cut |
 | a relay or the view, while the controllers answer | 2 of 6,000. Both are late without the change too, and are counted in each row |
 
-**Open: `unheard-origin`.** The origin is cut off from the controllers too, just before a call's time limit. Its error can then come up to 3 s before its eviction. The scenario `error_leaves_an_unheard_origin` loses the write.
-An origin that can tell nobody must break the 5 s or risk that write: the nodes cannot tell its silence from a short pause, and it cannot tell theirs from a power cut.
-The first row above keeps the write and breaks P6 in plain overlapping faults, where no head is left to write. It was not kept.
-Nobody waits for each node's own answer either, since one paused node would then make every error late. So a node that neither the origin nor its relays reach hears late too.
+**An origin that is cut off from the controllers too.** It must break the 5 s or risk the write: the nodes cannot tell its silence from a short pause, and it cannot tell theirs from a power cut.
+The first version of this fix gave the error after 0.4 s, to keep the 5 s, and `error_leaves_an_unheard_origin` lost the write in 7 seeds of 120. That was the wrong way round.
+The origin now waits until it has lost its membership, which is the first row above, and none of 150 seeds loses the write.
+
+**Open: `unheard-origin`.** That error can be late. The simulation counts it apart, as `known`, only while the origin is keeping it back (`ErrorDeadline`), and the test of 500 random seeds allows up to four such.
+`weft check` does not excuse it. `SimulationTest.suchAnOriginsErrorIsInTime` shows it.
+
+**Not tried.** Nobody waits for each node's own answer, since one paused node would then make every error late. So a node that neither the origin nor its relays reach hears late.

@@ -13,6 +13,8 @@ No data depends on the first, since a load keeps every key.
 **Wrong guesses.** I meant to throw when the saver asks for a lock, or to mark the frames that hold one. Entering a plain object's `synchronized` method has no hook, so neither works.
 Hashing copies for the first check too would run `readObject` and initialisers at each save.
 
-**Test.** `MidwayTest.aSaveDoesNotWaitForTheMonitorOfAKey`, also after a load.
+**A bug of the fix.** My first check on copies compared only hash codes. A second tester's model had puts confirmed and then not found, with keys whose `equals` alone reads a transient field. It now tries `equals` on copies too.
+
+**Tests.** `MidwayTest.aKeyThatNeedsATransientFieldIsRefusedBesideAHeldKeyToo`, and `MidwayTest.aSaveDoesNotWaitForTheMonitorOfAKey`, also after a load.
 
 **Cost.** There, keys that have become equal are refused only at the next save that is alone in the object.

@@ -1,5 +1,6 @@
 package dev.weft.sim;
 
+import dev.weft.loop.log.LoopLog;
 import dev.weft.sim.world.Timeline;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.ILoggerFactory;
@@ -44,7 +45,7 @@ public final class TraceLogging implements SLF4JServiceProvider {
     @Override
     public void initialize() {}
 
-    private static final class TraceLogger extends LegacyAbstractLogger {
+    private static final class TraceLogger extends LegacyAbstractLogger implements LoopLog.NeverWaits {
         private static final long serialVersionUID = 1;
 
         @Override

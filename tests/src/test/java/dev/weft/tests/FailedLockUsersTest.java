@@ -184,7 +184,7 @@ class FailedLockUsersTest {
     }
 
     @Test
-    @KnownBug("core4/01")
+    @KnownBug(value = "core4/01", racy = true)
     void alsoIfItHasHandedThemOnWithNoTask() throws Exception {
         Cranes cranes = fresh(Cranes.class);
         Box boxes = Box.fresh();

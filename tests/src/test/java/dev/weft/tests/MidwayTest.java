@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -469,6 +470,40 @@ class MidwayTest {
         }
     }
 
+    static final class ShiftTruck extends Truck {
+        private final transient String shift;
+
+        ShiftTruck(String shift) {
+            super(9);
+            this.shift = shift;
+        }
+
+        @Override
+        public synchronized int hashCode() {
+            return 9;
+        }
+
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof ShiftTruck truck && Objects.equals(shift, truck.shift);
+        }
+    }
+
+    @Test
+    void aKeyThatNeedsATransientFieldIsRefusedBesideAHeldKeyToo() throws Exception {
+        Fleet fleet = Weft.get(Fleet.class, tag);
+        fleet.add(new CachingTruck(0));
+        Box pause = Box.fresh();
+        LogicalThread<Void> parker = Weft.start(() -> fleet.parkFirst(pause));
+        pause.awaitCount(1);
+        LogicalThread<Integer> adder = Weft.start(() -> fleet.addForShift("early"));
+        assertThatThrownBy(() -> adder.join(EVENTUALLY))
+                .cause()
+                .isInstanceOf(RefusedError.class)
+                .hasMessageContaining("transient");
+        parker.interrupt();
+    }
+
     @Shared
     static class Fleet {
         private final Set<Truck> trucks = ConcurrentHashMap.newKeySet();
@@ -476,6 +511,11 @@ class MidwayTest {
 
         synchronized void add(Truck truck) {
             trucks.add(truck);
+        }
+
+        synchronized int addForShift(String shift) {
+            trucks.add(new ShiftTruck(shift));
+            return trucks.size();
         }
 
         synchronized int book() {

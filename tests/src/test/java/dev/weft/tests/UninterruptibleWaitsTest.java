@@ -110,7 +110,11 @@ class UninterruptibleWaitsTest {
             Desk desk = fresh();
             LogicalThread<Boolean> waiter = waitAt(desk, way);
             waiter.interrupt();
-            assertThat(desk.isAwaited()).as("%s", way).isTrue();
+            // It has had its interrupt, and must come to rest in the wait again.
+            while (!desk.isAwaited()) {
+                assertThat(waiter.isAlive()).as("%s", way).isTrue();
+                Thread.sleep(10);
+            }
             desk.endWaits();
             assertThat(waiter.join(EVENTUALLY)).as("%s", way).isTrue();
         }

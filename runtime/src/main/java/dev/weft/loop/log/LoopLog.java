@@ -18,6 +18,9 @@ import org.slf4j.helpers.MessageFormatter;
  */
 @SuppressWarnings("serial")
 public final class LoopLog extends LegacyAbstractLogger {
+    /** Marks a logger that takes no lock, such as the simulation's, whose lines must come at once. */
+    public interface NeverWaits {}
+
     /** While this many lines wait, more are dropped. */
     private static final int MOST_LINES = 10_000;
 
@@ -38,7 +41,8 @@ public final class LoopLog extends LegacyAbstractLogger {
     }
 
     public static Logger of(Class<?> type) {
-        return new LoopLog(LoggerFactory.getLogger(type));
+        Logger target = LoggerFactory.getLogger(type);
+        return target instanceof NeverWaits ? target : new LoopLog(target);
     }
 
     private static void writeLines() {

@@ -1,7 +1,6 @@
 package dev.weft.thread.base;
 
 import dev.weft.link.Links;
-import dev.weft.membership.Timing;
 import dev.weft.membership.View;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.message.Message;
@@ -27,18 +26,12 @@ import java.util.TreeMap;
  *
  * <p>The error may also go by the outside, to a writer on a node that the origin cannot reach. So the origin asks a few
  * nodes, its <em>relays</em>, to send the list to every node again, and keeps the error back until one has. If it reaches
- * none, the controllers put the death in the view instead. Only an origin that does not reach them either gives the error
- * unheard, to keep the 5 s. Guarded by the loop lock.
+ * none, the controllers put the death in the view instead. An origin that does not reach them either waits until it has
+ * lost its membership, even past the 5 s. Guarded by the loop lock.
  */
 public final class GivenUpThreads {
     private static final int RELAYS = 3;
     private static final int CONDEMNED_AT_ONCE = 1_024;
-
-    /** What the time limit leaves of the 5 s, less a tick at each end and the grace. */
-    private static final long SPARE_NANOS = 400 * Limits.MILLI;
-
-    /** This much is left of the lease of a member whose last renewal was answered. */
-    private static final long FRESH_LEASE_NANOS = Timing.LEASE - Timing.RENEW - Limits.TICK_NANOS;
 
     /** One origin's list, as far as this member knows it. */
     private static final class Roll {
@@ -129,13 +122,9 @@ public final class GivenUpThreads {
         return threads;
     }
 
-    /** Whether this is the origin of the thread, which died at that time, and must not tell of its failure yet. */
-    public boolean isUntold(ThreadId thread, long diedNanos) {
-        if (local.expelled() != null || !untold.containsKey(ownPlace(thread))) {
-            return false;
-        }
-        long now = local.loop.nanoTime();
-        return now - diedNanos < SPARE_NANOS || local.membership.leasedAt(now + FRESH_LEASE_NANOS);
+    /** Whether this is the origin of the thread, and must not tell of its failure yet. */
+    public boolean isUntold(ThreadId thread) {
+        return local.expelled() == null && untold.containsKey(ownPlace(thread));
     }
 
     /** -1 if this member's own list lacks the thread. */

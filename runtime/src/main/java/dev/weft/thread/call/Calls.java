@@ -10,7 +10,6 @@ import dev.weft.thread.deadline.Deadlines;
 import dev.weft.thread.head.Outcall;
 import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
-import dev.weft.thread.state.Death;
 import dev.weft.thread.state.TaskGroup;
 import dev.weft.thread.state.ThreadSegment;
 import java.util.Objects;
@@ -229,8 +228,7 @@ public final class Calls {
 
     /** A step for a thread that leaves a call unanswered. Its head may live on, so the nodes must hear first. */
     private boolean mayHearOfDeath(ThreadSegment segment) {
-        Death death = segment.death();
-        if (death != null && local.givenUp.isUntold(segment.id, death.atNanos)) {
+        if (segment.isDeathUntold()) {
             local.retryLater(segment);
             return false;
         }

@@ -82,9 +82,12 @@ public final class Frames {
     void leave(Frame frame) {
         ResidentObject resident = frame.resident;
         ThreadSegment segment = frame.segment;
+        int departures = resident.frames.departures();
         boolean mustStay = frame.maybeBody() != null && app.mustStay(frame.maybeBody());
         try (var _ = segment.loop().lock()) {
             if (frame.maybeBody() == resident.body()) {
+                // If another call has left since that look, it may know better.
+                mustStay |= resident.mustStay() && resident.frames.departures() != departures;
                 resident.setMustStay(mustStay);
                 if (mustStay && segment.locks().held() > 0) {
                     residents.pin(segment, resident);

@@ -220,7 +220,7 @@ final class DeadThreads {
 
         // A started thread that goes on outside all shared calls stays watched, so that its polls can end it.
         boolean runs = inside || ThreadSegments.runs(segment);
-        boolean mustWait = inside && local.givenUp.isUntold(segment.id, thread.death.atNanos);
+        boolean mustWait = inside && segment.isDeathUntold();
         if (segment.lifetime() != null && (!runs || graceIsOver) && !mustWait) {
             origin.failed(segment);
         }

@@ -33,6 +33,8 @@ public final class FrameSet {
     /** How many are in that list. */
     private int activeCount;
 
+    private int departures;
+
     /** Null until a frame is {@link #list listed}. */
     private @Nullable LinkedHashSet<Frame> listed;
 
@@ -70,7 +72,13 @@ public final class FrameSet {
         first = frame;
     }
 
+    /** Changes whenever a frame leaves. It may be read without the lock, and is then at worst too old. */
+    public int departures() {
+        return departures;
+    }
+
     void remove(Frame frame) {
+        departures++;
         setUnsaved(frame, false);
         if (frame.listed && listed != null) {
             frame.listed = false;

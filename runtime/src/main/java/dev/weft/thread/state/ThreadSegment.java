@@ -797,6 +797,11 @@ public final class ThreadSegment implements Loop.Gate, SocketWaits.Waiter, Local
         return death;
     }
 
+    /** Whether this is the origin of a failed thread, and must not tell of that yet. */
+    public boolean isDeathUntold() {
+        return death != null && local.givenUp.isUntold(id);
+    }
+
     public @Nullable ResidentObject activeIn() {
         return activeIn;
     }

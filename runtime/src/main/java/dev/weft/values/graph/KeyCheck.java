@@ -44,6 +44,9 @@ final class KeyCheck {
     /** The collections that need a {@link TransientOrderCheck}. */
     private final Set<WalkNode> ordered = new LinkedHashSet<>();
 
+    /** Those of them whose keys' {@code equals} it must try too. */
+    private final List<WalkNode> hashed = new ArrayList<>();
+
     /** The value that the parent is writing is a part of a state, and loses some fields. */
     void notePart(WalkNode parent) {
         forEachKeyed(parent, (node, index) -> {
@@ -99,6 +102,9 @@ final class KeyCheck {
     /** Has {@link #run} compare only copies, whose locks are free. */
     void spareOriginals() {
         ordered.addAll(doubtful.values());
+        doubtful.values().stream()
+                .filter(node -> !node.codec().is(TypeCodec.ORDERED))
+                .forEach(hashed::add);
         doubtful.clear();
     }
 
@@ -108,6 +114,9 @@ final class KeyCheck {
 
     void run(GraphCodec graphs, String subject, Supplier<TransientOrderCheck> orders) {
         WalkNode dependent = ordered.isEmpty() ? null : orders.get().maybeDependent(List.copyOf(ordered));
+        if (dependent == null && !hashed.isEmpty()) {
+            dependent = orders.get().maybeUnequal(hashed);
+        }
         if (dependent != null) {
             throw KeyErrors.transientKeys(null).refusal(subject + dependent.path(-1));
         }

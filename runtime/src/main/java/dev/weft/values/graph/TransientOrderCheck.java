@@ -8,7 +8,6 @@ import dev.weft.values.jdk.OrderedCodec;
 import dev.weft.values.object.ObjectCodec;
 import dev.weft.values.registry.CodecRegistry;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -18,6 +17,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,13 +55,7 @@ final class TransientOrderCheck {
     WalkNode maybeDependent(List<WalkNode> collections) {
         List<Object> bare = copier.apply(Reading.BARE);
         List<List<Integer>> without = answers(collections, bare);
-        for (int i = 0; i < bare.size(); i++) {
-            Object original = i == 0 && body != null ? body : originals.get(i);
-            TypeCodec codec = original == body ? codecs.ofBody(original.getClass()) : codecs.of(original.getClass());
-            if (codec instanceof ObjectCodec object && object.dropsFields() && bare.get(i) != original) {
-                object.copyTransients(original, bare.get(i), value -> inTermsOf(bare, value));
-            }
-        }
+        giveTransients(bare);
         List<List<Integer>> with = answers(collections, bare);
         // Initialisers may have effects, so they run only if a transient field has been seen to matter.
         List<List<Integer>> loaded = with.equals(without) ? with : answers(collections, copier.apply(Reading.TRIAL));
@@ -71,6 +65,53 @@ final class TransientOrderCheck {
             }
         }
         return null;
+    }
+
+    /**
+     * The first of these collections with a key that would not equal itself after loading. One that compares some part by
+     * identity does not either, but then no two copies of it are equal.
+     */
+    @Nullable
+    WalkNode maybeUnequal(List<WalkNode> collections) {
+        List<Object> live = copier.apply(Reading.BARE);
+        giveTransients(live);
+        List<Object> loaded = copier.apply(Reading.TRIAL);
+        List<Object> loadedAgain = null;
+        for (WalkNode node : collections) {
+            List<@Nullable Object> keys = copiedKeys(node, loaded);
+            int equal = countEqual(keys, copiedKeys(node, live));
+            if (equal < keys.size()) {
+                loadedAgain = loadedAgain == null ? copier.apply(Reading.TRIAL) : loadedAgain;
+                if (equal < countEqual(keys, copiedKeys(node, loadedAgain))) {
+                    return node;
+                }
+            }
+        }
+        return null;
+    }
+
+    private static int countEqual(List<@Nullable Object> some, List<@Nullable Object> others) {
+        return (int) IntStream.range(0, some.size())
+                .filter(i -> isEqual(some.get(i), others.get(i)))
+                .count();
+    }
+
+    private static boolean isEqual(@Nullable Object one, @Nullable Object other) {
+        try {
+            return Objects.equals(one, other);
+        } catch (RuntimeException _) {
+            return false;
+        }
+    }
+
+    private void giveTransients(List<Object> bare) {
+        for (int i = 0; i < bare.size(); i++) {
+            Object original = i == 0 && body != null ? body : originals.get(i);
+            TypeCodec codec = original == body ? codecs.ofBody(original.getClass()) : codecs.of(original.getClass());
+            if (codec instanceof ObjectCodec object && object.dropsFields() && bare.get(i) != original) {
+                object.copyTransients(original, bare.get(i), value -> inTermsOf(bare, value));
+            }
+        }
     }
 
     private @Nullable Object copyOf(@Nullable Object original, List<Object> copies) {
@@ -115,24 +156,35 @@ final class TransientOrderCheck {
     private List<List<Integer>> answers(List<WalkNode> collections, List<Object> copies) {
         List<List<Integer>> answers = new ArrayList<>();
         for (WalkNode node : collections) {
-            TypeCodec codec = node.codec();
-            @Nullable Object[] parts = node.parts();
-            if (codec instanceof ObjectCodec subclass) {
-                codec = subclass.jdkCodec();
-                parts = Arrays.copyOfRange(parts, subclass.references().length, parts.length);
-            }
-            @Nullable Object[] copied = new Object[parts.length];
-            for (int i = 0; i < parts.length; i++) {
-                copied[i] = copyOf(parts[i], copies);
-            }
+            @Nullable Object[] copied = copiedParts(node, copies);
             answers.add(
-                    switch (codec) {
+                    switch (jdkCodec(node)) {
                         case OrderedCodec ordered -> ordered.comparisons(node.value(), copied);
                         case CollectionCodec hashed -> hashes(hashed.keys(node.value(), copied));
                         case null, default -> List.of();
                     });
         }
         return answers;
+    }
+
+    private static @Nullable TypeCodec jdkCodec(WalkNode node) {
+        return node.codec() instanceof ObjectCodec subclass ? subclass.jdkCodec() : node.codec();
+    }
+
+    /** The copies of the parts that the JDK's class has. */
+    private @Nullable Object[] copiedParts(WalkNode node, List<Object> copies) {
+        int first = node.codec() instanceof ObjectCodec subclass ? subclass.references().length : 0;
+        @Nullable Object[] copied = new Object[node.parts().length - first];
+        for (int i = 0; i < copied.length; i++) {
+            copied[i] = copyOf(node.parts()[first + i], copies);
+        }
+        return copied;
+    }
+
+    private List<@Nullable Object> copiedKeys(WalkNode node, List<Object> copies) {
+        return jdkCodec(node) instanceof CollectionCodec hashed
+                ? hashed.keys(node.value(), copiedParts(node, copies))
+                : List.of();
     }
 
     private static List<Integer> hashes(List<@Nullable Object> keys) {

@@ -18,8 +18,6 @@ import java.util.Set;
  * keeps running. Further faults give it no more time.
  */
 public final class FailuresAreReportedInTime implements Observer {
-    static final long LIMIT_NANOS = 5 * Timeline.SECOND;
-
     private final Timeline timeline;
     private final Weather weather;
     private final Map<Step, Place> frames = new LinkedHashMap<>();
@@ -52,7 +50,11 @@ public final class FailuresAreReportedInTime implements Observer {
         frames.values().removeIf(place -> !place.stack().process.isAlive());
         frames.forEach((step, place) -> {
             if (storm.fault.silences() && storm.hosts.contains(place.host())) {
-                timeline.after(LIMIT_NANOS, () -> check(step, place, storm));
+                ErrorDeadline.start(
+                        timeline,
+                        step.plan,
+                        () -> isOwedAnError(step, place, storm),
+                        step.plan + " has no error 5 s after " + storm.fault + " of " + place.host());
             }
         });
     }
@@ -63,15 +65,13 @@ public final class FailuresAreReportedInTime implements Observer {
         return makesFrame ? returned.contains(step) : step.parent != null && hasLeft(step.parent);
     }
 
-    private void check(Step step, Place lost, Weather.Storm storm) {
+    private boolean isOwedAnError(Step step, Place lost, Weather.Storm storm) {
         Plan plan = step.plan;
         long now = timeline.now();
         SimProcess origin = Objects.requireNonNull(plan.origin).stack().process;
         // After a pause that ends in time, the thread may leave the process before another fault kills that.
         boolean spared =
                 !storm.lastsUntil(now) && (lost.stack().process.isAlive() || (hasLeft(step) && !storm.fault.kills()));
-        if (!plan.isDone() && origin.isAlive() && !spared && !weather.froze(origin.host, now - LIMIT_NANOS)) {
-            timeline.fail("P6", plan + " has no error 5 s after " + storm.fault + " of " + lost.host());
-        }
+        return !spared && !weather.froze(origin.host, now - ErrorDeadline.LIMIT_NANOS);
     }
 }

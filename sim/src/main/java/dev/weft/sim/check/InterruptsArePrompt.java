@@ -90,6 +90,7 @@ public final class InterruptsArePrompt implements Observer {
                 awaitsSave = sender.saveWait() != null && !weather.isSettled();
                 heldBack = awaitsSave && (head.object < 0 || exposed.contains(head));
             } else if (awaitsSave && !heldBack) {
+                timeline.showsKnownBug("leads/07", "the interrupt of " + target + " failed with its sender");
                 return;
             }
             if (heldBack) {

@@ -23,10 +23,10 @@ public final class ProbesEndInTime implements Observer {
     @Override
     public void probing(Plan plan) {
         SimProcess origin = Objects.requireNonNull(plan.origin).stack().process;
-        timeline.after(FailuresAreReportedInTime.LIMIT_NANOS, () -> {
-            if (!plan.isDone() && origin.isAlive() && !weather.froze(origin.host, plan.startedAt)) {
-                timeline.fail("P6", "the probe " + plan + " has not ended after 5 s");
-            }
-        });
+        ErrorDeadline.start(
+                timeline,
+                plan,
+                () -> !weather.froze(origin.host, plan.startedAt),
+                "the probe " + plan + " has not ended after 5 s");
     }
 }

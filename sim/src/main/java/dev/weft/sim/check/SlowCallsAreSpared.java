@@ -31,17 +31,23 @@ public final class SlowCallsAreSpared implements Observer {
     public void began(Step step, Place place) {
         visited.computeIfAbsent(step.plan, _ -> new HashSet<>()).add(place.host());
         if (step.kind == Step.Kind.SLEEP) {
-            long since = timeline.now();
-            restingSince.put(step.plan, since);
-            // A fault of the controllers touches a member once it has cost the lease.
-            timeline.after(WHILE_NANOS, () -> {
-                if (!place.isLive()) {
-                    restingSince.remove(step.plan, since);
-                }
-            });
+            rest(step.plan, place);
         } else {
             restingSince.remove(step.plan);
         }
+    }
+
+    /** A fault of the controllers touches a member once it has cost the lease. The time starts again until that is back. */
+    private void rest(Plan plan, Place place) {
+        long since = timeline.now();
+        restingSince.put(plan, since);
+        timeline.after(WHILE_NANOS, () -> {
+            if (!place.isLive()
+                    && restingSince.remove(plan, since)
+                    && place.stack().process.isAlive()) {
+                rest(plan, place);
+            }
+        });
     }
 
     @Override

@@ -251,8 +251,12 @@ public final class Scripts {
                     }
                 }
             });
+            long untilCut = timeline.between(100 * MILLI, 2 * SECOND);
+            if (reachesNoNode) {
+                faults.after(untilCut, () -> workload.timeAsProbe(plan));
+            }
             faults.after(
-                    timeline.between(100 * MILLI, 2 * SECOND),
+                    untilCut,
                     () -> faults.strike(
                             Fault.LINK,
                             struck,

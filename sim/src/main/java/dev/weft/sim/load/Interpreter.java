@@ -7,6 +7,7 @@ import dev.weft.sim.cluster.Stack;
 import dev.weft.sim.world.Timeline;
 import dev.weft.thread.api.Threads;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.ThreadSegments;
 import dev.weft.wire.In;
 import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
@@ -35,6 +36,9 @@ final class Interpreter {
 
     /** What is inside the step's braces. */
     void body(Step step) {
+        if (step.parent == null && step.plan.atOrigin == null) {
+            step.plan.atOrigin = ThreadSegments.of(Thread.currentThread());
+        }
         observer.began(step, place);
         try {
             if (step.hold == step) {

@@ -2,6 +2,7 @@ package dev.weft.sim.load;
 
 import dev.weft.model.ThreadId;
 import dev.weft.thread.state.Outcome;
+import dev.weft.thread.state.ThreadSegment;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,10 @@ public final class Plan {
     public final boolean ordinary;
 
     public @Nullable Place origin;
+
+    /** The thread's segment on its origin, once it runs. */
+    public @Nullable ThreadSegment atOrigin;
+
     public long startedAt;
     public boolean ended;
     public boolean succeeded;

@@ -374,6 +374,11 @@ public final class Workload {
         Plan plan = blank();
         planner.probe(plan);
         launch(plan);
+        timeAsProbe(plan);
+    }
+
+    /** The plan must end within 5 s from now. */
+    public void timeAsProbe(Plan plan) {
         if (plan.origin != null) {
             observers.probing(plan);
         }

@@ -15,6 +15,8 @@ Hashing copies for the first check too would run `readObject` and initialisers a
 
 **A bug of the fix.** My first check on copies compared only hash codes. A second tester's model had puts confirmed and then not found, with keys whose `equals` alone reads a transient field. It now tries `equals` on copies too.
 
-**Tests.** `MidwayTest.aKeyThatNeedsATransientFieldIsRefusedBesideAHeldKeyToo`, and `MidwayTest.aSaveDoesNotWaitForTheMonitorOfAKey`, also after a load.
+**Open, as `core4/10`.** An undoing adds the live keys again, and hangs in the same way (`MidwayTest.anUndoingDoesNotWaitForTheMonitorOfAKey`). It would have to replace the keys, also in fields that have not changed, and fail whoever holds one. That was not tried.
+
+**Tests.** `MidwayTest.aKeyThatNeedsATransientFieldIsRefusedBesideAnotherCallToo`, and `MidwayTest.aSaveDoesNotWaitForTheMonitorOfAKey`, also after a load.
 
 **Cost.** There, keys that have become equal are refused only at the next save that is alone in the object.

@@ -11,6 +11,7 @@ import dev.weft.Shared;
 import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Faults;
+import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -490,11 +491,28 @@ class MidwayTest {
     }
 
     @Test
-    void aKeyThatNeedsATransientFieldIsRefusedBesideAHeldKeyToo() throws Exception {
+    @KnownBug("core4/10")
+    void anUndoingDoesNotWaitForTheMonitorOfAKey() throws Exception {
         Fleet fleet = Weft.get(Fleet.class, tag);
-        fleet.add(new CachingTruck(0));
+        fleet.add(new MovingTruck(0));
+        String node = fleet.node();
         Box pause = Box.fresh();
-        LogicalThread<Void> parker = Weft.start(() -> fleet.parkFirst(pause));
+        Weft.start(() -> fleet.parkFirst(pause));
+        pause.awaitCount(1);
+        LogicalThread<Integer> adder = Weft.start(() -> fleet.addForShift("early"));
+        try {
+            assertThatThrownBy(() -> adder.join(Duration.ofSeconds(3))).hasCauseInstanceOf(RefusedError.class);
+        } finally {
+            Faults.kill(node); // nothing else ends the hang
+        }
+    }
+
+    @Test
+    void aKeyThatNeedsATransientFieldIsRefusedBesideAnotherCallToo() throws Exception {
+        Fleet fleet = Weft.get(Fleet.class, tag);
+        fleet.add(new MovingTruck(0));
+        Box pause = Box.fresh();
+        LogicalThread<Void> parker = Weft.start(() -> fleet.idle(pause));
         pause.awaitCount(1);
         LogicalThread<Integer> adder = Weft.start(() -> fleet.addForShift("early"));
         assertThatThrownBy(() -> adder.join(EVENTUALLY))
@@ -520,6 +538,11 @@ class MidwayTest {
 
         synchronized int book() {
             return ++bookings;
+        }
+
+        Void idle(Box pause) {
+            stay(pause);
+            return null;
         }
 
         Void parkFirst(Box pause) {

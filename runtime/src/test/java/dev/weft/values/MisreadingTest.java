@@ -326,6 +326,14 @@ class MisreadingTest {
                 .isEqualTo("12");
     }
 
+    /** Shows recheck6/01. */
+    @Test
+    void soDoesAPrivateOneWhoseNameScalaHasExpanded() throws Exception {
+        String members = lazyVals("a", "app$Depot$$b").replace("app$Depot$$b$lzycompute", "b$lzycompute");
+        assertThat(opened(members + "{ a(); app$Depot$$b(); }", members + "int added;", "app$Depot$$b()"))
+                .isEqualTo("1");
+    }
+
     /** Shows tools/07. */
     @Test
     void aRollsCheckRefusesOldCodeThatWouldDropAField() throws Exception {

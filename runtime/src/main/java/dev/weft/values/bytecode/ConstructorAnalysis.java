@@ -51,7 +51,7 @@ public final class ConstructorAnalysis {
     static final List<String> NULL_CHECKS = List.of("requireNonNull", "checkNotNull");
 
     /** Scala 2 works out a lazy val in a method that has this after the field's name. */
-    public static final String LAZY_VAL = "$lzycompute";
+    private static final String LAZY_VAL = "$lzycompute";
 
     private final Class<?> type;
     private final List<MethodModel> methods;
@@ -365,10 +365,16 @@ public final class ConstructorAnalysis {
                         && method.methodType().equalsString(descriptor));
     }
 
+    /** Scala puts the class's name and {@code $$} before that of a private field that another class uses, but not before the method's. */
+    public static boolean computesLazyVal(MethodModel method, Field field) {
+        String name = method.methodName().stringValue();
+        return name.endsWith(LAZY_VAL) && ("$$" + field.getName() + LAZY_VAL).endsWith("$$" + name);
+    }
+
     /** Whether some method tests the field for null, and so expects to find it unset, or it is a lazy val of Scala 2. */
     public boolean isLazy(Field field) {
         for (MethodModel method : methods) {
-            if (method.methodName().equalsString(field.getName() + LAZY_VAL)) {
+            if (computesLazyVal(method, field)) {
                 return true;
             }
             boolean inHand = false;

@@ -55,7 +55,7 @@ record LazyValBits(FieldSlot bitmap, List<LazyVal> lazyVals) {
     private static List<CodeElement> computation(Field field) {
         return Stream.ofNullable(ClassFiles.maybeOf(field.getDeclaringClass()))
                 .flatMap(model -> model.methods().stream())
-                .filter(method -> method.methodName().equalsString(field.getName() + ConstructorAnalysis.LAZY_VAL))
+                .filter(method -> ConstructorAnalysis.computesLazyVal(method, field))
                 .flatMap(method -> ClassFiles.code(method).stream())
                 .toList();
     }

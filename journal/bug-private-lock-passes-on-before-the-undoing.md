@@ -8,4 +8,6 @@ A model's test found it.
 - **Tests.** `FailedLockUsersTest.aDeadCallsWriteStaysOnceTheNextHolderOfItsLockHasToldOfIt` and `norIsItUndoneUnderThatHolder`, both seen failing.
 - **Cost.** A failed call's writes without the monitor stay more often, as they always could. Until its fence, readers of those fields save, and can be refused if the state cannot be saved. Otherwise one look at an empty map at each of those points.
 - **Not taken.** Holding private locks back until the undoing needs a wait after each acquiring, and a stuck handler of the dead thread would then block the lock for good.
-- **Left.** From the code, and not tried: a reader does not save a field that the monitor's holder has marked, since that would save half a hold, so the write still goes if that holder fails too. A `synchronized` method marks no read of a plain value, so it takes over nothing by that alone.
+- **Two gaps of the first fix,** which a second model's test reproduced (`recheck6/04`, `recheck6/05`). A reader left out a field that the monitor's holder had marked, for fear of saving half a hold, so the write went if that holder failed too.
+  And a `synchronized` method marks no read of a plain value, so it took over nothing. Now a reader owes every such field, as the dead call would have, and a holder counts as having read them all.
+  `alsoIfAHolderThatHasOnlyReadTheFieldFailsToo` and `alsoIfThatIsASynchronizedMethodWhichReadsAPlainValue` failed before that.

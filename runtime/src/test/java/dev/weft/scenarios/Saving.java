@@ -156,6 +156,14 @@ public final class Saving {
         final transient Semaphore permit = new Semaphore(1);
         final String name = "gate";
         transient int passed;
+        private transient String label;
+
+        String label() {
+            if (label == null) {
+                label = name + "!";
+            }
+            return label;
+        }
     }
 
     @Shared
@@ -176,6 +184,10 @@ public final class Saving {
 
         int look() {
             return gates.getFirst().passed;
+        }
+
+        String label() {
+            return gates.getFirst().label();
         }
 
         void useAGate(boolean keeps) {
@@ -235,6 +247,13 @@ public final class Saving {
         Dock stranger = Weft.get(Dock.class, "stranger");
         stranger.useAGate(false);
         assertThat(ForgetfulThreads.hasBody(stranger)).isFalse();
+    }
+
+    /** Shows recheck6/06. */
+    public static void dropsABodyWhosePartOnlyKeepsWhatItCanWorkOutAgain() {
+        Dock dock = dockWithAGate("labelled");
+        assertThat(dock.label()).isEqualTo("gate!");
+        assertThat(ForgetfulThreads.hasBody(dock)).isFalse();
     }
 
     /** Shows core4/13. */

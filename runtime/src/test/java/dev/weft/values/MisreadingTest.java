@@ -273,6 +273,11 @@ class MisreadingTest {
         assertThat(opened(before, TRAIT.replace("MODIFIER", "").replace("MORE", ""), both))
                 .isEqualTo("5 10");
 
+        // recheck6/03: as in a class, a method that may also run later does not count.
+        String touched = TRAIT.replace("MODIFIER", "transient")
+                .replace("MORE }", "touch(); } public void touch() { limit_$eq(7); }");
+        assertThat(opened(touched, touched, both)).isEqualTo("5 10");
+
         String replaced = TRAIT.replace("MORE", "limit_$eq(6);");
         refused(before, replaced.replace("MODIFIER", "")).hasMessageContaining("limit");
         assertThatThrownBy(version(replaced.replace("MODIFIER", "transient"))::fresh)

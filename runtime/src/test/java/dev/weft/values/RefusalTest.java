@@ -312,6 +312,34 @@ class RefusalTest {
         }
     }
 
+    static final class SetsWithAWarning {
+        final transient StringBuilder warnings = new StringBuilder();
+        int limit;
+
+        SetsWithAWarning() {
+            setLimit(1);
+        }
+
+        void setLimit(int limit) {
+            this.limit = limit;
+            if (limit > 100) {
+                warn();
+            }
+        }
+
+        private void warn() {
+            warnings.append("high");
+        }
+    }
+
+    /** recheck6/02 */
+    @Test
+    void aConstructorMayCallAMethodThatFillsSomethingLater() {
+        SetsWithAWarning original = new SetsWithAWarning();
+        original.setLimit(101);
+        assertThat(codecs.copy(original).limit).isEqualTo(101);
+    }
+
     @Test
     void aConstructorMayWarmUpACacheAndUseScratch() {
         WarmsUp copy = codecs.copy(new WarmsUp());

@@ -297,6 +297,43 @@ class FailedLockUsersTest {
         private final Object monitor = new Object();
         private final transient ReentrantLock lock = new ReentrantLock();
         private final Set<String> booked = new HashSet<>();
+        private boolean sealed;
+
+        boolean seal() throws InterruptedException {
+            lock.lock();
+            try {
+                sealed = true;
+                STEPS.incrementAndGet();
+                Thread.sleep(Duration.ofHours(1));
+                return true;
+            } finally {
+                lock.unlock();
+            }
+        }
+
+        synchronized boolean confirmSeal(Box go) throws InterruptedException {
+            go.awaitCount(go.add(1) + 1);
+            lock.lock();
+            try {
+                return sealed;
+            } finally {
+                lock.unlock();
+            }
+        }
+
+        boolean isSealed() {
+            return sealed;
+        }
+
+        synchronized int report() throws InterruptedException {
+            int letters = 0;
+            for (String id : booked) {
+                letters += id.length();
+            }
+            STEPS.incrementAndGet();
+            Thread.sleep(Duration.ofHours(1));
+            return letters;
+        }
 
         int steps() {
             return STEPS.get();
@@ -363,6 +400,58 @@ class FailedLockUsersTest {
             assertThat(second.join(EVENTUALLY)).isTrue();
         } finally {
             stuck.call(() -> {
+                LIBRARY.release();
+                return 0;
+            });
+        }
+        first.awaitFailure();
+        Thread.sleep(500); // an undoing would have come by now
+        assertThat(truck.size()).isOne();
+    }
+
+    /** recheck6/05 */
+    @Test
+    void alsoIfThatIsASynchronizedMethodWhichReadsAPlainValue() throws Exception {
+        Truck truck = fresh(Truck.class);
+        Box go = Box.fresh();
+        LogicalThread<Boolean> second = Weft.start(() -> truck.confirmSeal(go));
+        go.awaitCount(1);
+        int before = truck.steps();
+        Victim first = Victim.start(truck::seal);
+        until(() -> truck.steps() > before);
+        go.add(1);
+        until(truck::isQueuedFor);
+        first.kill();
+        boolean told = second.join(EVENTUALLY);
+        first.awaitFailure();
+        Thread.sleep(500); // an undoing would have come by now
+        assertThat(truck.isSealed()).isEqualTo(told);
+    }
+
+    /** recheck6/04 */
+    @Test
+    void alsoIfAHolderThatHasOnlyReadTheFieldFailsToo() throws Exception {
+        Truck truck = fresh(Truck.class);
+        int before = truck.steps();
+        Victim holder = Victim.start(truck::report);
+        until(() -> truck.steps() > before);
+        Victim first = Victim.start(() -> {
+            try {
+                return truck.book("S-17");
+            } finally {
+                LIBRARY.acquireUninterruptibly();
+            }
+        });
+        until(() -> truck.steps() > before + 1);
+        LogicalThread<Boolean> second = Weft.start(() -> truck.book("S-17"));
+        until(truck::isQueuedFor);
+        first.kill();
+        try {
+            assertThat(second.join(EVENTUALLY)).isTrue();
+            holder.kill();
+            holder.awaitFailure();
+        } finally {
+            Box.fresh().call(() -> {
                 LIBRARY.release();
                 return 0;
             });

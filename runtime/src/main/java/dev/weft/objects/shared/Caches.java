@@ -1,5 +1,7 @@
 package dev.weft.objects.shared;
 
+import dev.weft.values.bytecode.ConstructorAnalysis;
+import dev.weft.values.bytecode.HashUse;
 import dev.weft.values.jdk.Loggers;
 import dev.weft.values.object.Reachable;
 import dev.weft.values.reflect.Classes;
@@ -9,6 +11,7 @@ import java.lang.reflect.Modifier;
 import java.util.List;
 import java.util.Timer;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
@@ -50,6 +53,7 @@ public final class Caches {
                 return Loggers.isLogger(type) || Reachable.savesTransients(type)
                         ? List.of()
                         : TRANSIENTS.get(type).stream()
+                                .filter(field -> !isWorkedOutAgain(type, field))
                                 .map(field -> new Cache(
                                         field.getName(), field.getType().isPrimitive() ? null : Fields.getter(field)))
                                 .toList();
@@ -60,6 +64,13 @@ public final class Caches {
     };
 
     private Caches() {}
+
+    /** The class expects to find the field unset, so a load loses nothing. Permits that are out would be lost. */
+    private static boolean isWorkedOutAgain(Class<?> type, Field field) {
+        return !Modifier.isFinal(field.getModifiers())
+                && field.getType() != Semaphore.class
+                && (field.getName().equals(HashUse.of(type).cache()) || new ConstructorAnalysis(type).isLazy(field));
+    }
 
     /** Whether this access to a plain object's field may change a cache: it assigns one, or reads one that holds mutable data. */
     static boolean isUse(Object owner, String field, boolean assigns) {

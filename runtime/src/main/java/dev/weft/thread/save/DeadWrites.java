@@ -85,18 +85,16 @@ public final class DeadWrites {
         return dead.isInHold() || dead.isUndone() || dead.isInDeletedBody() ? 0 : dead.touched() | dead.saving();
     }
 
-    /** A call leaves out the holder's fields, since it would otherwise save half a hold. */
+    /** A method that has the monitor marks no read of a plain value, so it may have seen any. */
     private static boolean takeOver(Frame reader, long written) {
-        if (((reader.touched() | reader.glanced | reader.read) & written) == 0
-                || reader.isDead()
-                || reader.isUndone()
-                || reader.isInDeletedBody()) {
+        long seen = reader.isInHold() ? Frame.ALL_FIELDS : reader.touched() | reader.glanced | reader.read;
+        if ((seen & written) == 0 || reader.isDead() || reader.isUndone() || reader.isInDeletedBody()) {
             return false;
         }
         if (reader.isInHold()) {
             reader.resident.addToHold(written);
         } else {
-            reader.owe(written & ~reader.resident.unreleased());
+            reader.owe(written);
         }
         return true;
     }

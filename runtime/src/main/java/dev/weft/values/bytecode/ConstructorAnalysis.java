@@ -43,7 +43,7 @@ public final class ConstructorAnalysis {
     private static final Pattern LOOKS_UP = Pattern.compile("(get|contains|compute).*");
     private static final Pattern FILLS_CONTAINER = Pattern.compile(
             "(add|put|offer|push|compute|merge|append|prepend|insert|enqueue).*|update|getOrElseUpdate|(\\$plus)+\\$eq.*");
-    private static final Pattern REUSES = Pattern.compile(LOOKS_UP + "|apply|clear|delete|setLength");
+    private static final Pattern REUSES = Pattern.compile(LOOKS_UP + "|apply|clear|delete|setLength|replace|isEmpty");
     private static final String TRAIT_INITIALISER = "$init$";
 
     private static final List<String> JDK_FILLS = List.of("fill", "setAll", "addAll");
@@ -162,6 +162,14 @@ public final class ConstructorAnalysis {
                 .anyMatch(method -> assigns(method, field));
     }
 
+    /** Whether a class's constructor gives a trait's field another value, itself or by a method that is only for that. */
+    public boolean overwrite(Field field) {
+        return setUp(field)
+                || all().filter(method -> !isOfTrait(method))
+                        .flatMap(method -> ClassFiles.code(method).stream())
+                        .anyMatch(element -> ClassFiles.assigns(inlined(element, Opcode.PUTFIELD), field.getName()));
+    }
+
     /** Whether a method without parameters gives it a value, and only constructors lead to that method. */
     public boolean setUp(Field field) {
         List<MethodModel> helpers = helpers();
@@ -222,10 +230,26 @@ public final class ConstructorAnalysis {
         return Stream.concat(all(), runAtBirth().filter(method -> !calls(method, field, LOOKS_UP)))
                         .anyMatch(method -> calls(method, field, FILLS) || changes(ClassFiles.code(method), field))
                 || (isContainer(field.getType())
-                        && Stream.concat(all(), runAtBirth())
+                        && Stream.concat(all(), onlyAtBirth())
                                 .flatMap(method -> callsOn(method, field))
                                 .anyMatch(FILLS_CONTAINER.asMatchPredicate())
                         && !isRefilled(field));
+    }
+
+    /** The private methods that only constructors lead to, and the lambdas that constructors run themselves. */
+    private Stream<MethodModel> onlyAtBirth() {
+        List<MethodModel> helpers = helpers();
+        List<MethodModel> usedLater = calledFrom(methods.stream()
+                .filter(method -> !isConstructor(method)
+                        && !(helpers.contains(method) && method.flags().has(AccessFlag.PRIVATE)))
+                .flatMap(method -> ClassFiles.code(method).stream())
+                .toList());
+        return Stream.concat(
+                helpers.stream()
+                        .filter(method -> method.flags().has(AccessFlag.PRIVATE) && !usedLater.contains(method)),
+                all().flatMap(method -> loopBodies(code(method)))
+                        .flatMap(body -> named(methods, body.methodName(), body.lookupDescriptor()))
+                        .filter(method -> method.flags().has(AccessFlag.SYNTHETIC)));
     }
 
     private static boolean isContainer(Class<?> type) {

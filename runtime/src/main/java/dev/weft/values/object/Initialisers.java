@@ -234,7 +234,7 @@ final class Initialisers {
         List<MethodModel> assigning = constructors.assigning(field);
         // A trait's value holds only if nothing else replaces it while the object is made.
         if (assigning.stream().anyMatch(ConstructorAnalysis::isOfTrait)
-                && (assigning.size() > 1 || (constructors.assignElsewhere(field) && !constructors.isLazy(field)))) {
+                && (assigning.size() > 1 || (constructors.overwrite(field) && !constructors.isLazy(field)))) {
             return null;
         }
         for (MethodModel method : assigning) {

@@ -15,6 +15,6 @@ Three brief freezes are the same events as three slow hops. For the gate, the or
 ## Two more seeds of that sweep
 
 - 8761 breaks P3. The sender had unsaved writes, and failed 24 ms into its `interrupt()`, beside a node that kept freezing. The first retry is due after 30 ms, and a failed sender withdraws its interrupt.
-  Its `interrupt()` never returned, so the check was wrong. It now drops an interrupt whose sender fails in its wait for a save before that is due.
+  Its `interrupt()` never returned, so the check was wrong. It now counts an interrupt whose sender fails in its wait for a save as `leads/07`.
 - 9029 breaks `SlowCallsAreSpared`. A sleeping thread was "held up" while the controllers had had no majority for 3.4 s, which that check did not count as touching its members.
   The head had lost its lease 0.9 s into the sleep. The check now asks for the lease after the 1.5 s.

@@ -28,8 +28,8 @@ class SimulationTest {
         assertThat(results).filteredOn(result -> result.violation() != null).isEmpty();
         assertThat(results)
                 .filteredOn(result -> result.knownBug() != null)
-                .hasSizeLessThan(5)
-                .allMatch(result -> String.valueOf(result.knownBug()).startsWith("unheard-origin"));
+                .allMatch(result -> result.seed() == 317
+                        && String.valueOf(result.knownBug()).startsWith("unheard-origin"));
         assertThat(results).hasSize(500).allMatch(result -> result.faults() >= 3 && result.succeeded() > 0);
     }
 

@@ -1,13 +1,14 @@
 package dev.weft.sim.check;
 
+import dev.weft.membership.Timing;
 import dev.weft.sim.load.Plan;
 import dev.weft.sim.world.Timeline;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 
 /**
- * The 5 s in which a plan must end. The open bug {@code unheard-origin} is counted apart: the thread has been given up in
- * time, but its origin can tell nobody. It must then end soon after the origin is free to say so.
+ * The 5 s in which a plan must end. The open bug {@code unheard-origin} is counted apart: the thread has been given up, but
+ * its origin keeps the error back. It must then end soon after that, and after the origin would have lost its membership.
  */
 final class ErrorDeadline {
     static final long LIMIT_NANOS = 5 * Timeline.SECOND;
@@ -46,7 +47,7 @@ final class ErrorDeadline {
             return;
         }
         if (plan.atOrigin != null && plan.atOrigin.isDeathUntold()) {
-            dueAt = Math.max(dueAt, now + TELLING_NANOS);
+            dueAt = Math.max(dueAt, Math.min(now, promisedAt + Timing.EXPEL) + TELLING_NANOS);
         }
         if (now == dueAt) {
             timeline.fail("P6", complaint);

@@ -17,4 +17,12 @@ the order is only probed: each call is answered from the key's saved state, or n
 **Limit.** A probe cannot ask a key whose order changes its state, or reads what a load hook sets. If all keys are such, an edit of only a helper is not noticed.
 That is open as `unasked-order`, and `ReloadingTest.soAreThoseThatCannotAnswerFromTheirSavedState` shows it. To call such keys is the first fix again.
 
+**Tried for `unasked-order`, and undone.** Each ran on a real node, across a restart with the edit.
+
+| The change | It mended | It broke |
+| --- | --- | --- |
+| A probe runs the load hook on its scratch copy, with calls on shared objects cut off | Keys that read what the hook sets: 5 of 5 were found, not 1 | The hook's other effects were repeated. One that counts in a static ran three times for one load |
+| A probe's answer counts even if it has changed the copy | Keys that count their comparisons: 5 of 5 | A ring of 2,100 such keys had not loaded when its client was stopped, after 150 s. It loads today, in its old order |
+| So does every answer that a copy gives for a key | The same, and the ring | Six objects that hold each other, and whose new order draws a ticket at its first use. A copy's ticket is not the real one's, and two of the sets found 1 of 5 keys. All find 5 today |
+
 **Cost.** After any upgrade, each load of such a collection reads its keys' saved states until it is saved again. So does reading one in a call to or from an embedded client.

@@ -25,3 +25,9 @@ been changed in place, under the same classes, would keep released data from ope
 
 The other way round, a key that has expired or changed in place looks like one that an edit has lost, and only the old code could tell them apart. That is open as `lost-keys-after-an-edit`.
 `UnnoticedEditsTest.alsoIfOneOfItsKeysHasExpired` shows the refusal, and `LibraryTablesTest.anEditOfOtherCodeLeavesAKeyThatHasChangedInPlaceWhereItWas` the sorting.
+
+**Tried for `lost-keys-after-an-edit`, and undone.** A record whose `hashCode` the compiler has made has no code to edit, so I stopped blaming an edit for such a key. A table with an expired key then opened.
+But so did one whose key's own `hashCode` had been removed, and it missed a live key with no error, where it is refused today. Both ran on the codec alone.
+
+Those two loads have the same classes, and each has a key that its table denies. The state has only one hash of the whole old application, which says neither what was edited nor whether the key was found then.
+A fix must store more, such as each key's hash code and how it compared with its neighbour. That changes the format, and cannot help the states that are stored already.

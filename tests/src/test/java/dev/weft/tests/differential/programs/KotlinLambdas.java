@@ -41,6 +41,10 @@ public final class KotlinLambdas {
             addSize(this$0.legs, names);
         }
 
+        private static void describe$lambda$3(Plan this$0, List<String> names) {
+            describe(this$0.legs, names);
+        }
+
         /** It is static, so that javac's own lambda does not enter the object. */
         private static Consumer<Integer> adder(Plan plan) {
             return leg -> add$lambda$0(10, plan, leg);
@@ -52,6 +56,14 @@ public final class KotlinLambdas {
 
         private static Consumer<List<String>> counter(Plan plan) {
             return names -> count$lambda$2(plan, names);
+        }
+
+        private static Consumer<List<String>> describer(Plan plan) {
+            return names -> describe$lambda$3(plan, names);
+        }
+
+        synchronized List<String> namesByHelper(Carrier carrier) {
+            return carrier.collect(describer(this));
         }
 
         synchronized List<Integer> byHelper(Carrier carrier) {
@@ -78,6 +90,10 @@ public final class KotlinLambdas {
         sizes.add(names.size());
     }
 
+    private static void describe(List<Integer> sizes, List<String> names) {
+        names.add("of " + sizes.size() + " legs");
+    }
+
     public static Object aTaskChangesItsObjectsList(Run run) {
         return run.get(Plan.class).byTask();
     }
@@ -88,6 +104,10 @@ public final class KotlinLambdas {
 
     public static Object aCallbackThatOnlyReadsItsObjectChangesItsArgument(Run run) {
         return run.get(Plan.class).names(run.get(Carrier.class));
+    }
+
+    public static Object soDoesOneThatReadsItByAHelper(Run run) {
+        return run.get(Plan.class).namesByHelper(run.get(Carrier.class, 1));
     }
 
     @KnownBug("kotlin-callback")

@@ -29,4 +29,4 @@ The origin now waits until it has lost its membership, which is the first row ab
 **Open: `unheard-origin`.** That error can be late. The simulation counts it apart, as `known`, while the origin is keeping it back and for 0.4 s more (`ErrorDeadline`). The test of 500 random seeds used to allow no late error, and now allows that of seed 317. It was not wrong: the product has traded that error for the write.
 `weft check` does not excuse it. `SimulationTest.suchAnOriginsErrorIsInTime` shows it.
 
-**Not tried.** Nobody waits for each node's own answer, since one paused node would then make every error late. So a node that neither the origin nor its relays reach hears late.
+**Not tried.** Nobody waits for each node's own answer, since one paused node would then make every error late. So a node that neither the origin nor its relays reach hears late; see `bug-lone-head.md`.

@@ -96,6 +96,24 @@ class SimulationTest {
         Assumptions.abort("the known bug unheard-origin shows");
     }
 
+    /** lone-head */
+    @Test
+    void aHeadThatOnlyAnotherClientReachesOverwritesNothing() throws InterruptedException {
+        assertPasses(45, Scenario.ERROR_MISSES_A_LONE_HEAD);
+        assertPasses(45, Scenario.ERROR_MISSES_AN_UNHEARD_HEAD);
+    }
+
+    /** The open bug {@code cut-off-together}. It is reported as skipped while it shows, and fails once it does not. */
+    @Test
+    void norIfThatClientIsCutOffWithIt() throws InterruptedException {
+        assertThat(sweep(45, Scenario.ERROR_REACHES_AN_ISLAND))
+                .as("if cut-off-together is fixed, require these seeds to pass, and take its line from the README")
+                .filteredOn(result -> result.violation() != null)
+                .isNotEmpty()
+                .allMatch(result -> String.valueOf(result.violation()).endsWith("which followed its error"));
+        Assumptions.abort("the known bug cut-off-together shows");
+    }
+
     /** history/12 */
     @Test
     void aThreadThatWasSaidNotToBeAliveDoesNotSucceed() throws InterruptedException {

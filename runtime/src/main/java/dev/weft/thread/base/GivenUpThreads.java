@@ -25,7 +25,7 @@ import java.util.TreeMap;
  * the news there before it, by whichever route in the cluster it comes.
  *
  * <p>The error may also go by the outside, to a writer on a node that the origin cannot reach. So the origin asks a few
- * nodes, its <em>relays</em>, to send the list to every node again, and keeps the error back until one has. If it reaches
+ * nodes, its <em>relays</em>, to send the list to every member, and keeps the error back until one has. If it reaches
  * none, the controllers put the death in the view instead. An origin that does not reach them either waits until it has
  * lost its membership, even past the 5 s. Guarded by the loop lock.
  */
@@ -177,9 +177,14 @@ public final class GivenUpThreads {
                         .toList();
     }
 
-    /** On a relay, which has had the origin's list up to that place. */
+    /**
+     * On a relay, which has had the origin's list up to that place. Clients are told too, since one may be alone in
+     * reaching the head's node.
+     */
     public void relay(long origin, long end) {
-        broadcast();
+        for (View.Member member : local.view().members()) {
+            tell(member.incarnation(), Links.Lane.URGENT);
+        }
         local.send(origin, Links.Lane.URGENT, new Message.Relayed(end));
     }
 

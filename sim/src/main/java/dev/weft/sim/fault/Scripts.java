@@ -231,6 +231,41 @@ public final class Scripts {
                         () -> cluster.wires.cut((from, to) -> from != to && (from == origin || to == origin))));
     }
 
+    /** A client loses its link to its call's head. Near the time limit so do the other nodes, too briefly for an eviction. */
+    public void errorMissesALoneHead() {
+        cutHeadOff(List.of(), cluster.nodes);
+    }
+
+    /** The same, but the head's node loses the controllers too. */
+    public void errorMissesAnUnheardHead() {
+        cutHeadOff(
+                List.of(),
+                Stream.<Host>concat(cluster.nodes.stream(), cluster.controllers.stream())
+                        .toList());
+    }
+
+    /** The client that is told of the error loses the other nodes together with the head. */
+    public void errorReachesAnIsland() {
+        cutHeadOff(List.of(cluster.clients.getLast()), cluster.nodes);
+    }
+
+    private void cutHeadOff(List<Host> companions, List<? extends Host> lost) {
+        tellAnotherClient(false);
+        faults.after(timeline.between(23_500 * MILLI, 24_500 * MILLI), () -> {
+            List<Host> island = new ArrayList<>(companions);
+            island.add(owner(workload.hotObject()));
+            List<Host> struck =
+                    Stream.concat(island.stream(), lost.stream()).distinct().toList();
+            faults.strike(
+                    Fault.LINK,
+                    struck,
+                    2 * SECOND,
+                    () -> cluster.wires.cut((from, to) -> island.contains(from) != island.contains(to)
+                            && struck.contains(from)
+                            && struck.contains(to)));
+        });
+    }
+
     private void tellAnotherClient(boolean reachesNoNode) {
         Ref target = workload.hotObject();
         MemberHost origin = cluster.clients.getFirst();

@@ -12,5 +12,5 @@ A model's test found it.
   failing. `dropsABodyThatUsesNoTransientFieldOfAPart` guards the other side. The find's script holds.
 - **Cost.** Those objects take heap for as long as their node has them, also if the part's field is only a cache, or the own field has been cleared. Each use of a plain
   object's transient field looks up the frame. A body whose code has used one is walked once for each new class, and its objects are scanned at each save. None of this was measured.
-- **Not seen.** A part's transient field that is used only by reflection or a `VarHandle`, or only by a thread that is in no call of the object.
+- **Not seen.** A part's transient field that is used only by a thread that is in no call of the object. [Reflection](bug-reflection-on-a-parts-transient.md) was added later.
 - **Rejected.** Keeping every body whose code uses any transient field: logging and JSON libraries are full of them, so hardly any object would leave the heap.

@@ -8,4 +8,4 @@ A model's test found it.
 - **Test.** `PrivateLocksTest.aSubclassOfALockHasEachHoldCountedOnce`, seen failing.
 - **Cost.** Two look-ups of the frame at each call of a lock that is not the JDK's, and a handle for a call on `super`.
 - **Not taken.** Skipping only the call inside an override of the same method counts twice when that override uses a helper, or another of the lock's methods.
-- **Left.** From the code, and not tried: a class file from before Java 7 can hold no handle, and is woven as before. A `Semaphore` subclass's `super.acquire()` is no loan, so its permit is saved as taken.
+- **Left.** From the code, and not tried: a class file from before Java 7 can hold no handle, and is woven as before. A `Semaphore` subclass's `super.acquire()` has [its own entry](bug-semaphore-subclass-miscounts.md).

@@ -7,9 +7,11 @@ import dev.weft.Weft;
 import dev.weft.objects.ForgetfulThreads;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Every way of changing state marks it, or the forgetful runtime would lose the change. */
@@ -232,6 +234,62 @@ public final class Saving {
         assertThat(List.of(entered.enter(), entered.enter())).containsExactly(true, false);
         Dock counted = dockWithAGate("counted");
         assertThat(List.of(counted.count(), counted.count())).containsExactly(1, 2);
+    }
+
+    static final class Meter {
+        transient volatile int ticks;
+        final transient List<String> log = new ArrayList<>();
+        int saved;
+    }
+
+    @Shared
+    static class Panel {
+        private final Meter meter = new Meter();
+
+        int tick(String way) throws Throwable {
+            Field ticks = Meter.class.getDeclaredField("ticks");
+            Field log = Meter.class.getDeclaredField("log");
+            var lookup = MethodHandles.lookup();
+            switch (way) {
+                case "field" -> ticks.setInt(meter, meter.ticks + 1);
+                case "variable" -> lookup.unreflectVarHandle(ticks).getAndAdd(meter, 1);
+                case "swap" -> lookup.unreflectVarHandle(ticks).compareAndSet(meter, meter.ticks, meter.ticks + 1);
+                case "updater" ->
+                    AtomicIntegerFieldUpdater.newUpdater(Meter.class, "ticks").incrementAndGet(meter);
+                case "setter" -> lookup.unreflectSetter(ticks).invoke(meter, meter.ticks + 1);
+                case "list" -> {
+                    return grow(log.get(meter));
+                }
+                case "getter" -> {
+                    return grow(lookup.unreflectGetter(log).invoke(meter));
+                }
+                default -> Meter.class.getDeclaredField("saved").setInt(meter, ticks.getInt(meter) + 1);
+            }
+            return meter.ticks;
+        }
+
+        private static int grow(Object log) {
+            ((List<?>) log).add(null);
+            return ((List<?>) log).size();
+        }
+    }
+
+    public static void keepsABodyWhosePartsTransientFieldIsUsedByReflection() throws Throwable {
+        List<String> forgotten = new ArrayList<>();
+        for (String way : List.of("field", "variable", "swap", "updater", "setter", "list", "getter")) {
+            Panel panel = Weft.get(Panel.class, way);
+            panel.tick(way);
+            if (panel.tick(way) != 2) {
+                forgotten.add(way);
+            }
+        }
+        assertThat(forgotten).isEmpty();
+    }
+
+    public static void dropsABodyWhoseReflectionChangesOnlySavedFields() throws Throwable {
+        Panel panel = Weft.get(Panel.class, "saved");
+        panel.tick("saved");
+        assertThat(ForgetfulThreads.hasBody(panel)).isFalse();
     }
 
     public static void keepsABodyThatGetsSuchAPartLater() {

@@ -14,7 +14,9 @@ import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Date;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -199,6 +201,177 @@ class FailedLockUsersTest {
         for (int i = 0; i < 25; i++, Thread.sleep(20)) {
             assertThat(cranes.free()).isEqualTo(2);
         }
+    }
+
+    @Shared
+    static class Quay {
+        private final Semaphore cranes = new Semaphore(2);
+        private final List<Integer> ships = new ArrayList<>(List.of(2, 1));
+
+        /** Saves wait for this. */
+        boolean sort(Box gate) {
+            ships.sort((one, other) -> {
+                pass(gate);
+                return one - other;
+            });
+            return true;
+        }
+
+        boolean lift(Box gate) throws InterruptedException {
+            cranes.acquire();
+            POOL.execute(() -> {
+                pass(gate);
+                cranes.release();
+                gate.add(1);
+            });
+            return true;
+        }
+
+        int free() {
+            return cranes.availablePermits();
+        }
+    }
+
+    private static void pass(Box gate) {
+        try {
+            gate.awaitCount(gate.add(1) + 1);
+        } catch (InterruptedException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    @Test
+    @KnownBug(value = "core4/01", racy = true)
+    void alsoIfItFailsInTheSaveAfterItsReturn() throws Exception {
+        Quay quay = fresh(Quay.class);
+        Box sorting = Box.fresh();
+        Box lifting = Box.fresh();
+        LogicalThread<Boolean> sorter = Weft.start(() -> quay.sort(sorting));
+        sorting.awaitCount(1);
+        Victim caller = Victim.start(() -> quay.lift(lifting));
+        lifting.awaitCount(1);
+        caller.kill();
+        caller.awaitFailure();
+        sorting.add(1);
+        sorter.join(EVENTUALLY);
+        lifting.add(1);
+        lifting.awaitCount(3);
+        assertThat(quay.free()).isEqualTo(2);
+    }
+
+    @SuppressWarnings("serial")
+    static class Turnstile extends Semaphore {
+        Turnstile() {
+            super(2);
+        }
+
+        void enter() throws InterruptedException {
+            super.acquire();
+        }
+
+        void acquire(Passage way) {
+            if (way == Passage.BY_AN_OVERLOAD) {
+                acquireUninterruptibly();
+            } else {
+                super.acquireUninterruptibly();
+            }
+        }
+
+        void leave() {
+            super.release();
+        }
+    }
+
+    @SuppressWarnings("serial")
+    static final class Patient extends Semaphore {
+        Patient() {
+            super(2);
+        }
+
+        @Override
+        public void acquire() throws InterruptedException {
+            while (!tryAcquire(1, TimeUnit.SECONDS)) {
+                STEPS.incrementAndGet();
+            }
+        }
+    }
+
+    @SuppressWarnings("serial")
+    static final class Wrapping extends Turnstile {
+        @Override
+        public void acquire() throws InterruptedException {
+            enter();
+        }
+    }
+
+    enum Passage {
+        BY_SUPER,
+        BY_AN_OVERLOAD,
+        BY_AN_OVERLOAD_THAT_CALLS_SUPER,
+        OUT_BY_SUPER,
+        BY_AN_OVERRIDE_THAT_CALLS_THIS,
+        BY_AN_OVERRIDE_THAT_CALLS_SUPER,
+        BY_SUPER_BESIDE_AN_OVERRIDE
+    }
+
+    @Shared
+    @SuppressWarnings("UnusedVariable")
+    static class Hall {
+        private final Turnstile plain = new Turnstile();
+        private final Semaphore patient = new Patient();
+        private final Turnstile wrapping = new Wrapping();
+        private transient int cache;
+        private @Nullable Object unsavable;
+
+        boolean visit(Passage way, Box gate) throws InterruptedException {
+            switch (way) {
+                case BY_SUPER -> plain.enter();
+                case BY_AN_OVERLOAD, BY_AN_OVERLOAD_THAT_CALLS_SUPER -> plain.acquire(way);
+                case OUT_BY_SUPER -> {
+                    plain.acquire();
+                    plain.leave();
+                }
+                case BY_AN_OVERRIDE_THAT_CALLS_THIS -> patient.acquire();
+                case BY_AN_OVERRIDE_THAT_CALLS_SUPER -> wrapping.acquire();
+                case BY_SUPER_BESIDE_AN_OVERRIDE -> wrapping.enter();
+            }
+            pass(gate);
+            return true;
+        }
+
+        /** The undoing loads the object afresh, as a failover would. */
+        synchronized void reload() {
+            unsavable = Thread.currentThread();
+        }
+
+        List<Integer> free() {
+            return List.of(plain.availablePermits(), patient.availablePermits(), wrapping.availablePermits());
+        }
+    }
+
+    private static List<Integer> savedDuring(Passage way) throws Exception {
+        Hall hall = fresh(Hall.class);
+        Box gate = Box.fresh();
+        LogicalThread<Boolean> visitor = Weft.start(() -> hall.visit(way, gate));
+        gate.awaitCount(1);
+        assertThatThrownBy(hall::reload).isInstanceOf(RefusedError.class);
+        assertThatThrownBy(() -> visitor.join(EVENTUALLY)).hasCauseInstanceOf(ThreadFailedError.class);
+        return hall.free();
+    }
+
+    @Test
+    void aPermitOfASubclassIsSavedAsFreeOnce() throws Exception {
+        Map<Passage, List<Integer>> saved = new HashMap<>();
+        for (Passage way : EnumSet.complementOf(EnumSet.of(Passage.BY_SUPER_BESIDE_AN_OVERRIDE))) {
+            saved.put(way, savedDuring(way));
+        }
+        assertThat(saved).allSatisfy((_, free) -> assertThat(free).containsOnly(2));
+    }
+
+    @Test
+    @KnownBug("super-permits")
+    void alsoIfItIsTakenOnSuperBesideAnOverride() throws Exception {
+        assertThat(savedDuring(Passage.BY_SUPER_BESIDE_AN_OVERRIDE)).containsOnly(2);
     }
 
     enum Stamp {

@@ -5,11 +5,16 @@ import dev.weft.objects.shared.Identity;
 import dev.weft.thread.state.Frame;
 import dev.weft.values.jdk.BorrowedPermits;
 import dev.weft.values.object.Reachable;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Method;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +34,37 @@ public final class SemaphorePermits {
     /** A {@code finally} always does, so no other release is for that permit. */
     public static final int ALWAYS_RETURNED = 3;
 
+    private static final Set<String> METHODS = Arrays.stream(Semaphore.class.getMethods())
+            .filter(method -> method.getName().matches("acquire.*|tryAcquire|drainPermits|release"))
+            .map(SemaphorePermits::signature)
+            .collect(Collectors.toUnmodifiableSet());
+
+    private static final ClassValue<Boolean> OVERRIDES = new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+            return Arrays.stream(type.getMethods())
+                    .anyMatch(method ->
+                            method.getDeclaringClass() != Semaphore.class && METHODS.contains(signature(method)));
+        }
+    };
+
     private SemaphorePermits() {}
+
+    private static String signature(Method method) {
+        return method.getName()
+                + MethodType.methodType(method.getReturnType(), method.getParameterTypes())
+                        .descriptorString();
+    }
+
+    /** Whether that is one of the methods by which a {@link Semaphore} takes or gives back permits. */
+    public static boolean movesPermits(String name, String descriptor) {
+        return METHODS.contains(name + descriptor);
+    }
+
+    /** Whether its class overrides such a method. A call on {@code super} may then be part of a call that is counted already. */
+    public static boolean hasOverride(Semaphore semaphore) {
+        return OVERRIDES.get(semaphore.getClass());
+    }
 
     /**
      * Unless a handler will give it back, a holder's permit is saved by its release, and a task's by its next signal, as

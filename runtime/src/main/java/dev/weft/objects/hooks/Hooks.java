@@ -333,6 +333,9 @@ public final class Hooks {
     /** Before a Field, VarHandle, field updater or direct getter or setter is applied to the target. */
     public static void reflecting(Object accessor, @Nullable Object target, boolean writes) {
         Identity identity = Identity.of(target);
+        if (target != null && identity == null) {
+            TransientHooks.reflecting(accessor, target, writes);
+        }
         if (target == null || identity == null || !Reflection.reachesField(accessor)) {
             return;
         }
@@ -439,6 +442,10 @@ public final class Hooks {
 
     public static void acquiredPermits(Semaphore semaphore, int count, int handlers) {
         SemaphorePermits.acquired(semaphore, count, handlers);
+    }
+
+    public static int permitsOfSuperCall(Semaphore semaphore, int count) {
+        return SemaphorePermits.hasOverride(semaphore) ? 0 : count;
     }
 
     public static void releasingPermits(Semaphore semaphore, int count) {

@@ -127,11 +127,13 @@ final class IndirectCalls {
             if (operand == null || !member.owner.isInstance(operand)) {
                 continue;
             }
+            if (member.accessor != null) {
+                Hooks.reflecting(member.accessor, operand, member.writes);
+            }
             if (Identity.of(operand) != null) {
-                if (member.accessor != null) {
-                    Hooks.reflecting(member.accessor, operand, member.writes);
-                }
-            } else if (member.writes && member.accessor != null) {
+                continue;
+            }
+            if (member.writes && member.accessor != null) {
                 changed = BarrierHooks.changingByReflection(operand);
             } else if (member.writes && operand.getClass().isArray() && member.owner.isArray()) {
                 changed = BarrierHooks.changingByCall(operand);

@@ -1,13 +1,22 @@
 package dev.weft.objects.hooks;
 
+import dev.weft.objects.shared.Caches;
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Identity;
 import dev.weft.thread.state.Frame;
 import dev.weft.values.object.UnsetFields;
+import dev.weft.values.reflect.Fields;
+import dev.weft.values.reflect.WeakIdentityMap;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** What woven code calls before it uses a transient field that a load has to rebuild. For a null target the JVM throws. */
 public final class TransientHooks {
+    /** The name of each accessor's field, if that can be told. */
+    private static final WeakIdentityMap<Optional<String>> NAMES = new WeakIdentityMap<>();
+
     private TransientHooks() {}
 
     public static void readingTransient(@Nullable Object target, String field) {
@@ -24,8 +33,27 @@ public final class TransientHooks {
         }
     }
 
+    /** The accessor is about to be applied to a plain object. One whose field is unknown may reach any. */
+    static void reflecting(Object accessor, Object target, boolean writes) {
+        if (accessor instanceof Field field) {
+            if (Modifier.isTransient(field.getModifiers())) {
+                using(target, field.getName(), writes);
+            }
+        } else if (CurrentThreads.frame() != null
+                && Caches.anyOf(target.getClass())
+                && Reflection.reachesField(accessor)) {
+            Optional<String> name = NAMES.get(accessor);
+            if (name == null) {
+                name = Optional.ofNullable(Fields.accessedBy(accessor, target.getClass()))
+                        .map(Field::getName);
+                NAMES.put(accessor, name);
+            }
+            using(target, name.orElse(null), writes);
+        }
+    }
+
     /** A body's own transient fields are judged by their values, when a frame leaves it. */
-    private static void using(Object target, String field, boolean assigns) {
+    private static void using(Object target, @Nullable String field, boolean assigns) {
         Frame frame = Identity.of(target) == null ? CurrentThreads.frame() : null;
         Identity identity = frame == null ? null : Identity.of(frame.maybeBody());
         if (identity != null) {

@@ -72,10 +72,19 @@ public final class Caches {
                 && (field.getName().equals(HashUse.of(type).cache()) || new ConstructorAnalysis(type).isLazy(field));
     }
 
-    /** Whether this access to a plain object's field may change a cache: it assigns one, or reads one that holds mutable data. */
-    static boolean isUse(Object owner, String field, boolean assigns) {
+    /** Whether a part of this class has a cache that a load would lose. */
+    public static boolean anyOf(Class<?> type) {
+        return !OF_PARTS.get(type).isEmpty();
+    }
+
+    /**
+     * Whether this access to a plain object's field may change a cache: it assigns one, or reads one that holds mutable data. Null
+     * stands for any field.
+     */
+    static boolean isUse(Object owner, @Nullable String field, boolean assigns) {
         for (Cache cache : OF_PARTS.get(owner.getClass())) {
-            if (cache.name.equals(field) && (assigns || (cache.getter != null && isData(cache.getter.apply(owner))))) {
+            if ((field == null || cache.name.equals(field))
+                    && (assigns || (cache.getter != null && isData(cache.getter.apply(owner))))) {
                 return true;
             }
         }

@@ -272,7 +272,7 @@ public final class Identity {
     }
 
     /** This body's code is about to read or assign a transient field of a plain object, which may be a part. */
-    public void usingTransient(Object owner, String field, boolean assigns) {
+    public void usingTransient(Object owner, @Nullable String field, boolean assigns) {
         UsedCaches used = usedCaches;
         if ((used == null || !used.covers(owner.getClass())) && Caches.isUse(owner, field, assigns)) {
             usedCaches().add(owner.getClass());

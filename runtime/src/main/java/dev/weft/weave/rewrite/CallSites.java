@@ -63,8 +63,7 @@ final class CallSites {
                 && call.opcode() != Opcode.INVOKESTATIC
                 && !name.equals("equals")
                 && type.parameterCount() > 0
-                && site.owner.hierarchy.mayBeShared(type.parameterType(0))
-                && site.mayBeShared(index, 1);
+                && type.parameterType(0).isClassOrInterface();
         boolean swaps = reflects && name.matches("(weakC|c)ompareAndSet.*");
         boolean reads = reflects && name.startsWith("get") && !name.startsWith("getAnd");
         int accessor = reflects ? checkReflection(site, type, !swaps && !reads) : -1;
@@ -84,7 +83,7 @@ final class CallSites {
             construct(site, index, call);
         } else if (owner.equals("java/lang/reflect/Method") && name.equals("invoke")) {
             invoke(site, call);
-        } else if (PermitSites.applies(site, call)) {
+        } else if (PermitSites.applies(site, index, call)) {
             PermitSites.weave(site, call);
         } else if (IdentitySites.comparesByVarHandle(site, call)) {
             IdentitySites.compare(site, call);

@@ -13,20 +13,27 @@ import java.lang.classfile.instruction.LoadInstruction;
 import java.lang.classfile.instruction.ThrowInstruction;
 import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Weaves the calls that take and give back a semaphore's permits; see {@code objects.barrier.SemaphorePermits}. */
 final class PermitSites {
     private static final String SEMAPHORE = "java/util/concurrent/Semaphore";
-    private static final Set<String> METHODS =
-            Names.words("acquire acquireUninterruptibly tryAcquire drainPermits release");
 
     private PermitSites() {}
 
-    static boolean applies(WovenMethod site, InvokeInstruction call) {
-        return call.opcode() == Opcode.INVOKEVIRTUAL
-                && METHODS.contains(call.name().stringValue())
+    /** What an override does to its own semaphore is counted where the override is called. */
+    static boolean applies(WovenMethod site, int index, InvokeInstruction call) {
+        return movesPermits(site, call)
+                && !(site.operands.input(index, 0).isThis
+                        && SemaphorePermits.movesPermits(
+                                site.method.methodName().stringValue(),
+                                site.method.methodType().stringValue()));
+    }
+
+    private static boolean movesPermits(WovenMethod site, InvokeInstruction call) {
+        return (call.opcode() == Opcode.INVOKEVIRTUAL || call.opcode() == Opcode.INVOKESPECIAL)
+                && SemaphorePermits.movesPermits(
+                        call.name().stringValue(), call.type().stringValue())
                 && site.owner.hierarchy.isSubtype(call.owner().asInternalName(), SEMAPHORE);
     }
 
@@ -43,13 +50,19 @@ final class PermitSites {
             site.code.iconst_1();
         }
         site.code.istore(count);
+        boolean onSuper = call.opcode() == Opcode.INVOKESPECIAL;
+        if (onSuper) {
+            site.code.aload(semaphore).iload(count);
+            site.hook("permitsOfSuperCall");
+            site.code.istore(count);
+        }
         boolean releases = call.name().equalsString("release");
         if (releases) {
             site.code.aload(semaphore).iload(count);
             site.hook("releasingPermits");
         }
         site.loadArguments(type, slots);
-        switch (call.name().stringValue() + type.descriptorString()) {
+        switch (onSuper ? "" : call.name().stringValue() + type.descriptorString()) {
             case "acquireUninterruptibly()V" -> site.hook("awaitPermit");
             case "acquireUninterruptibly(I)V" -> site.hook("awaitPermits");
             default -> site.code.with(call);
@@ -78,7 +91,7 @@ final class PermitSites {
                 always &= !(site.listing.at(i) instanceof BranchInstruction);
                 if (site.listing.at(i) instanceof InvokeInstruction call
                         && call.name().equalsString("release")
-                        && applies(site, call)) {
+                        && movesPermits(site, call)) {
                     boolean surely = always && field != null && field.equals(fieldBefore(site, i));
                     most = Math.max(most, surely ? SemaphorePermits.ALWAYS_RETURNED : SemaphorePermits.HANDLER);
                 }

@@ -11,7 +11,7 @@ With only two calls, an initialiser that left a private lock became the saver it
 
 **Not taken.** The tester proposed never to hold an initialiser back. It can reach a part by a static, so it could then change the state in the middle of a save.
 
-**Left.** An initialiser that waits for a lock of a third, stopped call, or that changes a saved part beside a holder, can still hang so. Neither was tried.
+**Left.** An initialiser that waits for a lock of a third, stopped call [was fixed later](bug-initialiser-waits-for-a-lock.md). One that changes a saved part beside a holder was not tried.
 
 **Tests.** `MidwayTest.aSaveLetsAStaticInitialiserEndThatAnotherCallWaitsFor` and `aStaticInitialiserThatLeavesALockSavesNothing`.
 

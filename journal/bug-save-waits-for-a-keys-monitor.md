@@ -15,7 +15,10 @@ Hashing copies for the first check too would run `readObject` and initialisers a
 
 **A bug of the fix.** My first check on copies compared only hash codes. A second tester's model had puts confirmed and then not found, with keys whose `equals` alone reads a transient field. It now tries `equals` on copies too.
 
-**Open, as `core4/10`.** An undoing adds the live keys again, and hangs in the same way (`MidwayTest.anUndoingDoesNotWaitForTheMonitorOfAKey`). It would have to replace the keys, also in fields that have not changed, and fail whoever holds one. That was not tried.
+**The undoing.** It adds the live keys again, and hung in the same way. Now a timer looks at the saver while it puts fields back beside private locks (`StuckUndoing`).
+If it finds it waiting outside the runtime for a second, the object is given up. Its other threads fail and so unlock, and the next call loads the last save.
+`MidwayTest.anUndoingDoesNotWaitForTheMonitorOfAKey` shows it. By hand it also held for a `ReentrantLock`, one held between calls, and a holder that spins. Calls whose locks the keys did not need went on.
+It costs that second and those threads. Replacing the keys instead would fail the holders of keys at every undoing, also where nothing would have hung.
 
 **Tests.** `MidwayTest.aKeyThatNeedsATransientFieldIsRefusedBesideAnotherCallToo`, and `MidwayTest.aSaveDoesNotWaitForTheMonitorOfAKey`, also after a load.
 

@@ -8,10 +8,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.weft.LogicalThread;
 import dev.weft.RefusedError;
 import dev.weft.Shared;
+import dev.weft.ThreadFailedError;
 import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Faults;
-import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -379,6 +379,79 @@ class MidwayTest {
         }
     }
 
+    static final class Registry {
+        static final Object LOCK = new Object();
+        static final AtomicInteger ARRIVED = new AtomicInteger();
+
+        private Registry() {}
+
+        static int lookUp() {
+            synchronized (LOCK) {
+                return 7;
+            }
+        }
+    }
+
+    static final class Ports {
+        static final int CODE = Registry.lookUp();
+
+        private Ports() {}
+    }
+
+    static final class Airports {
+        static final int CODE = Registry.lookUp();
+
+        private Airports() {}
+    }
+
+    @Shared
+    static class Customs {
+        private int entries;
+
+        /** Keeps the registry's lock until so many calls have arrived, and a while longer. */
+        int register(int calls, boolean writes, Box begun) throws InterruptedException {
+            synchronized (Registry.LOCK) {
+                Registry.ARRIVED.set(0);
+                begun.add(1);
+                while (Registry.ARRIVED.get() < calls) {
+                    Thread.sleep(1);
+                }
+                Thread.sleep(200);
+                return writes ? ++entries : 0;
+            }
+        }
+
+        int code(boolean byAir) {
+            Registry.ARRIVED.incrementAndGet();
+            return byAir ? Airports.CODE : Ports.CODE;
+        }
+
+        synchronized int declare() throws InterruptedException {
+            while (Registry.ARRIVED.get() < 2) {
+                Thread.sleep(1);
+            }
+            Thread.sleep(100);
+            Registry.ARRIVED.incrementAndGet();
+            return ++entries;
+        }
+    }
+
+    /** In the second round the saver has that lock itself. */
+    @Test
+    void aSaveGoesOnWhileAStaticInitialiserWaitsForALockOfAnotherCall() throws Exception {
+        for (boolean isSavers : List.of(false, true)) {
+            Customs customs = Weft.get(Customs.class, tag + isSavers);
+            Box begun = Box.fresh();
+            LogicalThread<Integer> registrar = Weft.start(() -> customs.register(isSavers ? 2 : 3, isSavers, begun));
+            begun.awaitCount(1);
+            LogicalThread<Integer> first = Weft.start(() -> customs.code(isSavers));
+            LogicalThread<Integer> second = Weft.start(() -> customs.code(isSavers));
+            LogicalThread<Integer> saver = isSavers ? registrar : Weft.start(customs::declare);
+            assertThat(saver.join(EVENTUALLY)).isOne();
+            assertThat(List.of(first.join(EVENTUALLY), second.join(EVENTUALLY))).containsOnly(7);
+        }
+    }
+
     static class Truck {
         private final int id;
 
@@ -491,20 +564,16 @@ class MidwayTest {
     }
 
     @Test
-    @KnownBug("core4/10")
     void anUndoingDoesNotWaitForTheMonitorOfAKey() throws Exception {
         Fleet fleet = Weft.get(Fleet.class, tag);
         fleet.add(new MovingTruck(0));
-        String node = fleet.node();
         Box pause = Box.fresh();
-        Weft.start(() -> fleet.parkFirst(pause));
+        LogicalThread<Void> parker = Weft.start(() -> fleet.parkFirst(pause));
         pause.awaitCount(1);
         LogicalThread<Integer> adder = Weft.start(() -> fleet.addForShift("early"));
-        try {
-            assertThatThrownBy(() -> adder.join(Duration.ofSeconds(3))).hasCauseInstanceOf(RefusedError.class);
-        } finally {
-            Faults.kill(node); // nothing else ends the hang
-        }
+        assertThatThrownBy(() -> adder.join(EVENTUALLY)).hasCauseInstanceOf(RefusedError.class);
+        assertThatThrownBy(() -> parker.join(EVENTUALLY)).hasCauseInstanceOf(ThreadFailedError.class);
+        assertThat(fleet.ids()).containsExactly(0);
     }
 
     @Test
@@ -538,6 +607,10 @@ class MidwayTest {
 
         synchronized int book() {
             return ++bookings;
+        }
+
+        synchronized List<Integer> ids() {
+            return trucks.stream().map(Truck::hashCode).toList();
         }
 
         Void idle(Box pause) {

@@ -130,7 +130,7 @@ public final class Causality {
     /** A step: done once the segment may run in the object, each having taken on the other's dependencies. */
     public boolean exchangeDeps(ThreadSegment segment, ResidentObject resident) {
         if (resident.isDiscarded()) {
-            segment.kill("the service of " + resident.ref + " was broken off as it entered");
+            segment.kill(resident.whyDiscarded());
             segment.checkAlive();
         }
         if (resident.isExposed()

@@ -1,8 +1,14 @@
 package dev.weft.thread.jvm;
 
 import dev.weft.RefusedError;
+import java.lang.management.ManagementFactory;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import javax.management.JMException;
+import javax.management.ObjectName;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +18,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ClassInits {
     private static final String RECORDED = "Exception " + RefusedError.class.getName() + ": ";
+
+    /** In a thread dump, a thread's ID and the class that it waits for. A blank line ends each thread's entry. */
+    private static final Pattern AWAITED = Pattern.compile(
+            "(?:\"|Mounted virtual thread) #(\\d+)\\b.*\\n(?:.+\\n){1,3}?\\s+- waiting on the Class initialization monitor for (\\S+)");
 
     private record Running(String type, @Nullable Running outer) {}
 
@@ -30,6 +40,40 @@ public final class ClassInits {
 
     public static boolean isRunning(Thread thread) {
         return !RUNNING.isEmpty() && RUNNING.containsKey(thread);
+    }
+
+    /**
+     * Whether the thread waits for a class while some initialiser is waiting too. The JVM reports such a thread as runnable, and only
+     * its thread dump says better, so this is slow.
+     */
+    public static boolean isHeldUp(Thread thread) {
+        if (RUNNING.keySet().stream().allMatch(initialiser -> initialiser.getState() == Thread.State.RUNNABLE)) {
+            return false;
+        }
+        return AWAITED.matcher(threadDump())
+                .results()
+                .anyMatch(
+                        found -> Long.parseLong(found.group(1)) == thread.threadId() && isInitialising(found.group(2)));
+    }
+
+    private static boolean isInitialising(String type) {
+        return RUNNING.values().stream()
+                .flatMap(innermost -> Stream.iterate(innermost, Objects::nonNull, Running::outer))
+                .anyMatch(running -> running.type.equals(type));
+    }
+
+    /** Empty if this JVM gives none. */
+    private static String threadDump() {
+        try {
+            return (String) ManagementFactory.getPlatformMBeanServer()
+                    .invoke(
+                            new ObjectName("com.sun.management:type=DiagnosticCommand"),
+                            "threadPrint",
+                            new Object[] {new String[0]},
+                            new String[] {String[].class.getName()});
+        } catch (JMException | RuntimeException _) {
+            return "";
+        }
     }
 
     /** Comes before a step that a failure elsewhere could end with an error. */

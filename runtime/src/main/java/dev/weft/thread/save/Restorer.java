@@ -200,7 +200,10 @@ public final class Restorer {
         changes.diff.detach(changes.lentBy(Frame::isDead) & undone);
         boolean differs = changes.diff.differing(undone) != 0;
         long walked = spared.stream().mapToLong(frame -> frame.walked).reduce(0, (a, b) -> a | b);
-        Replaced replaced = app.restore(body, state, ~undone, walked);
+        Replaced replaced;
+        try (var _ = StuckUndoing.maybeWatch(saver, () -> letOthersOut(resident, saver))) {
+            replaced = app.restore(body, state, ~undone, walked);
+        }
         // Caches are looked for only now, since a part that has come back may have one.
         if ((differs || (holdGoes && mayHaveUsedCaches(saver, resident))) && app.hasCaches(body)) {
             giveUp(resident, saver, "and its transient fields start again");
@@ -225,6 +228,12 @@ public final class Restorer {
             }
         }
         return true;
+    }
+
+    /** They give up their private locks as they fail. The saver then goes on to fill a body that nobody will use. */
+    private void letOthersOut(ResidentObject resident, ThreadSegment saver) {
+        giveUp(resident, saver, "which needed a private lock that was held");
+        Snapshots.letDeadOut(resident);
     }
 
     private static boolean mayHold(Frame frame, Replaced replaced) {

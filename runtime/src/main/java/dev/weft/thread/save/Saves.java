@@ -242,6 +242,9 @@ public final class Saves {
         } catch (RuntimeException | Error e) {
             segment.checkAlive();
             kind.refused(segment, resident);
+            try (var _ = segment.loop().lock()) {
+                resident.noteRefusal(e);
+            }
             throw e;
         }
     }

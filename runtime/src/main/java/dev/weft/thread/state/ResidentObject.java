@@ -102,6 +102,9 @@ public final class ResidentObject extends Monitor {
 
     private Status status = Status.READY;
 
+    /** What the save threw whose undoing has discarded it, if that is how it went. */
+    private @Nullable Throwable refusal;
+
     /** The threads that may hold a private lock in it between their calls, with the fields that it may be in. */
     private Map<ThreadSegment, Long> pinners = Map.of();
 
@@ -225,6 +228,18 @@ public final class ResidentObject extends Monitor {
 
     public void discard() {
         status = Status.DISCARDED;
+    }
+
+    /** A save has thrown this, and its writes have been undone. */
+    public void noteRefusal(Throwable thrown) {
+        refusal = isDiscarded() ? thrown : null;
+    }
+
+    /** For the error of a thread that finds it discarded. */
+    public String whyDiscarded() {
+        return refusal == null
+                ? "the service of " + ref + " was broken off as it entered"
+                : "it was inside " + ref + ", which is loaded afresh after a refusal: " + refusal.getMessage();
     }
 
     /** Its shard moves to another primary while the object is in use here. */

@@ -5,8 +5,10 @@ import dev.weft.thread.base.Limits;
 import dev.weft.thread.jvm.ClassInits;
 import dev.weft.thread.jvm.WriteBarrier;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 public final class Snapshots {
     /** A thread that has not stopped after this many yields is in a long call of the JDK's. */
     private static final int YIELDS = 200;
+
+    /** After each so many pauses for one thread, a saver asks whether that waits for a class. */
+    private static final int PAUSES = 500;
 
     /** A thread that waits for input or output counts as runnable. */
     private static final Predicate<StackTraceElement[]> IN_SYSTEM_CALL = stack -> stack.length > 0
@@ -120,17 +125,19 @@ public final class Snapshots {
             threads.forEach(WriteBarrier::arm);
             Attention.raise();
         }
+        Set<Thread> heldUp = new HashSet<>();
         do {
             resident.sparesInitialisers = false;
             for (int i = 0; i < others.size(); i++) {
-                awaitStop(saver, resident, others.get(i), threads.get(i), threads, harmless);
+                awaitStop(saver, resident, others.get(i), threads.get(i), threads, heldUp, harmless);
             }
         } while (resident.sparesInitialisers);
     }
 
     /**
      * A thread that waits for a class counts as runnable, and the thread that initialises the class may have been stopped. So
-     * that one is let go, and afterwards all must be seen to stop again.
+     * that one is let go, and afterwards all must be seen to stop again. But it may need a lock of the saver's or of a stopped
+     * thread's. So a thread that is found to wait for its class counts as blocked, and in the next round it is asked at once.
      */
     private static void awaitStop(
             ThreadSegment saver,
@@ -138,11 +145,17 @@ public final class Snapshots {
             ThreadSegment other,
             Thread thread,
             List<Thread> threads,
+            Set<Thread> heldUp,
             Predicate<StackTraceElement[]> harmless) {
         for (int tries = 0; isRunning(other, thread, resident); tries++) {
             if (tries < YIELDS) {
                 Thread.yield();
             } else if (harmless.test(thread.getStackTrace())) {
+                return;
+            } else if ((tries - YIELDS) % PAUSES == 0
+                    && (tries > YIELDS || heldUp.contains(thread))
+                    && ClassInits.isHeldUp(thread)) {
+                heldUp.add(thread);
                 return;
             } else {
                 if (threads.stream().anyMatch(each -> !each.equals(thread) && ClassInits.isRunning(each))) {
@@ -181,6 +194,12 @@ public final class Snapshots {
             stopped.forEach(WriteBarrier::disarm);
             Attention.lower();
         }
+    }
+
+    /** For any thread, once the object is discarded and all in it but its saver are dead. */
+    public static void letDeadOut(ResidentObject resident) {
+        resident.frozenBy = null;
+        resident.wakeSleepers();
     }
 
     /** Takes the lock. */

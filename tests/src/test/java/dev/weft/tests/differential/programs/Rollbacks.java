@@ -2,10 +2,12 @@ package dev.weft.tests.differential.programs;
 
 import dev.weft.RefusedError;
 import dev.weft.Shared;
+import dev.weft.ThreadFailedError;
 import dev.weft.Weft;
 import dev.weft.tests.differential.Differs;
 import dev.weft.tests.differential.Run;
 import dev.weft.tests.harness.Box;
+import dev.weft.tests.harness.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -119,6 +121,50 @@ public final class Rollbacks {
         });
         Run.together(1, () -> desk.add("a"));
         return message + " then " + Thread.holdsLock(desk) + " " + desk;
+    }
+
+    @Shared
+    static class Counter {
+        private final transient Map<String, Integer> cache = new ConcurrentHashMap<>();
+        private final List<Object> items = new ArrayList<>();
+
+        /** Scala 3 compiles each of its synchronized methods so. */
+        void spoil(boolean privately) {
+            synchronized (privately ? items : this) {
+                cache.put("spoiled", 1);
+                items.add(new ThreadLocal<>());
+            }
+        }
+
+        @Override
+        public synchronized String toString() {
+            return items + " " + cache;
+        }
+    }
+
+    private static String errorOf(Counter counter, boolean privately) {
+        try {
+            counter.spoil(privately);
+            return "saved";
+        } catch (RefusedError | ThreadFailedError e) {
+            return e.getClass().getSimpleName() + ": " + e.getMessage() + " then " + counter;
+        }
+    }
+
+    @Differs({"Counter.items[0]", "then [] {}"})
+    public static Object aRefusedBlockBesideACacheNamesTheField(Run run) {
+        return errorOf(run.fresh(Counter.class, 0), false);
+    }
+
+    @Differs({"Counter.items[0]", "then [] {}"})
+    public static Object soDoesOneOnAPrivateLock(Run run) {
+        return errorOf(run.fresh(Counter.class, 0), true);
+    }
+
+    @KnownBug("refusal-as-failure")
+    @Differs("RefusedError: ")
+    public static Object aRefusedBlockBesideACacheFailsNoThread(Run run) {
+        return errorOf(run.fresh(Counter.class, 0), false);
     }
 
     @Differs("3 then 2 [a, b, waiter]")

@@ -32,9 +32,16 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** One seed: start a cluster, strike it under load, heal it, let everything end, and audit what is left. */
 final class Simulation {
+    static {
+        // While SLF4J starts, it gives other threads stand-in loggers, whose lines would come late in every later
+        // trace.
+        LoggerFactory.getILoggerFactory();
+    }
+
     private static final long READY_LIMIT_NANOS = 60 * Timeline.SECOND;
     private static final long FAULTS_LIMIT_NANOS = 600 * Timeline.SECOND;
 

@@ -1,5 +1,6 @@
 package dev.weft.console;
 
+import dev.weft.membership.Restoration;
 import dev.weft.membership.client.AdminException;
 import dev.weft.membership.protocol.ClusterStatus;
 import java.time.Duration;
@@ -28,7 +29,10 @@ final class Readiness {
         if (System.nanoTime() - staleAt >= 0) {
             try {
                 ClusterStatus status = controllers.get();
-                serving = status.leader() >= 0 && status.shards() > 0 && status.shardsServed() == status.shards();
+                serving = status.leader() >= 0
+                        && status.shards() > 0
+                        && status.shardsServed() == status.shards()
+                        && !status.whyNotReady().contains(Restoration.UNDER_WAY);
             } catch (AdminException e) {
                 LOG.debug("Not ready", e);
                 serving = false;

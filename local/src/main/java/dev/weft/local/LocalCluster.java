@@ -4,7 +4,6 @@ import dev.weft.config.ClusterConfig;
 import dev.weft.local.os.ProcessStat;
 import dev.weft.membership.Restoration;
 import dev.weft.weave.AppCode;
-import java.io.File;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -299,10 +298,13 @@ public final class LocalCluster implements AutoCloseable {
             }
             LocalProcess planned = folder.describe(roster, entry);
             long logOffset = planned.log().toFile().length();
-            long pid = lifetime.start(command(planned, roster)).pid();
-            entry = entry.startedAs(
-                    pid, ProcessStat.of(pid).map(ProcessStat::startTicks).orElse(0L));
-            folder.write(roster.with(entry));
+            try (HeldProcess held = new HeldProcess(lifetime, command(planned, roster))) {
+                long pid = held.pid();
+                entry = entry.startedAs(
+                        pid, ProcessStat.of(pid).map(ProcessStat::startTicks).orElse(0L));
+                folder.write(roster.with(entry));
+                held.letRun();
+            }
             return Optional.of(new Launch(folder.describe(roster, entry), logOffset));
         });
     }
@@ -323,7 +325,6 @@ public final class LocalCluster implements AutoCloseable {
         };
         ProcessBuilder command = weft.command(process.role(), options, args)
                 .directory(dir().toFile())
-                .redirectInput(new File("/dev/null"))
                 .redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(process.log().toFile()));
         launchHook.accept(process, command);

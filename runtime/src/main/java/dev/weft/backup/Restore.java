@@ -21,6 +21,9 @@ public final class Restore {
     private static final int PAGES_AT_ONCE = 16;
     private static final int TRIES = 5;
 
+    /** A page has whole states, and is copied several times on its way. So a larger one counts as several. */
+    private static final int BYTES_PER_PERMIT = 2 * MOST_PAGE_BYTES;
+
     private final Out[] pages;
     private final int pageBytes;
     private final Semaphore room = new Semaphore(PAGES_AT_ONCE);
@@ -74,14 +77,15 @@ public final class Restore {
     private void flush(int shard) {
         byte[] page = pages[shard].toBytes();
         pages[shard] = new Out();
-        await(1);
+        int permits = Math.min(PAGES_AT_ONCE, Math.ceilDiv(page.length, BYTES_PER_PERMIT));
+        await(permits);
         Thread.startVirtualThread(() -> {
             try {
                 send(shard, page);
             } catch (RuntimeException | Error e) {
                 failure = e;
             } finally {
-                room.release();
+                room.release(permits);
             }
         });
     }

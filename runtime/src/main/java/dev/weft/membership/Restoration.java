@@ -13,7 +13,7 @@ import dev.weft.wire.Writable;
  * CHECKING -> CHECKING   another command takes over
  * CHECKING -> NONE       the cluster has objects after all
  * CHECKING -> FILLING    it has none
- * FILLING  -> FILLING    another command takes over, with the same backup
+ * FILLING  -> FILLING    another command takes over, with the same backup, and the numbers rise again
  * FILLING  -> NONE       all of the backup is saved
  * </pre>
  *
@@ -43,6 +43,11 @@ public record Restoration(long step, Stage stage, long command, long backup) imp
 
     public boolean isUnderWay() {
         return stage != Stage.NONE;
+    }
+
+    /** Whether this step takes over the filling that another command has begun. */
+    public boolean resumes(Restoration earlier) {
+        return stage == Stage.FILLING && step > earlier.step && command != earlier.command;
     }
 
     public static Restoration read(In in) {

@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 
 /**
@@ -39,9 +40,23 @@ final class Drain {
         this.deadline = deadline;
     }
 
+    /** Of several commands that begin at once, the last to mark its nodes sees all the marks when it checks again. */
     void begin(List<String> nodes) {
         requireRoom(admin, nodes);
+        List<String> fresh = nodes.stream().filter(node -> !hasBegun(node)).toList();
         nodes.forEach(node -> admin.drain(node, Tool.ANSWER_LIMIT));
+        try {
+            requireRoom(admin, nodes);
+        } catch (UserError refusal) {
+            fresh.forEach(node -> admin.undrain(node, Tool.ANSWER_LIMIT));
+            throw refusal;
+        }
+    }
+
+    /** Whether the node is draining or drained. */
+    boolean hasBegun(String name) {
+        return admin.view(Tool.ANSWER_LIMIT).shards().nodes().stream()
+                .anyMatch(node -> node.name().equals(name) && node.draining());
     }
 
     /** Returns when the nodes can be stopped without failing a thread, and every shard has all its copies. */
@@ -67,6 +82,25 @@ final class Drain {
         String why = DrainRules.whyNot(admin.view(Tool.ANSWER_LIMIT).shards(), nodes);
         if (why != null) {
             throw new UserError(why);
+        }
+    }
+
+    /** Returns when the nodes are members. The cluster can be ready without them, so its status would not tell. */
+    static void awaitBack(Admin admin, List<String> nodes, Duration deadline) throws InterruptedException {
+        Progress progress = new Progress(Console::say);
+        for (long due = System.nanoTime() + deadline.toNanos(); ; Thread.sleep(POLL)) {
+            Set<String> absent = new TreeSet<>(nodes);
+            nodes(admin.status(Tool.ANSWER_LIMIT))
+                    .forEach(node -> absent.remove(node.profile().name()));
+            if (absent.isEmpty()) {
+                return;
+            }
+            String names = String.join(", ", absent);
+            if (System.nanoTime() - due > 0) {
+                throw new UserError("the drain is cancelled, but the cluster still lacks " + names
+                        + "; start what is down, or see its log");
+            }
+            progress.report("waiting for " + names + " to join");
         }
     }
 

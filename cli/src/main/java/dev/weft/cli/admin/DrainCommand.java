@@ -23,7 +23,10 @@ public final class DrainCommand implements Callable<Integer> {
     @Mixin
     DeadlineOption deadline = new DeadlineOption();
 
-    @Option(names = "--cancel", description = "Lets draining or drained nodes hold objects again.")
+    @Option(
+            names = "--cancel",
+            description =
+                    "Lets draining or drained nodes hold objects again, and fails if one is absent at the deadline.")
     boolean cancel;
 
     @Override
@@ -37,11 +40,14 @@ public final class DrainCommand implements Callable<Integer> {
                     admin.undrain(node, Tool.ANSWER_LIMIT);
                     System.out.println(node + " may hold objects again.");
                 }
+                Drain.awaitBack(admin, nodes, limit);
             } else {
                 admin.status(Tool.ANSWER_LIMIT); // fails sooner than a join, if the cluster is down
                 try (Tool tool = Tool.join(config, "drain")) {
                     Drain drain = new Drain(admin, tool, limit);
                     drain.begin(nodes);
+                    // A roll may have come to one of them while this command joined.
+                    RollTurn.leaveToOperator(dir.path, nodes);
                     drain.await(nodes);
                 }
                 nodes.forEach(node -> System.out.println(node + " holds nothing now, and can be stopped."));

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -69,11 +70,12 @@ public final class RollCommand implements Callable<Integer> {
                     cluster.installedApps().stream().map(AppCode::load).toList();
             AppCheck.run(cluster.config(), next, running).forEach(Console::say);
             cluster.installApp(app.jars);
+            List<String> outdated = withThoseStartedSince(nodes, cluster);
             rollControllers(cluster, admin, status.leader());
             try (Tool tool = Tool.join(cluster.config(), "roll")) {
                 Drain drain = new Drain(admin, tool, drainLimit);
                 Optional<LocalProcess> console = cluster.console().filter(LocalProcess::alive);
-                for (MemberInfo node : nodes) {
+                for (String node : outdated) {
                     rollNode(cluster, turn, drain, node);
                 }
                 if (console.isPresent()) {
@@ -83,6 +85,16 @@ public final class RollCommand implements Callable<Integer> {
             }
             cluster.removeEarlierApps();
         }
+    }
+
+    /** A node that was started during the check of the classes runs the old code too. */
+    private static List<String> withThoseStartedSince(List<MemberInfo> nodes, LocalCluster cluster) {
+        Stream<String> running = cluster.processes().stream()
+                .filter(process -> process.role() == Role.NODE && process.alive())
+                .map(LocalProcess::name);
+        return Stream.concat(nodes.stream().map(node -> node.profile().name()), running)
+                .distinct()
+                .toList();
     }
 
     /** The leader goes last, so that there is one election. */
@@ -107,15 +119,19 @@ public final class RollCommand implements Callable<Integer> {
     }
 
     /** A node that an operator has drained stays so. Any other is taken back, also if the command is stopped. */
-    private static void rollNode(LocalCluster cluster, RollTurn turn, Drain drain, MemberInfo node)
+    private static void rollNode(LocalCluster cluster, RollTurn turn, Drain drain, String name)
             throws InterruptedException {
-        String name = node.profile().name();
         try (Undo takeBack = new Undo(turn::takeBack)) {
-            if (!node.draining()) {
+            if (!drain.hasBegun(name)) {
                 // In one step, or the node could be taken back just before it is drained.
                 takeBack.unlessUndone(() -> {
                     turn.beforeDraining(name);
-                    drain.begin(List.of(name));
+                    // An operator's drain that came just before the note has not removed it.
+                    if (drain.hasBegun(name)) {
+                        RollTurn.leaveToOperator(cluster.dir(), List.of(name));
+                    } else {
+                        drain.begin(List.of(name));
+                    }
                 });
             }
             Console.say("draining " + name);

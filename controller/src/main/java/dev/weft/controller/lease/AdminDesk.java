@@ -71,6 +71,11 @@ final class AdminDesk {
         if (command == null) {
             session.send(new FromController.Answer(Encodings.bytes(state.view())));
         } else {
+            if (command instanceof Command.Restore restore
+                    && restore.next().resumes(state.view().restoration())) {
+                // It is a command of its own, so that a log which lacks it replays as it was first applied.
+                submit.accept(new Command.GoOnFrom(restore.epoch(), restore.term()));
+            }
             long id = random.nextLong();
             waiting.put(id, session);
             submit.accept(new Command.Receipt(id, command));

@@ -138,7 +138,7 @@ public sealed interface Command extends Writable {
         }
     }
 
-    /** How a restore began in logs of formats 1 and 2. */
+    /** Raises the numbers for a restore that is resumed. In logs of formats 1 and 2, each restore began so. */
     record GoOnFrom(long epoch, int term) implements Command {
         @Override
         public void write(Out out) {

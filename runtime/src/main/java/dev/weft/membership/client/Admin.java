@@ -101,7 +101,8 @@ public final class Admin implements AutoCloseable {
 
     /**
      * Takes a restore to its next step, unless another command has made one meanwhile. A step to {@code CHECKING} evicts
-     * every member, and numbers members and terms from then on well above that epoch and term.
+     * every member, and numbers members and terms from then on well above that epoch and term. So does one that
+     * {@linkplain Restoration#resumes resumes}, unless the numbers are that high already.
      */
     public void restore(Restoration next, long epoch, int term, Duration limit) {
         byte[] step = Encodings.bytes(out -> next.write(out.varint(epoch).varint(term)));

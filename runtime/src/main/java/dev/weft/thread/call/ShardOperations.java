@@ -3,6 +3,7 @@ package dev.weft.thread.call;
 import dev.weft.membership.Restoration;
 import dev.weft.model.Ref;
 import dev.weft.model.SavedState;
+import dev.weft.replication.Shards;
 import dev.weft.thread.api.Application;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.change.History;
@@ -75,9 +76,14 @@ public final class ShardOperations {
         }
     }
 
-    /** The mark that an earlier restore has left is no object. */
+    /** The mark that an earlier restore has left is no object, nor are the wake-ups of deleted ones. */
     private boolean isEmpty(int shard) {
-        return local.shards().size(shard) == (local.shards().read(shard, FencingTokens.MARK) == null ? 0 : 1);
+        Shards shards = local.shards();
+        int marks = shards.read(shard, FencingTokens.MARK) == null ? 0 : 1;
+        int wakeUps = shards.read(shard, WakeUpKey.FLAG) == null
+                ? 0
+                : shards.refs(shard, WakeUpKey.FLAG.bytes()).size();
+        return shards.size(shard) == marks + wakeUps;
     }
 
     /** The request is empty, or names one of some equal shares of the shard. */

@@ -61,6 +61,14 @@ class ResizeTest {
                     .awaitSuccess();
             stuck.send("drained");
             assertThat(stuck.awaitSuccess()).contains("rival waits: true");
+
+            // Shows tools5/09: the first node is still stopped.
+            Command early = Command.weft("drain", "node-1", "--dir", cluster.dir(), "--cancel", "--deadline", 1);
+            assertThat(early.awaitExit()).as(early::output).isEqualTo(1);
+            assertThat(early.output()).contains("still lacks node-1");
+            cluster.local().start("node-1");
+            Command.weft("drain", "node-1", "--dir", cluster.dir(), "--cancel", "--deadline", 200)
+                    .awaitSuccess();
         }
     }
 

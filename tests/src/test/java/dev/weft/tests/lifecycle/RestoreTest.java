@@ -5,14 +5,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.ThreadFailedError;
 import dev.weft.Weft;
+import dev.weft.backup.Age;
 import dev.weft.backup.BackupFile;
+import dev.weft.local.Installation;
+import dev.weft.local.Role;
 import dev.weft.local.Signals;
 import dev.weft.model.Ref;
 import dev.weft.model.SavedState;
+import dev.weft.spi.TimerTable.WakeUp;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Command;
 import dev.weft.tests.harness.Promises;
 import dev.weft.tests.harness.TestCluster;
+import dev.weft.timers.WakeUpKey;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,6 +25,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,7 +39,7 @@ class RestoreTest {
     @TempDir
     Path folder;
 
-    /** Shows leads/01, leads/02 and leads/03. */
+    /** Shows leads/01, leads/02, leads/03 and tools5/01. */
     @Test
     void aStoppedRestoreServesNothingUntilTheSameFileIsFinishedAndNumbersNeverRepeat() throws Exception {
         Path small = folder.resolve("small");
@@ -56,6 +62,10 @@ class RestoreTest {
             assertRefused(weft("restore", small, target), "another backup");
             target.restart(List.of(TestCluster.APP));
             assertThat(target.local().ready()).isFalse();
+            try (TestCluster between = TestCluster.start("restore-between", 1)) {
+                weft("restore", small, between).awaitSuccess();
+                numbers = assertAbove(numbers, between);
+            }
 
             assertThat(weft("restore", large, target).awaitSuccess()).contains("Restored " + (BOXES + 11));
             target.run(Hourglass.Check.class).awaitSuccess();
@@ -92,7 +102,7 @@ class RestoreTest {
         }
     }
 
-    /** Shows tools4/02. The old backup's tokens are far above the empty one's. */
+    /** Shows tools4/02 and tools5/07. The old backup's tokens are far above the empty one's. */
     @Test
     void aRestoreOfNothingLeavesRoomForAnotherWhoseTokensAreHighEnough() throws Exception {
         Path old = TestCluster.APP.resolve("fixtures/backup-0.1.0");
@@ -102,10 +112,51 @@ class RestoreTest {
             long least = backup.age().firstTokenAt(Instant.now());
             weft("backup", empty, cluster).awaitSuccess();
             weft("restore", empty, cluster).awaitSuccess();
+            weft("restore", withStaleWakeUp(empty), cluster).awaitSuccess();
             weft("restore", old, cluster).awaitSuccess();
             assertThat(numbers(cluster).get(1)).isGreaterThanOrEqualTo(least);
             assertRefused(weft("restore", empty, cluster), "has objects");
         }
+    }
+
+    /** Shows tools5/05. The command's heap has room for the copies of two of these states, but not for those of all. */
+    @Test
+    void largeObjectsAreRestoredWithASmallHeap() throws Exception {
+        Path file = folder.resolve("file");
+        Path again = folder.resolve("again");
+        byte[] state = new byte[8 << 20];
+        new Random(1).nextBytes(state);
+        List<Ref> refs = IntStream.range(0, 16)
+                .mapToObj(key -> Ref.of(Box.class.getName(), "" + key))
+                .toList();
+        BackupFile.write(file, new Age(0, 1), sink -> refs.forEach(ref -> sink.accept(new SavedState(ref, state))));
+        try (TestCluster cluster = TestCluster.start("restore-large", 1)) {
+            ProcessBuilder restore = Installation.current()
+                    .command(Role.TOOL, List.of(), List.of("restore", file.toString(), "--dir=" + cluster.dir()));
+            restore.environment().put("WEFT_OPTS", "-Xmx180m");
+            Command.start(restore).awaitSuccess();
+            weft("backup", again, cluster).awaitSuccess();
+        }
+        List<Ref> whole = new ArrayList<>();
+        try (BackupFile backup = BackupFile.open(again)) {
+            backup.forEach(object -> {
+                if (Arrays.equals(object.state(), state)) {
+                    whole.add(object.ref());
+                }
+            });
+        }
+        assertThat(whole).containsExactlyInAnyOrderElementsOf(refs);
+    }
+
+    /** Writes a backup that has only the wake-up of a deleted object. */
+    private Path withStaleWakeUp(Path empty) throws IOException {
+        Path stale = folder.resolve("stale");
+        WakeUpKey key =
+                new WakeUpKey(Ref.of(Hourglass.class.getName(), "deleted"), new WakeUp(Long.MAX_VALUE / 2, "", 1));
+        try (BackupFile backup = BackupFile.open(empty)) {
+            BackupFile.write(stale, backup.age(), sink -> sink.accept(new SavedState(key.toRef(), new byte[0])));
+        }
+        return stale;
     }
 
     /** Writes a backup that also has that many boxes like the first. */

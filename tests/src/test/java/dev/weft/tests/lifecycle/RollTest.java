@@ -1,6 +1,7 @@
 package dev.weft.tests.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.weft.Weft;
 import dev.weft.local.LocalCluster;
@@ -9,6 +10,7 @@ import dev.weft.membership.client.Admin;
 import dev.weft.membership.protocol.ClusterStatus.MemberInfo;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Command;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -73,6 +75,36 @@ class RollTest {
             load.awaitSuccess();
             assertThat(pids(cluster)).doesNotContainAnyElementsOf(before);
             assertThat(weft(second, "run", "Account").awaitSuccess()).contains("[EUR7]");
+        }
+    }
+
+    /** Shows tools5/02 and tools5/03. The outcome is the same wherever in the roll the two other commands come. */
+    @Test
+    void duringARollAnAddedNodeGetsTheNewCodeAndADrainedOneStaysDrained() throws Exception {
+        Path version = new Versions(folder).compile("only", "int balance;", "\"\" + balance");
+        weft(version, "cluster up", "--nodes", "3").awaitSuccess();
+        try (LocalCluster cluster = LocalCluster.open(folder.resolve("cluster"));
+                Admin admin = Admin.connect(cluster.config());
+                Command roll = weft(version, "cluster roll")) {
+            // The roll has listed the nodes by the time it first joins.
+            while (admin.status(Command.PATIENCE).members().stream()
+                    .noneMatch(member ->
+                            member.profile().process().pid() == roll.process().pid())) {
+                assertThat(roll.process().isAlive()).as(roll::output).isTrue();
+            }
+            String added = cluster.addNodes(1).getFirst().name();
+            roll.awaitLine("restarting controller");
+            cluster.awaitReady(Command.PATIENCE);
+            Command.weft("drain", "node-3", "--dir", cluster.dir()).awaitSuccess();
+            roll.awaitSuccess();
+
+            String commandLine =
+                    Files.readString(Path.of("/proc/" + cluster.process(added).pid() + "/cmdline"));
+            assertAll(
+                    () -> assertThat(commandLine).contains("weft-app/2/"),
+                    () -> assertThat(draining(cluster))
+                            .extracting(node -> node.profile().name())
+                            .containsExactly("node-3"));
         }
     }
 

@@ -8,6 +8,10 @@ import dev.weft.values.format.TypeLayout;
 import dev.weft.values.naming.AppClasses;
 import dev.weft.values.naming.NumberedClass;
 import dev.weft.values.object.EvolvedCodec;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassTransform;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.InvokeInstruction;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
@@ -42,6 +46,16 @@ class MisreadingTest {
     }
 
     private Version version(String members) throws Exception {
+        return version(compiled(members));
+    }
+
+    private Version version(Path dir) throws Exception {
+        ClassLoader loader =
+                new URLClassLoader(new URL[] {dir.toUri().toURL()}, getClass().getClassLoader());
+        return new Version(new Codecs(loader), loader.loadClass("Body"));
+    }
+
+    private Path compiled(String members) throws Exception {
         Path dir = Files.createTempDirectory(folder, "v");
         Path source = Files.writeString(
                 dir.resolve("Body.java"),
@@ -52,9 +66,7 @@ class MisreadingTest {
         assertThat(ToolProvider.getSystemJavaCompiler()
                         .run(null, null, null, "-proc:none", "-d", dir.toString(), source.toString(), scala.toString()))
                 .isZero();
-        ClassLoader loader =
-                new URLClassLoader(new URL[] {dir.toUri().toURL()}, getClass().getClassLoader());
-        return new Version(new Codecs(loader), loader.loadClass("Body"));
+        return dir;
     }
 
     private String opened(String before, String after, String expression) throws Exception {
@@ -284,6 +296,14 @@ class MisreadingTest {
                 .hasMessageContaining("limit");
     }
 
+    @Test
+    void butNotFromTheLastOfTwoSteps() throws Exception {
+        String after = TRAIT.replace("MODIFIER", "")
+                .replace("MORE", "")
+                .replace("(5);", "(3); self.limit_$eq(self.limit() + 2);");
+        refused("static class Dock {} Dock dock = new Dock();", after).hasMessageContaining("limit");
+    }
+
     /** Shows connect4/06, with what Kotlin makes of a default argument. */
     @Test
     void anAddedPropertyGetsItsDefaultArgument() throws Exception {
@@ -302,6 +322,58 @@ class MisreadingTest {
                 """;
         String before = "static class Settings { long id = 8; } Settings kept = new Settings();";
         assertThat(opened(before, after, "kept.id + kept.note + kept.retries")).isEqualTo("8none3");
+    }
+
+    private static final String VEHICLE = """
+            static class Vehicle {
+                int axles;
+                Vehicle(int axles) { this.axles = axles; }
+                Vehicle(int axles, int mask, kotlin.jvm.internal.DefaultConstructorMarker marker) {
+                    if ((mask & 2) != 0) { axles = 2; }
+                    this(axles);
+                }
+                void set(int axles) { this.axles = axles; }
+            }
+            static class Truck extends Vehicle { Truck() { super(0, 2, null); } }
+            Truck kept;
+            """;
+
+    private static final String BARE_VEHICLE =
+            "static class Vehicle {} static class Truck extends Vehicle {} Truck kept = new Truck();";
+
+    /** Shows connect5/02. */
+    @Test
+    void butOnlyIfItsSubclassTakesTheDefault() throws Exception {
+        assertThat(opened(BARE_VEHICLE, VEHICLE, "kept.axles")).isEqualTo("2");
+        for (String arguments : List.of("5", "5, 1, null")) {
+            refused(BARE_VEHICLE, VEHICLE.replace("0, 2, null", arguments))
+                    .hasMessageContainingAll("axles", "subclass");
+        }
+    }
+
+    /** Shows connect5/06. */
+    @Test
+    void aDefaultArgumentMayHaveLocalVariables() throws Exception {
+        String after = VEHICLE.replace("axles = 2;", "int[] both = {3, 4}; axles = both[1];");
+        assertThat(opened(BARE_VEHICLE, after, "kept.axles")).isEqualTo("4");
+    }
+
+    /** Shows connect5/08. Unlike javac, Scala calls a private method by {@code invokespecial}. */
+    @Test
+    void aTraitsInitialiserMayCallAPrivateMethod() throws Exception {
+        Path dir = compiled(TRAIT.replace("MODIFIER", "transient")
+                        .replace("MORE", "")
+                        .replace("(5)", "(self.five())")
+                        .replace("int limit();", "int limit(); private int five() { return 5; }")
+                + "public String toString() { return \"\" + dock.limit; }");
+        Path trait = dir.resolve("Body$Limited.class");
+        ClassTransform special = ClassTransform.transformingMethodBodies((code, element) -> code.with(
+                element instanceof InvokeInstruction call && call.name().equalsString("five")
+                        ? InvokeInstruction.of(Opcode.INVOKESPECIAL, call.method())
+                        : element));
+        Files.write(trait, ClassFile.of().transformClass(ClassFile.of().parse(trait), special));
+        Version version = version(dir);
+        assertThat(version.load(version.fresh())).hasToString("5");
     }
 
     /** What Scala 2 makes of lazy vals. Each is worked out as the value of {@code next}, which is then raised. */

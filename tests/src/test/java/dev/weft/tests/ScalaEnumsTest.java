@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.RefusedError;
+import dev.weft.objects.shared.Immutables;
 import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.NoSharedObjects;
 import dev.weft.tests.harness.Programs;
@@ -14,12 +15,15 @@ import dev.weft.values.graph.ConstantFinder;
 import dev.weft.values.graph.GraphCodec;
 import dev.weft.values.naming.AppClasses;
 import dev.weft.values.object.ObjectCodec;
+import dev.weft.values.object.Reachable;
 import dev.weft.values.registry.CodecRegistry;
 import dev.weft.wire.In;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -56,6 +60,7 @@ class ScalaEnumsTest {
                     final List<String> tags = new ArrayList<>();
                 }
                 public static class Status$ {
+                    public static final Status$ MODULE$ = new Status$();
                     static final List<Status> $values = new ArrayList<>();
                     CASES
                 }
@@ -172,6 +177,17 @@ class ScalaEnumsTest {
     void anEnumerationThatWasWrittenInFullOpensWithItsIdsUnchanged() throws Exception {
         assertThat(longer.read(first.older, "value")).isSameAs(longer.own("value"));
         assertThat(longer.read(first.older, "valueSet")).isEqualTo(longer.own("valueSet"));
+    }
+
+    /** Shows connect5/04 and connect5/07. What two objects claim as a part, nobody may change. */
+    @Test
+    void noneOfThemIsAPartOfItsHolder() throws Exception {
+        Object set = first.own("valueSet");
+        List<Object> parts = new ArrayList<>();
+        for (Object held : List.of(first.own("enumCase"), first.own("value"), set)) {
+            Reachable.walk(held, value -> !Immutables.isAtom(value) && parts.add(value));
+        }
+        assertThat(parts).containsExactly(set);
     }
 
     @Test

@@ -37,7 +37,8 @@ class UnnoticedEditsTest {
                 Files.createTempDirectory(folder, "v"),
                 "Value",
                 "import java.util.*; import java.util.function.*; public class Value { " + members + " }",
-                TestCluster.locationOf(ObjectHashSet.class));
+                TestCluster.locationOf(ObjectHashSet.class),
+                TestCluster.locationOf(kotlin.Metadata.class));
         ClassLoader loader = new URLClassLoader(
                 new URL[] {classes.toUri().toURL()}, getClass().getClassLoader());
         CodeHashes.declare(loader, members);
@@ -280,6 +281,38 @@ class UnnoticedEditsTest {
                 { tag.uses = 3; }
                 """;
         assertThat(read(members, members, "tag.uses", UnaryOperator.identity())).isIn("3", REFUSED);
+    }
+
+    private String kotlinObject(String held, String change) throws Exception {
+        String members = """
+                static class Status { final Set<Object> held = new LinkedHashSet<>(List.of(%s)); }
+                @kotlin.Metadata static final class Shipped extends Status {
+                    static final Shipped INSTANCE = new Shipped();
+                    private Shipped() {}
+                }
+                Status status = Shipped.INSTANCE;
+                { %s }
+                """.formatted(held, change);
+        return read(members, members, "(status == Shipped.INSTANCE) + status.held", UnaryOperator.identity());
+    }
+
+    /** Shows connect5/05. */
+    @Test
+    void aKotlinObjectWithACollectionStaysItself() throws Exception {
+        assertThat(kotlinObject("1, 2", "")).isEqualTo("true[1, 2]");
+    }
+
+    @Test
+    void andKeepsWhatWasWrittenToThat() throws Exception {
+        assertThat(kotlinObject("1, 2", "status.held.add(3);")).endsWith("[1, 2, 3]");
+        assertThat(kotlinObject("1, 2", "status.held.remove(1); status.held.add(1);"))
+                .endsWith("[2, 1]");
+    }
+
+    @Test
+    @KnownBug("connect5/05")
+    void aKotlinObjectStaysItselfWhateverItHolds() throws Exception {
+        assertThat(kotlinObject("new StringBuilder()", "")).isIn("true[]", REFUSED);
     }
 
     private String constant(String array) throws Exception {

@@ -4,6 +4,7 @@ import dev.weft.LogicalThread;
 import dev.weft.values.jdk.JdkTypes;
 import dev.weft.values.jdk.Loggers;
 import dev.weft.values.object.Reachable;
+import dev.weft.values.object.ScalaEnums;
 import dev.weft.values.reflect.Fields;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.VarHandle;
@@ -60,6 +61,7 @@ public final class Immutables {
         protected Boolean computeValue(Class<?> type) {
             return isJdkValue(type.getName())
                     || (Loggers.isLogger(type) && !Loggers.isCopied(type))
+                    || ScalaEnums.isPerProcess(type)
                     || CONSTANT_KINDS.stream().anyMatch(kind -> kind.isAssignableFrom(type));
         }
     };

@@ -156,6 +156,16 @@ public final class ConstructorAnalysis {
                 .toList();
     }
 
+    /** The constructors of the class that directly extends the field's own. None if the field is not inherited. */
+    List<MethodModel> ofSubclass(Field field) {
+        String parent = ClassFiles.internalName(field.getDeclaringClass());
+        return all().filter(method -> method.parent()
+                        .flatMap(ClassModel::superclass)
+                        .filter(entry -> entry.name().equalsString(parent))
+                        .isPresent())
+                .toList();
+    }
+
     /** Whether a subclass's constructor assigns it, or a method that a constructor calls. */
     public boolean assignElsewhere(Field field) {
         return Stream.concat(all().filter(method -> !isBeside(method, field)), runAtBirth())
@@ -507,6 +517,12 @@ public final class ConstructorAnalysis {
     private boolean assigns(MethodModel method, Field field) {
         return code(method).stream()
                 .anyMatch(element -> isOwn(element) && ClassFiles.assigns(element, field.getName()));
+    }
+
+    /** Whether this part of the method reads the field. A trait does that by a getter. */
+    public boolean reads(List<CodeElement> part, MethodModel method, Field field) {
+        return part.stream()
+                .anyMatch(element -> reads(isOfTrait(method) ? inlined(element, Opcode.GETFIELD) : element, field));
     }
 
     public boolean reads(CodeElement element, Field field) {

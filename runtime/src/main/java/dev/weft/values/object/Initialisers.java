@@ -18,6 +18,7 @@ import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.Label;
 import java.lang.classfile.MethodModel;
+import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
 import java.lang.classfile.instruction.BranchInstruction;
 import java.lang.classfile.instruction.IncrementInstruction;
@@ -32,6 +33,7 @@ import java.lang.classfile.instruction.StoreInstruction;
 import java.lang.classfile.instruction.TableSwitchInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDesc;
+import java.lang.constant.ConstantDescs;
 import java.lang.constant.DirectMethodHandleDesc;
 import java.lang.constant.MethodHandleDesc;
 import java.lang.constant.MethodTypeDesc;
@@ -246,7 +248,7 @@ final class Initialisers {
             List<CodeElement> statement = maybeTail(code.subList(0, end), field);
             boolean stands = statement != null
                     && isAlwaysRun(code, end - statement.size(), end)
-                    && statement.stream().noneMatch(element -> constructors.reads(element, field));
+                    && !constructors.reads(statement, method, field);
             if (method.methodTypeSymbol().parameterCount() == 0) {
                 return stands ? statement : null;
             }
@@ -310,7 +312,7 @@ final class Initialisers {
                     .build(
                             ClassDesc.of(owner.getName() + "$Initialiser"),
                             type -> type.withMethodBody("value", signature, ClassFile.ACC_STATIC, code -> {
-                                statement.forEach(element -> copy(element, code));
+                                statement.forEach(element -> copy(element, owner, code));
                                 code.storeLocal(result, 1)
                                         .pop()
                                         .loadLocal(result, 1)
@@ -322,14 +324,19 @@ final class Initialisers {
         }
     }
 
-    /** Scala 3 names a lambda's private body by a special handle, which only its own class may use. */
-    private static void copy(CodeElement element, CodeBuilder code) {
+    /** Other compilers reach a private method by a special call or handle, which only its own class may use. */
+    private static void copy(CodeElement element, Class<?> owner, CodeBuilder code) {
         if (element instanceof InvokeDynamicInstruction site) {
             code.invokedynamic(site.invokedynamic()
                     .asSymbol()
                     .withArgs(site.bootstrapArgs().stream()
                             .map(Initialisers::forNestmate)
                             .toArray(ConstantDesc[]::new)));
+        } else if (element instanceof InvokeInstruction call
+                && call.opcode() == Opcode.INVOKESPECIAL
+                && !call.name().equalsString(ConstantDescs.INIT_NAME)
+                && call.owner().matches(ClassDesc.of(owner.getName()))) {
+            code.invoke(call.isInterface() ? Opcode.INVOKEINTERFACE : Opcode.INVOKEVIRTUAL, call.method());
         } else {
             code.with(element);
         }

@@ -15,6 +15,7 @@ import dev.weft.values.jdk.Loggers;
 import dev.weft.values.reflect.Classes;
 import dev.weft.values.reflect.FieldSlot;
 import dev.weft.values.reflect.Fields;
+import dev.weft.values.reflect.KotlinObject;
 import dev.weft.values.reflect.RawMemory;
 import dev.weft.values.reflect.ResolvedType;
 import dev.weft.wire.In;
@@ -43,6 +44,7 @@ public final class ObjectCodec extends TypeCodec {
     private final boolean mayBeFixed;
     private final boolean isScalaEnum;
     private final boolean hasScalasNumbers;
+    private final @Nullable KotlinObject kotlinObject;
 
     private final boolean dropsFields;
 
@@ -79,6 +81,7 @@ public final class ObjectCodec extends TypeCodec {
         mayBeFixed = base == null && mayBeFixed(type, slots.values());
         isScalaEnum = ScalaEnums.includes(type);
         hasScalasNumbers = ScalaEnums.hasNumbers(type);
+        kotlinObject = base == null ? KotlinObject.maybeOf(type, slots.values()) : null;
         dropsFields = transients.any();
         isWoven = base == null
                 && slots.values().stream()
@@ -160,8 +163,8 @@ public final class ObjectCodec extends TypeCodec {
         boolean isBody = form == TypeLayout.Form.BODY;
         // Filling an object again would leave in its transient fields what was undone.
         boolean refillable = base == null && (isBody || !transients.any());
-        boolean resolves =
-                form == TypeLayout.Form.OBJECT && SerialHooks.of(type).resolves();
+        boolean resolves = form == TypeLayout.Form.OBJECT
+                && (SerialHooks.of(type).resolves() || (base == null && KotlinObject.maybeOf(type, slots) != null));
         boolean hooked = resolves || (form == TypeLayout.Form.OBJECT && transients.needHooks());
         return (immutable ? IMMUTABLE : 0)
                 | (refillable ? REFILLABLE : 0)
@@ -433,7 +436,9 @@ public final class ObjectCodec extends TypeCodec {
 
     @Override
     public Object resolve(Object copy) {
-        Object today = hasScalasNumbers ? ScalaEnums.maybeToday(copy) : null;
+        Object today = hasScalasNumbers
+                ? ScalaEnums.maybeToday(copy)
+                : kotlinObject == null ? null : kotlinObject.maybeSameAs(copy);
         if (today != null) {
             return today;
         }

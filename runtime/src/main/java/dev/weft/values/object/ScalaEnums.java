@@ -26,6 +26,26 @@ public final class ScalaEnums {
         return isCase(type) || descends(type, VALUE);
     }
 
+    /** Whether a load always gives this process's own instance, so that nothing inside one is an object's state. */
+    public static boolean isPerProcess(Class<?> type) {
+        if (!isCase(type)) {
+            return descends(type, VALUE) || descends(type, ENUMERATION);
+        }
+        // An enum inside a class has cases of its own for each instance.
+        Class<?> companion = maybeCompanion(type);
+        return companion != null
+                && Arrays.stream(companion.getDeclaredFields())
+                        .anyMatch(field -> field.getName().equals("MODULE$"));
+    }
+
+    private static @Nullable Class<?> maybeCompanion(Class<?> ofCase) {
+        try {
+            return Class.forName(ofCase.getSuperclass().getName() + "$", false, ofCase.getClassLoader());
+        } catch (ClassNotFoundException _) {
+            return null;
+        }
+    }
+
     /** Whether a copy of one of its objects needs {@link #maybeToday}. */
     static boolean hasNumbers(Class<?> type) {
         return isCase(type) || descends(type, ENUMERATION);
@@ -44,11 +64,7 @@ public final class ScalaEnums {
     public static @Nullable Class<?> maybeHome(Object value) {
         Class<?> type = value.getClass();
         if (isCase(type)) {
-            try {
-                return Class.forName(type.getSuperclass().getName() + "$", false, type.getClassLoader());
-            } catch (ClassNotFoundException _) {
-                return null;
-            }
+            return maybeCompanion(type);
         }
         return !descends(type, VALUE)
                 ? null

@@ -11,3 +11,4 @@ A model's test found it.
 - **Two gaps of the first fix,** which a second model's test reproduced (`recheck6/04`, `recheck6/05`). A reader left out a field that the monitor's holder had marked, for fear of saving half a hold, so the write went if that holder failed too.
   And a `synchronized` method marks no read of a plain value, so it took over nothing. Now a reader owes every such field, as the dead call would have, and a holder counts as having read them all.
   `alsoIfAHolderThatHasOnlyReadTheFieldFailsToo` and `alsoIfThatIsASynchronizedMethodWhichReadsAPlainValue` failed before that.
+- **Taking over was the wrong means.** It caused [core5/01](bug-readers-save-half-a-hold.md), [08](bug-counter-kept-apart-saves-half-a-hold.md) and [10](bug-failed-calls-future-refuses-a-hold.md). The writes now get a save of their own (`KeptWrites`).

@@ -71,6 +71,7 @@ import dev.weft.thread.resident.ShardWriter;
 import dev.weft.thread.resident.VersionSweep;
 import dev.weft.thread.save.ChangeWatcher;
 import dev.weft.thread.save.ContainerUpdates;
+import dev.weft.thread.save.KeptWrites;
 import dev.weft.thread.save.Restorer;
 import dev.weft.thread.save.Saves;
 import dev.weft.thread.save.UnlockedWrites;
@@ -155,7 +156,8 @@ final class Wiring implements Upcalls {
         updates = new ContainerUpdates(local, app, residents);
         Restorer restorer = new Restorer(local, app, residents, this::signal);
         saves = new Saves(local, app, causality, writer, loans, restorer);
-        UnlockedWrites unlocked = new UnlockedWrites(local, app, saves, restorer, meters);
+        KeptWrites kept = new KeptWrites(local, app, saves, restorer);
+        UnlockedWrites unlocked = new UnlockedWrites(local, app, saves, restorer, kept, meters);
         monitors = new Monitors(local, residents, causality, saves, unlocked, tokens, meters, this::isStuckIn);
 
         origin = new Origin(local, segments, residents, meters);
@@ -166,7 +168,7 @@ final class Wiring implements Upcalls {
         heartbeats = new Heartbeats(local, segments, residents, pauses, deadlines);
         interrupts = new Interrupts(local, segments, deadlines, meters::interrupted);
 
-        Rollbacks rollbacks = new Rollbacks(local, residents, monitors, restorer, origin);
+        Rollbacks rollbacks = new Rollbacks(local, residents, monitors, restorer, kept, origin);
         fencing = new Fencing(local, segments, interrupts, rollbacks, origin, loans);
         repairs = new Repairs(local, saveTracker, causality, residents, writer, loans, rollbacks);
         failovers = new Failovers(local, residents, loans, fencing);

@@ -316,6 +316,7 @@ public final class Hooks {
             Frame frame = CurrentThreads.frame();
             if (frame != null) {
                 Constructions.identityIn(frame).using(lock);
+                frame.useStamps();
             }
         }
         if (TaskSignals.any()) {

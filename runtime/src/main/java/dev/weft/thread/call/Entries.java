@@ -97,7 +97,7 @@ public final class Entries {
                 if (!monitors.hold(segment, resident)) {
                     return false;
                 }
-                stage = UnlockedWrites.mayHaveCalls(segment, resident) ? Stage.SAVE : Stage.FRAME;
+                stage = unlocked.mayHaveCalls(segment, resident) ? Stage.SAVE : Stage.FRAME;
             }
             if (stage == Stage.FRAME) {
                 if (!hasBody()) {

@@ -5,6 +5,7 @@ import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.lifecycle.Origin;
 import dev.weft.thread.monitor.Monitors;
 import dev.weft.thread.resident.ResidentObjects;
+import dev.weft.thread.save.KeptWrites;
 import dev.weft.thread.save.Restorer;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.ResidentObject;
@@ -32,17 +33,24 @@ public final class Rollbacks {
     private final ResidentObjects residents;
     final Monitors monitors;
     final Restorer restorer;
+    private final KeptWrites kept;
     private final Origin origin;
 
     private final Map<ThreadSegment, List<DirtyFields>> dirty = new HashMap<>();
     private final Map<ResidentObject, List<DirtyFields>> toUndo = new LinkedHashMap<>();
 
     public Rollbacks(
-            LocalMember local, ResidentObjects residents, Monitors monitors, Restorer restorer, Origin origin) {
+            LocalMember local,
+            ResidentObjects residents,
+            Monitors monitors,
+            Restorer restorer,
+            KeptWrites kept,
+            Origin origin) {
         this.local = local;
         this.residents = residents;
         this.monitors = monitors;
         this.restorer = restorer;
+        this.kept = kept;
         this.origin = origin;
     }
 
@@ -97,16 +105,9 @@ public final class Rollbacks {
             }
         };
         if (needsUndoing(resident, fields)) {
-            // No monitor kept living threads out of these fields, and putting it back would undo their writes too.
-            undo(resident, () -> fields & ~keptForLiving(resident, fields), () -> {}, _ -> forget.run());
+            startUndoer(resident, undoer -> kept.undoOrSave(undoer, resident, fields), _ -> forget.run());
         } else {
             forget.run();
-        }
-    }
-
-    private long keptForLiving(ResidentObject resident, long fields) {
-        try (var _ = local.loop.lock()) {
-            return restorer.deadWrites.handToReaders(resident, fields) | resident.frames.marksOfLiving();
         }
     }
 
@@ -142,9 +143,14 @@ public final class Rollbacks {
      * ever.
      */
     ThreadSegment undo(ResidentObject resident, LongSupplier fields, Runnable first, Consumer<ThreadSegment> last) {
+        return startUndoer(resident, undoer -> restorer.rollBack(undoer, resident, fields, first), last);
+    }
+
+    private ThreadSegment startUndoer(
+            ResidentObject resident, Consumer<ThreadSegment> work, Consumer<ThreadSegment> last) {
         return origin.startInternal(undoer -> {
             try {
-                restorer.rollBack(undoer, resident, fields, first);
+                work.accept(undoer);
                 undoer.await(() -> {
                     last.accept(undoer);
                     return true;

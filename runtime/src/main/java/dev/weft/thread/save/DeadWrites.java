@@ -10,10 +10,26 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * What dead calls may have written without the monitor, from their deaths until that is undone. They cannot save, yet their
- * private locks pass on at once. So a living frame that may have seen such a write takes it over, and it stays. Guarded by
- * the loop lock.
+ * private locks pass on at once. So a write that a living frame may have seen that way is saved; see {@link KeptWrites}. With
+ * no such lock, a reader was never sure that a write was saved. Guarded by the loop lock.
  */
 public final class DeadWrites {
+    /**
+     * Marks, so the fields need not have changed.
+     *
+     * @param unread those that were assigned without being read
+     */
+    record Marks(long fields, long unread) {
+        static final Marks NONE = new Marks(0, 0);
+
+        /** A hold's writes go with that hold. */
+        Marks with(Frame dead) {
+            return dead.isInHold() || dead.isUndone() || dead.isInDeletedBody()
+                    ? this
+                    : new Marks(fields | dead.touched() | dead.saving(), unread | (dead.written & ~dead.read));
+        }
+    }
+
     private static final class InObject {
         /** The dead frames that are still there. */
         final Set<Frame> frames = new HashSet<>();
@@ -22,7 +38,10 @@ public final class DeadWrites {
         int pending;
 
         /** The marks of those that have left. */
-        long left;
+        Marks left = Marks.NONE;
+
+        /** Whether one of them, or a reader, may have had a private lock. */
+        boolean hasLocks;
     }
 
     private final Map<ResidentObject, InObject> byObject = new ConcurrentHashMap<>();
@@ -34,7 +53,10 @@ public final class DeadWrites {
 
     public void died(ThreadSegment segment) {
         for (Frame frame = segment.frame(); frame != null; frame = frame.outer) {
-            in(frame.resident).frames.add(frame);
+            InObject known = in(frame.resident);
+            known.frames.add(frame);
+            known.hasLocks |= frame.mayUsePrivateLocks();
+            frame.resident.frames.died(frame);
         }
     }
 
@@ -42,7 +64,8 @@ public final class DeadWrites {
     public void leftDirty(Frame frame) {
         InObject known = in(frame.resident);
         known.pending++;
-        known.left |= writesOf(frame);
+        known.hasLocks |= frame.mayUsePrivateLocks();
+        known.left = known.left.with(frame);
     }
 
     /** The dead frame leaves its object. */
@@ -51,52 +74,49 @@ public final class DeadWrites {
         forgetIfOver(frame.resident);
     }
 
-    /** One frame's marks are undone, or taken over. */
+    /** One frame's marks are undone, or saved. */
     public void settled(ResidentObject resident) {
         in(resident).pending--;
         forgetIfOver(resident);
     }
 
-    /** The fields are about to be undone. Returns those that must stay, since living frames have now taken them over. */
-    public long handToReaders(ResidentObject resident, long fields) {
-        long written = in(resident).left & fields;
-        boolean seen = false;
-        for (Frame frame : resident.frames.all()) {
-            seen |= takeOver(frame, written);
-        }
-        return seen ? written : 0;
-    }
-
-    /** Comes before the frame's own thread may tell of what it has read. Returns whether it has taken anything over. */
-    boolean handTo(Frame reader) {
+    /** The marks of all dead calls in the frame's object, if it may have seen one of those fields by way of a private lock. */
+    Marks seenBy(Frame reader) {
         InObject known = byObject.get(reader.resident);
-        if (known == null) {
-            return false;
+        if (known != null) {
+            known.hasLocks |= reader.mayUsePrivateLocks();
         }
-        long written = known.left;
-        for (Frame frame : reader.resident.frames.unsettled()) {
-            written |= frame.isDead() ? writesOf(frame) : 0;
-        }
-        return takeOver(reader, written);
+        Marks marks = passedOn(reader.resident);
+        return (looks(reader) & marks.fields) != 0 ? marks : Marks.NONE;
     }
 
-    /** A hold's writes go with that hold. */
-    private static long writesOf(Frame dead) {
-        return dead.isInHold() || dead.isUndone() || dead.isInDeletedBody() ? 0 : dead.touched() | dead.saving();
+    /** The same, for any frame there. */
+    Marks seenByAny(ResidentObject resident) {
+        Marks marks = passedOn(resident);
+        return marks.fields != 0 && resident.frames.all().stream().anyMatch(frame -> (looks(frame) & marks.fields) != 0)
+                ? marks
+                : Marks.NONE;
+    }
+
+    /** The same, whether they have been seen or not. */
+    Marks passedOn(ResidentObject resident) {
+        InObject known = byObject.get(resident);
+        if (known == null || !known.hasLocks) {
+            return Marks.NONE;
+        }
+        Marks marks = known.left;
+        for (Frame frame : resident.frames.unsettled()) {
+            marks = frame.isDead() ? marks.with(frame) : marks;
+        }
+        return marks;
     }
 
     /** A method that has the monitor marks no read of a plain value, so it may have seen any. */
-    private static boolean takeOver(Frame reader, long written) {
-        long seen = reader.isInHold() ? Frame.ALL_FIELDS : reader.touched() | reader.glanced | reader.read;
-        if ((seen & written) == 0 || reader.isDead() || reader.isUndone() || reader.isInDeletedBody()) {
-            return false;
+    private static long looks(Frame reader) {
+        if (reader.isDead() || reader.isUndone() || reader.isInDeletedBody()) {
+            return 0;
         }
-        if (reader.isInHold()) {
-            reader.resident.addToHold(written);
-        } else {
-            reader.owe(written);
-        }
-        return true;
+        return reader.isInHold() ? Frame.ALL_FIELDS : reader.touched() | reader.glanced | reader.read;
     }
 
     private InObject in(ResidentObject resident) {

@@ -29,13 +29,16 @@ public final class UnlockedWrites {
     private final Application app;
     private final Saves saves;
     private final Restorer restorer;
+    private final KeptWrites kept;
     private final Meters meters;
 
-    public UnlockedWrites(LocalMember local, Application app, Saves saves, Restorer restorer, Meters meters) {
+    public UnlockedWrites(
+            LocalMember local, Application app, Saves saves, Restorer restorer, KeptWrites kept, Meters meters) {
         this.local = local;
         this.app = app;
         this.saves = saves;
         this.restorer = restorer;
+        this.kept = kept;
         this.meters = meters;
     }
 
@@ -65,11 +68,13 @@ public final class UnlockedWrites {
                 // Whoever made the state unsavable may put it right, or else is refused. The calls stay unwatched.
             }
         }
+        kept.saveBeforeHold(holder, resident);
     }
 
-    public static boolean mayHaveCalls(ThreadSegment holder, ResidentObject resident) {
+    public boolean mayHaveCalls(ThreadSegment holder, ResidentObject resident) {
         ThreadSegment first = resident.frames.active();
         return resident.frames.unsavedFrames() > 0
+                || restorer.deadWrites.mayBeIn(resident)
                 || (first != null && (first != holder || holder.nextActive() != null));
     }
 
@@ -150,19 +155,8 @@ public final class UnlockedWrites {
     public void calling(ThreadSegment segment) {
         Frame frame = segment.frame();
         if (frame != null && !frame.isPaused()) {
-            if (takeOverDeadWrites(frame)) {
-                checkpoint(segment);
-            }
+            kept.saveIfSeenBy(frame);
             pause(frame);
-        }
-    }
-
-    private boolean takeOverDeadWrites(Frame frame) {
-        if (!restorer.deadWrites.mayBeIn(frame.resident) || !frame.resident.maySave(frame)) {
-            return false;
-        }
-        try (var _ = local.loop.lock()) {
-            return restorer.deadWrites.handTo(frame);
         }
     }
 
@@ -212,7 +206,7 @@ public final class UnlockedWrites {
     public void checkpoint(ThreadSegment segment) {
         Frame frame = segment.frame();
         if (frame != null) {
-            takeOverDeadWrites(frame);
+            kept.saveIfSeenBy(frame);
         }
         if (frame != null && !ContainerUpdates.isMidway(frame) && !frame.isInHold() && !leavesSaveToCaller(frame)) {
             save(frame);
@@ -226,7 +220,7 @@ public final class UnlockedWrites {
     }
 
     public void returning(Frame frame) {
-        takeOverDeadWrites(frame);
+        kept.saveIfSeenBy(frame);
         if (frame.hasForked()) {
             try (var _ = local.loop.lock()) {
                 frame.refuseSteps();
@@ -425,8 +419,15 @@ public final class UnlockedWrites {
                 return false;
             }
             cover(resident, List.of(frame));
-            changes.stopWatchingHolderIfAlone(frame);
+            stopWatchingHolder(changes);
             return true;
+        }
+
+        /** A dead call's changes must be told from the holder's, also once it has left. */
+        private void stopWatchingHolder(UnsavedChanges changes) {
+            if (!restorer.deadWrites.mayBeIn(frame.resident)) {
+                changes.stopWatchingHolderIfAlone(frame);
+            }
         }
 
         /** What the call has assigned, if that is all that it did and saving it needs no look at the live state. */
@@ -462,7 +463,7 @@ public final class UnlockedWrites {
             UnsavedChanges.Unsaved own = changes.withNeighbours(changes.of(frame));
             byte[] state = encodeOwn(saver, resident, changes, own, own.all() == 0 ? 0 : changes.byHolder());
             if (frame.segment == saver) {
-                changes.stopWatchingHolderIfAlone(frame);
+                stopWatchingHolder(changes);
             }
             return state;
         }

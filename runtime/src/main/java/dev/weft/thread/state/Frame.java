@@ -179,6 +179,11 @@ public final class Frame {
     /** Writes in its object have been undone since it last asked for a private lock. */
     private volatile boolean mayHaveReadUndone;
 
+    private boolean usesStamps;
+
+    /** Written under the lock, by whoever fails its thread. */
+    private volatile boolean diedWithLock;
+
     // What it counts, and where it is
 
     /**
@@ -488,6 +493,24 @@ public final class Frame {
         return hasReadAField || keepsPart || (touched() | aliased | glanced | read) != 0;
     }
 
+    /** A lock shows only once some frame has left it. A semaphore may serve as one. */
+    public boolean mayUsePrivateLocks() {
+        return resident.usesPrivateLocks || permits != null || usesStamps;
+    }
+
+    public void useStamps() {
+        usesStamps = true;
+    }
+
+    /** A {@code StampedLock} has no owner, so nothing counts who holds it. */
+    public boolean mayHaveLockSinceDeath() {
+        return diedWithLock && (usesStamps || segment.locks.held() > 0);
+    }
+
+    void noteDeath() {
+        diedWithLock = usesStamps || segment.locks.held() > 0;
+    }
+
     /** Its code is about to take a private lock, and will read under that what it may wait for. */
     public void locksPrivately() {
         if (mayHaveReadUndone) {
@@ -592,6 +615,12 @@ public final class Frame {
 
     /** For the frame's own thread. */
     public void markSaved() {
+        LaterWrites later = resident == null ? null : resident.frames.laterWrites();
+        if (later != null) {
+            try (var _ = segment.loop().lock()) {
+                later.note(this);
+            }
+        }
         aliased |= reached;
         written = 0;
         reached = 0;

@@ -1,0 +1,320 @@
+package dev.weft.tests;
+
+import static dev.weft.tests.harness.Promises.EVENTUALLY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weft.Shared;
+import dev.weft.Weft;
+import dev.weft.tests.harness.Box;
+import dev.weft.tests.harness.KnownBug;
+import dev.weft.tests.harness.OnCluster;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.Phaser;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.locks.StampedLock;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** What a failed call without the monitor does to the writes of the threads that go on in its object. */
+@OnCluster(nodes = 1)
+class FailedCallsWritesTest {
+    /** A place at which a call stays, outside all saved state. */
+    record Stop(String name) {
+        private static final Map<String, Phaser> REACHED = new ConcurrentHashMap<>();
+        private static final Set<String> PASSED = ConcurrentHashMap.newKeySet();
+
+        Stop() {
+            this(UUID.randomUUID().toString());
+        }
+
+        Phaser reach() {
+            return REACHED.computeIfAbsent(name, _ -> new Phaser(1));
+        }
+
+        void stay() throws InterruptedException {
+            reach().awaitAdvanceInterruptibly(0);
+        }
+
+        /** Returns once the work has come here. */
+        Victim start(Box.Code<?> work) throws Exception {
+            Victim victim = Victim.start(work);
+            String key = name;
+            until(() -> REACHED.containsKey(key));
+            return victim;
+        }
+
+        void open() throws Exception {
+            String key = name;
+            Box.fresh().call(() -> new Stop(key).reach().arrive());
+        }
+
+        void awaitPassing() throws Exception {
+            String key = name;
+            until(() -> PASSED.contains(key));
+        }
+
+        private static void until(Box.Code<Boolean> onNode) throws Exception {
+            Box box = Box.fresh();
+            while (!box.call(onNode)) {
+                Thread.sleep(10);
+            }
+        }
+    }
+
+    private static <T> T fresh(Class<T> type) {
+        return Weft.get(type, UUID.randomUUID().toString());
+    }
+
+    private static void fail(Victim victim) throws InterruptedException {
+        victim.kill();
+        victim.awaitFailure();
+        Thread.sleep(300); // the grace is over, and an undoing would have come by now
+    }
+
+    enum Store {
+        FIELD,
+        MAP,
+        FIELD_UNDER_A_LOCK,
+        MAP_UNDER_A_LOCK,
+        CLEANING_UP
+    }
+
+    @Shared
+    static class Lane {
+        private final ReentrantLock lock = new ReentrantLock();
+        private final StampedLock stamps = new StampedLock();
+        private final Semaphore permits = new Semaphore(1);
+        private final Map<String, String> rates = new ConcurrentHashMap<>();
+        private String rate = "none";
+
+        int refresh(Store store, Stop library) {
+            boolean locks = store == Store.FIELD_UNDER_A_LOCK || store == Store.MAP_UNDER_A_LOCK;
+            try {
+                if (store == Store.CLEANING_UP) {
+                    cleanUpAfter(library);
+                } else if (locks) {
+                    lock.lock();
+                    try {
+                        fetch(store == Store.MAP_UNDER_A_LOCK, library);
+                    } finally {
+                        lock.unlock();
+                    }
+                } else {
+                    fetch(store == Store.MAP, library);
+                }
+                return 0;
+            } finally {
+                Stop.PASSED.add(library.name());
+            }
+        }
+
+        private void fetch(boolean intoMap, Stop library) {
+            try {
+                library.reach().awaitAdvance(0);
+            } finally {
+                if (intoMap) {
+                    rates.put("rate", "stale");
+                } else {
+                    rate = "stale";
+                }
+            }
+        }
+
+        private void cleanUpAfter(Stop library) {
+            permits.acquireUninterruptibly();
+            long stamp = stamps.writeLock();
+            try {
+                library.reach().awaitAdvance(0);
+            } finally {
+                rates.remove("pending");
+                stamps.unlockWrite(stamp);
+                permits.release();
+            }
+        }
+
+        synchronized void set(String value) {
+            rate = value;
+            rates.put("rate", value);
+        }
+
+        String watch(Stop stop) throws InterruptedException {
+            String before = show();
+            stop.stay();
+            return before + ", " + show();
+        }
+
+        String show() {
+            return rate + " " + rates.get("rate");
+        }
+
+        boolean isFree() {
+            return !lock.isLocked() && !stamps.isWriteLocked() && permits.availablePermits() == 1;
+        }
+    }
+
+    /** core5/07 */
+    @Test
+    void aLateStoreOverwritesNoWriteThatFollowsFromTheError() throws Exception {
+        storeLate(Store.FIELD);
+    }
+
+    @Test
+    void norDoesALateChangeOfACollection() throws Exception {
+        storeLate(Store.MAP);
+    }
+
+    @Test
+    void norALateStoreUnderAPrivateLock() throws Exception {
+        storeLate(Store.FIELD_UNDER_A_LOCK);
+    }
+
+    @Test
+    void aLateHandlerStillGivesBackItsStampAndItsPermit() throws Exception {
+        storeLate(Store.CLEANING_UP);
+    }
+
+    private static void storeLate(Store store) throws Exception {
+        Lane lane = fresh(Lane.class);
+        Stop library = new Stop();
+        fail(library.start(() -> lane.refresh(store, library)));
+        lane.set("manual");
+        Stop reading = new Stop();
+        Victim reader = reading.start(() -> lane.watch(reading));
+        library.open();
+        library.awaitPassing();
+        reading.open();
+        assertThat(reader.thread().join(EVENTUALLY)).isEqualTo("manual manual, manual manual");
+        assertThat(lane.show()).isEqualTo("manual manual");
+        assertThat(lane.isFree()).isTrue();
+    }
+
+    @Test
+    @KnownBug(value = "core5/07", racy = true)
+    void norIfItChangesACollectionUnderALockThatTheWriterDoesNotTake() throws Exception {
+        storeLate(Store.MAP_UNDER_A_LOCK);
+    }
+
+    @Shared
+    static class Bank {
+        private final Object monitor = new Object();
+        private final Map<String, Integer> balances = new TreeMap<>(Map.of("a", 100, "b", 0));
+        private int views;
+        private volatile @Nullable Future<?> job;
+
+        void usePrivateLock() {
+            synchronized (monitor) {
+                views++;
+            }
+        }
+
+        synchronized int transfer(Stop midway) throws InterruptedException {
+            balances.merge("a", -100, Integer::sum);
+            midway.stay();
+            return balances.merge("b", 100, Integer::sum);
+        }
+
+        int total(Stop stop) throws InterruptedException {
+            int sum = 0;
+            for (int each : balances.values()) {
+                sum += each;
+            }
+            stop.stay();
+            return sum;
+        }
+
+        int view(Stop stop) throws InterruptedException {
+            views++;
+            stop.stay();
+            return views;
+        }
+
+        int work(Stop stop) throws InterruptedException {
+            job = new CompletableFuture<>();
+            stop.stay();
+            job = null;
+            return 0;
+        }
+
+        boolean isBusy() {
+            return job != null;
+        }
+
+        synchronized String show() {
+            return balances.toString();
+        }
+    }
+
+    private static Bank bankWithPrivateLock() {
+        Bank bank = fresh(Bank.class);
+        bank.usePrivateLock();
+        return bank;
+    }
+
+    /** core5/01 */
+    @Test
+    void aFailedReaderMakesNoOtherSaveHalfOfAHold() throws Exception {
+        failAReader(fresh(Bank.class));
+        failAReader(bankWithPrivateLock());
+    }
+
+    private static void failAReader(Bank bank) throws Exception {
+        Stop midway = new Stop();
+        Stop first = new Stop();
+        Stop second = new Stop();
+        Victim holder = midway.start(() -> bank.transfer(midway));
+        Victim failing = first.start(() -> bank.total(first));
+        Victim reader = second.start(() -> bank.total(second));
+        fail(failing);
+        second.open();
+        reader.thread().join(EVENTUALLY);
+        fail(holder);
+        assertThat(bank.show()).isEqualTo("{a=100, b=0}");
+    }
+
+    /** core5/08 */
+    @Test
+    void norDoesACounterThatIsKeptApart() throws Exception {
+        failAViewer(fresh(Bank.class));
+        failAViewer(bankWithPrivateLock());
+    }
+
+    private static void failAViewer(Bank bank) throws Exception {
+        Stop midway = new Stop();
+        Stop viewing = new Stop();
+        Victim holder = midway.start(() -> bank.transfer(midway));
+        fail(viewing.start(() -> bank.view(viewing)));
+        viewing.open();
+        int views = bank.view(viewing);
+        fail(holder);
+        assertThat(bank.show()).isEqualTo("{a=100, b=0}");
+        assertThat(bank.view(viewing)).isEqualTo(views + 1);
+    }
+
+    /** core5/10 */
+    @Test
+    void whatItLeavesUnsavableIsUndoneAndRefusesNoHolder() throws Exception {
+        failAWorker(fresh(Bank.class));
+        failAWorker(bankWithPrivateLock());
+    }
+
+    private static void failAWorker(Bank bank) throws Exception {
+        Stop midway = new Stop();
+        Stop working = new Stop();
+        Victim holder = midway.start(() -> bank.transfer(midway));
+        fail(working.start(() -> bank.work(working)));
+        long deadline = System.nanoTime() + EVENTUALLY.toNanos();
+        while (bank.isBusy() && System.nanoTime() - deadline < 0) {
+            Thread.sleep(10);
+        }
+        midway.open();
+        assertThat(holder.thread().join(EVENTUALLY)).isEqualTo(100);
+        assertThat(bank.show()).isEqualTo("{a=0, b=100}");
+    }
+}

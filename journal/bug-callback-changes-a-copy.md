@@ -25,6 +25,7 @@ object is a remote one, with copies both ways. The source shows no such call, an
 
 **Open,** under the name `connect4/01`. A lambda that uses a field still has copies: if it changes its argument and also keeps or returns it, the caller's original stays as it was. An element that it picks from its argument comes back as a copy.
 The owner cannot tell these from a caller that has handed the value over, which must go on working. A method reference such as `items::add` captures a copy, as the docs say.
+Later finds have their own entries: [`this::method`](bug-method-reference-changes-a-copy.md), and [a getter's helper](bug-reading-callback-refused.md).
 
 **Tests.** The scenario `CallingBack`, with ten ways that are refused and twelve that must work, and five programs of the differential suite's `Copies`. The first nine refusals failed without the fix.
 

@@ -237,6 +237,14 @@ public final class Copies {
 
     static final class Booking {
         String note = "new";
+        private final List<String> words = new ArrayList<>();
+
+        List<String> words() {
+            if (words.isEmpty()) {
+                words.addAll(List.of(note.split(" ", -1)));
+            }
+            return words;
+        }
 
         @Override
         public String toString() {
@@ -251,6 +259,10 @@ public final class Copies {
         synchronized String each(Consumer<Booking> action) {
             bookings.forEach(action);
             return bookings.toString();
+        }
+
+        void publish(Consumer<List<String>> listener) {
+            listener.accept(new ArrayList<>(List.of("b", "a")));
         }
 
         synchronized String adopt(Supplier<Booking> source) {
@@ -302,6 +314,28 @@ public final class Copies {
             });
         }
 
+        private void sign(Booking booking) {
+            booking.note = name;
+        }
+
+        synchronized String claimByReference(Dock dock) {
+            return dock.each(this::sign);
+        }
+
+        private void hear(List<String> news) {
+            news.sort(null);
+            name += news;
+        }
+
+        synchronized String listen(Dock dock) {
+            dock.publish(this::hear);
+            return name;
+        }
+
+        synchronized String read(Dock dock) {
+            return dock.each(booking -> name += booking.words()) + name;
+        }
+
         synchronized boolean pick(Dock dock) {
             return dock.remove(all -> all.get(bookings.size() - 1));
         }
@@ -337,5 +371,19 @@ public final class Copies {
     @KnownBug("connect4/01")
     public static Object aLambdaThatUsesAFieldPicksFromItsParameter(Run run) {
         return run.fresh(Carrier.class, 0).pick(run.fresh(Dock.class, 1));
+    }
+
+    @KnownBug("connect5/09")
+    public static Object aReferenceToAnOwnMethodChangesItsParameter(Run run) {
+        return run.fresh(Carrier.class, 0).claimByReference(run.fresh(Dock.class, 1));
+    }
+
+    public static Object aReferenceToAnOwnMethodMaySortWhatWasHandedOver(Run run) {
+        return run.fresh(Carrier.class, 0).listen(run.fresh(Dock.class, 1));
+    }
+
+    @KnownBug("connect5/10")
+    public static Object aLambdaUsesAGetterThatFillsAList(Run run) {
+        return run.fresh(Carrier.class, 0).read(run.fresh(Dock.class, 1));
     }
 }

@@ -1,0 +1,19 @@
+# A callback that only read was refused
+
+**Find:** `connect5/10`, by a model's test. It came with [the guard on a callback's copies](bug-callback-changes-a-copy.md).
+
+**How it showed.** `dock.count(booking -> booking.carrier().equals(name))` was refused if `carrier()` filled its field through `void ensureParsed()`. Nothing was lost.
+
+**Cause.** The guard spares a getter's store into its own object, but `OwnCall.isInGetterOf` looked only at the method that made the store.
+
+**Fix.** It looks for a getter among all the innermost frames that belong to the copy's class, and skips the JDK's frames between them. The find proposed to judge only the outermost.
+That would refuse `matches(String)` where it calls a lazy getter, which worked.
+
+**Cost.** A command that looks like a getter, such as `boolean cancel()`, now also passes when a helper makes its store. That change is lost with the copy, as it was before the guard. `connect4/01` lists the case.
+
+**Open,** as `connect5/10`. Three readers are still refused on a cluster: a getter that fills a collection which the copy already had, a method with parameters that fills a field,
+and a `get` on a `LinkedHashMap` in order of use. I did not try to spare them. To the barrier the first two are the same as `poll()` and `add(x)`, and the third does change the state.
+Sparing them would turn refusals into lost writes.
+
+**Tests.** `CallingBack.aGetterMayKeepItsResultThroughAHelper` failed without the fix. Two more of its ways check that a setter's helper is still refused.
+`Copies.aLambdaUsesAGetterThatFillsAList` is expected to fail.

@@ -16,4 +16,4 @@ unless the thread is dead and an object that it is in is discarded. In an object
 
 **Cost.** Two turns of the loop lock for each such wait that blocks, and for each `acquireUninterruptibly` of a fair semaphore.
 
-**Left.** The same waits in unwoven code, by reflection, or on a subclass of the application's are library code, and keep the object out of service until they end.
+**Left.** The same waits in unwoven code or by reflection are library code, and keep the object out of service until they end. Most of those on a subclass [were fixed later](bug-subclass-waiter-keeps-its-object-out-of-service.md).

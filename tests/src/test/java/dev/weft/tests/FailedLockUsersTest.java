@@ -24,8 +24,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -34,6 +36,7 @@ import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -99,6 +102,22 @@ class FailedLockUsersTest {
         NOT_AT_ALL
     }
 
+    enum Ready {
+        THREAD,
+        VIRTUAL_THREAD,
+        FUTURE,
+        THREAD_OF_A_FACTORY,
+        ONE_OBJECT,
+        FOR_AN_OWN_EXECUTOR
+    }
+
+    record Job(Runnable work) implements Runnable {
+        @Override
+        public void run() {
+            work.run();
+        }
+    }
+
     @Shared
     static class Cranes {
         private final Semaphore cranes = new Semaphore(2);
@@ -125,6 +144,30 @@ class FailedLockUsersTest {
                     default -> POOL.execute(() -> work(gate, false));
                 }
             }
+        }
+
+        /** Takes both permits only after it has made their tasks, and then waits for a third. */
+        boolean liftWithReadyTasks(Ready kind, Box gate) throws InterruptedException {
+            Supplier<Runnable> make = () -> switch (kind) {
+                case THREAD -> new Thread(() -> work(gate, true));
+                case VIRTUAL_THREAD -> Thread.ofVirtual().unstarted(() -> work(gate, true));
+                case FUTURE -> new FutureTask<>(() -> work(gate, true), 0);
+                case THREAD_OF_A_FACTORY -> Executors.defaultThreadFactory().newThread(() -> work(gate, true));
+                case ONE_OBJECT -> new Job(() -> work(gate, false));
+                case FOR_AN_OWN_EXECUTOR -> () -> work(gate, false);
+            };
+            Executor executor = kind == Ready.FOR_AN_OWN_EXECUTOR ? task -> POOL.execute(new Job(task)) : POOL;
+            Runnable first = make.get();
+            for (Runnable task : List.of(first, kind == Ready.ONE_OBJECT ? first : make.get())) {
+                cranes.acquire();
+                if (task instanceof Thread thread) {
+                    thread.start();
+                } else {
+                    executor.execute(task);
+                }
+            }
+            cranes.acquire();
+            return true;
         }
 
         /** Each box is for a worker that is running already. */
@@ -168,21 +211,58 @@ class FailedLockUsersTest {
         for (Handover way : Handover.values()) {
             Cranes cranes = fresh(Cranes.class);
             Box gate = Box.fresh();
-            Victim caller = Victim.start(() -> cranes.lift(way, gate));
-            until(cranes::hasWaiter);
-            caller.kill();
-            caller.awaitFailure();
-            until(() -> !cranes.hasWaiter());
-            for (int i = 0; i < 5; i++, Thread.sleep(20)) {
-                assertThat(cranes.free()).as("%s, while the tasks run", way).isZero();
-            }
-            gate.add(1);
-            gate.awaitCount(3);
-            until(() -> cranes.free() >= 2);
-            for (int i = 0; i < 5; i++, Thread.sleep(20)) {
-                assertThat(cranes.free()).as("%s", way).isEqualTo(2);
-            }
+            assertBothComeBackOnce(way, cranes, gate, Victim.start(() -> cranes.lift(way, gate)));
         }
+    }
+
+    private static void assertBothComeBackOnce(Enum<?> way, Cranes cranes, Box gate, Victim caller)
+            throws InterruptedException {
+        until(cranes::hasWaiter);
+        caller.kill();
+        caller.awaitFailure();
+        until(() -> !cranes.hasWaiter());
+        for (int i = 0; i < 5; i++, Thread.sleep(20)) {
+            assertThat(cranes.free()).as("%s, while the tasks run", way).isZero();
+        }
+        gate.add(1);
+        gate.awaitCount(3);
+        long deadline = System.nanoTime() + FAILURE_LIMIT.toNanos();
+        until(() -> cranes.free() >= 2 || System.nanoTime() - deadline > 0);
+        for (int i = 0; i < 5; i++, Thread.sleep(20)) {
+            assertThat(cranes.free()).as("%s", way).isEqualTo(2);
+        }
+    }
+
+    private static void assertBothComeBackOnce(Ready kind) throws InterruptedException {
+        Cranes cranes = fresh(Cranes.class);
+        Box gate = Box.fresh();
+        assertBothComeBackOnce(kind, cranes, gate, Victim.start(() -> cranes.liftWithReadyTasks(kind, gate)));
+    }
+
+    /** core5/04 */
+    @Test
+    void alsoIfItMadeItsTasksBeforeItTookThePermits() throws Exception {
+        assertBothComeBackOnce(Ready.THREAD);
+        assertBothComeBackOnce(Ready.VIRTUAL_THREAD);
+        assertBothComeBackOnce(Ready.FUTURE);
+    }
+
+    @Test
+    @KnownBug(value = "core4/01", racy = true)
+    void alsoIfAFactoryOfTheJdksMadeTheirThreads() throws Exception {
+        assertBothComeBackOnce(Ready.THREAD_OF_A_FACTORY);
+    }
+
+    /** core5/06 */
+    @Test
+    void alsoIfItsTasksAreOneObject() throws Exception {
+        assertBothComeBackOnce(Ready.ONE_OBJECT);
+    }
+
+    @Test
+    @KnownBug(value = "core4/04", racy = true)
+    void alsoIfItGaveThemToAnExecutorOfItsOwn() throws Exception {
+        assertBothComeBackOnce(Ready.FOR_AN_OWN_EXECUTOR);
     }
 
     @Test

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
@@ -376,6 +377,128 @@ class MidwayTest {
         List<LogicalThread<Integer>> callers = List.of(Weft.start(booth::charge), Weft.start(booth::charge));
         for (LogicalThread<Integer> caller : callers) {
             assertThat(caller.join(EVENTUALLY)).isEqualTo(2);
+        }
+    }
+
+    /** Its initialiser reaches outside, and so waits for the saves that its thread has seen. */
+    @SuppressWarnings("UnusedVariable")
+    private static Object useAClass(int which) {
+        return switch (which) {
+            case 0 ->
+                new Object() {
+                    static final Object OWN = new ThreadLocal<>();
+                };
+            case 1 ->
+                new Object() {
+                    static final Object OWN = new ThreadLocal<>();
+                };
+            case 2 ->
+                new Object() {
+                    static final Object OWN = new ThreadLocal<>();
+                };
+            case 3 ->
+                new Object() {
+                    static final Object OWN = new ThreadLocal<>();
+                };
+            case 4 ->
+                new Object() {
+                    static final Object OWN = new ThreadLocal<>();
+                };
+            case 5 ->
+                new Object() {
+                    static final Object OWN = new ThreadLocal<>();
+                };
+            case 6 ->
+                new Object() {
+                    static final Object OWN = new ThreadLocal<>();
+                };
+            case 7 ->
+                new Object() {
+                    static final Object OWN = new ThreadLocal<>();
+                };
+            case 8 ->
+                new Object() {
+                    static final Object OWN = new ThreadLocal<>();
+                };
+            case 9 ->
+                new Object() {
+                    static final Object OWN = new ThreadLocal<>();
+                };
+            case 10 ->
+                new Object() {
+                    static final Object OWN = new ThreadLocal<>();
+                };
+            case 11 ->
+                new Object() {
+                    static final Object OWN = new ThreadLocal<>();
+                };
+            case 12 ->
+                new Object() {
+                    static final Object OWN = new ThreadLocal<>();
+                };
+            case 13 ->
+                new Object() {
+                    static final Object OWN = new ThreadLocal<>();
+                };
+            case 14 ->
+                new Object() {
+                    static final Object OWN = new ThreadLocal<>();
+                };
+            case 15 ->
+                new Object() {
+                    static final Object OWN = new ThreadLocal<>();
+                };
+            case 16 ->
+                new Object() {
+                    static final Object OWN = new ThreadLocal<>();
+                };
+            case 17 ->
+                new Object() {
+                    static final Object OWN = new ThreadLocal<>();
+                };
+            case 18 ->
+                new Object() {
+                    static final Object OWN = new ThreadLocal<>();
+                };
+            default ->
+                new Object() {
+                    static final Object OWN = new ThreadLocal<>();
+                };
+        };
+    }
+
+    @Shared
+    static class Vault {
+        private final Map<String, Integer> money = new TreeMap<>(Map.of("a", 0, "b", 0));
+
+        synchronized int move(int round) {
+            money.merge("a", 1, Integer::sum);
+            useAClass(round);
+            return 0;
+        }
+
+        int total(int round) {
+            int sum = 0;
+            for (int each : money.values()) {
+                sum += each;
+            }
+            useAClass(round);
+            return sum;
+        }
+    }
+
+    /** core5/09. It is a race, so there are many classes, and each is tried on several nodes. */
+    @Test
+    void aSaveLetsAStaticInitialiserEndThatWasWaitingForAnEarlierSave() throws Exception {
+        for (int round : IntStream.range(0, 80).map(i -> i % 20).toArray()) {
+            Vault vault = Weft.get(Vault.class, UUID.randomUUID().toString());
+            List<LogicalThread<Integer>> calls = IntStream.range(0, 30)
+                    .mapToObj(i -> Weft.start(() -> i % 3 == 0 ? vault.move(round) : vault.total(round)))
+                    .toList();
+            for (LogicalThread<Integer> call : calls) {
+                call.join(EVENTUALLY);
+            }
+            assertThat(vault.total(round)).isEqualTo(10);
         }
     }
 

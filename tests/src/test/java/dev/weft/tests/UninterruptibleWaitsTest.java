@@ -10,12 +10,16 @@ import dev.weft.RefusedError;
 import dev.weft.Shared;
 import dev.weft.ThreadFailedError;
 import dev.weft.Weft;
+import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -33,16 +37,59 @@ class UninterruptibleWaitsTest {
         ADVANCE
     }
 
+    static final class OneRound extends Phaser {
+        OneRound() {
+            super(2);
+        }
+
+        @Override
+        protected boolean onAdvance(int phase, int parties) {
+            return true;
+        }
+    }
+
     @Shared
-    @SuppressWarnings("UnusedVariable")
+    @SuppressWarnings({"UnusedVariable", "serial"})
     static class Desk {
-        private final transient CompletableFuture<String> answer = new CompletableFuture<>();
-        private final transient Semaphore permits = new Semaphore(0, true);
-        private final transient StampedLock lock = new StampedLock();
-        private final transient Phaser phaser = new Phaser(2);
+        private transient CompletableFuture<String> answer = new CompletableFuture<>();
+        private transient Semaphore permits = new Semaphore(0, true);
+        private transient StampedLock lock = new StampedLock();
+        private transient Phaser phaser = new Phaser(2);
         private transient long stamp;
         private transient volatile @Nullable Thread waiter;
         private @Nullable Object unsavable;
+
+        void useSubclasses() {
+            answer = new CompletableFuture<>() {};
+            permits = new Semaphore(0, true) {};
+            lock = new StampedLock() {};
+            phaser = new OneRound();
+        }
+
+        /** A reader can never get the write lock. */
+        @SuppressWarnings("LockNotBeforeTry")
+        boolean upgrade() {
+            ReentrantReadWriteLock both = new ReentrantReadWriteLock();
+            Lock write = new ReentrantReadWriteLock.WriteLock(both) {};
+            both.readLock().lock();
+            waiter = Thread.currentThread();
+            write.lock();
+            return true;
+        }
+
+        void useAnOverride() {
+            permits = new Semaphore(0) {
+                @Override
+                public void acquireUninterruptibly() {
+                    super.acquireUninterruptibly(2);
+                }
+            };
+        }
+
+        int arrive() {
+            waiter = Thread.currentThread();
+            return phaser.arriveAndAwaitAdvance();
+        }
 
         /** Returns whether the thread is interrupted afterwards. */
         boolean await(Way way) {
@@ -86,7 +133,11 @@ class UninterruptibleWaitsTest {
     }
 
     private static LogicalThread<Boolean> waitAt(Desk desk, Way way) throws InterruptedException {
-        LogicalThread<Boolean> waiter = Weft.start(() -> desk.await(way));
+        return whenWaiting(desk, Weft.start(() -> desk.await(way)));
+    }
+
+    private static LogicalThread<Boolean> whenWaiting(Desk desk, LogicalThread<Boolean> waiter)
+            throws InterruptedException {
         while (!desk.isAwaited()) {
             Thread.sleep(10);
         }
@@ -97,11 +148,51 @@ class UninterruptibleWaitsTest {
     void suchAWaitDoesNotKeepADiscardedObjectOutOfService() throws Exception {
         for (Way way : Way.values()) {
             Desk desk = fresh();
-            LogicalThread<Boolean> waiter = waitAt(desk, way);
-            assertThatThrownBy(desk::spoil).isInstanceOf(RefusedError.class);
-            assertThatThrownBy(() -> waiter.join(FAILURE_LIMIT)).hasCauseInstanceOf(ThreadFailedError.class);
-            assertThat(desk.isAwaited()).as("%s", way).isFalse();
+            assertThat(isServedAfterADiscard(desk, waitAt(desk, way)))
+                    .as("%s", way)
+                    .isTrue();
         }
+    }
+
+    private static boolean isServedAfterADiscard(Desk desk, LogicalThread<?> waiter) {
+        assertThatThrownBy(desk::spoil).isInstanceOf(RefusedError.class);
+        assertThatThrownBy(() -> waiter.join(FAILURE_LIMIT)).hasCauseInstanceOf(ThreadFailedError.class);
+        return !desk.isAwaited();
+    }
+
+    /** core5/05 */
+    @Test
+    void norDoesOneOnASubclass() throws Exception {
+        for (Way way : Way.values()) {
+            Desk desk = fresh();
+            desk.useSubclasses();
+            assertThat(isServedAfterADiscard(desk, waitAt(desk, way)))
+                    .as("%s", way)
+                    .isTrue();
+        }
+    }
+
+    @Test
+    void norDoesOneOnASubclassOfALock() throws Exception {
+        Desk desk = fresh();
+        assertThat(isServedAfterADiscard(desk, whenWaiting(desk, Weft.start(desk::upgrade))))
+                .isTrue();
+    }
+
+    @Test
+    @KnownBug("core5/05")
+    void norDoesOneInAnOverride() throws Exception {
+        Desk desk = fresh();
+        desk.useAnOverride();
+        assertThat(isServedAfterADiscard(desk, waitAt(desk, Way.PERMIT))).isTrue();
+    }
+
+    @Test
+    void aPhaserThatEndsGivesItsPartiesTheJdksResults() throws Exception {
+        Desk desk = fresh();
+        desk.useSubclasses();
+        LogicalThread<Integer> other = Weft.start(desk::arrive);
+        assertThat(List.of(desk.arrive(), other.join(EVENTUALLY))).containsExactlyInAnyOrder(1, Integer.MIN_VALUE + 1);
     }
 
     @Test

@@ -35,6 +35,11 @@ public final class PermitHeirs {
             return among.stream().map(heirs -> heirs.frame).toList();
         }
 
+        /** Whether its end can still give a permit back. It never blocks. */
+        public boolean matters() {
+            return among.stream().anyMatch(PermitHeirs::isOpen);
+        }
+
         public void end() {
             if (ended.compareAndSet(false, true)) {
                 among.forEach(PermitHeirs::leave);
@@ -45,9 +50,10 @@ public final class PermitHeirs {
     private final Frame frame;
 
     /** How many have not ended, with the frame itself. From 0 it never rises. */
-    private int running = 1;
+    private volatile int running = 1;
 
-    private boolean settled;
+    /** It is set after {@link #left}, so both may be read without the lock. */
+    private volatile boolean settled;
 
     /** The semaphores of which the frame has left loans open. */
     private List<Semaphore> left = List.of();
@@ -91,14 +97,18 @@ public final class PermitHeirs {
             return;
         }
         synchronized (heirs) {
-            heirs.settled = true;
             heirs.left = semaphores;
+            heirs.settled = true;
         }
         heirs.leave();
     }
 
+    private boolean isOpen() {
+        return running > 0 && !(settled && left.isEmpty());
+    }
+
     private synchronized boolean join() {
-        if (running == 0 || (settled && left.isEmpty())) {
+        if (!isOpen()) {
             return false;
         }
         running++;

@@ -45,6 +45,8 @@ import org.jspecify.annotations.Nullable;
 public final class Substitutes {
     private static final int THREAD_NUMBER_BITS = 40;
 
+    private static final Overrides OWN_LOCKING = new Overrides("lock", "lockInterruptibly", "tryLock");
+
     private Substitutes() {}
 
     // Monitors
@@ -122,7 +124,7 @@ public final class Substitutes {
     public static void lock(Lock lock) {
         Hooks.locking();
         int before = heldAround(lock);
-        if (CurrentThreads.frame() != null && isJdks(lock)) {
+        if (CurrentThreads.frame() != null && !(lock instanceof SuperLock) && !OWN_LOCKING.anyIn(lock)) {
             lockUnlessDead(lock);
         } else {
             lock.lock();

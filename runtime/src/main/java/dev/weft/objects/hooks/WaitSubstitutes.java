@@ -2,6 +2,8 @@ package dev.weft.objects.hooks;
 
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.thread.state.Frame;
+import dev.weft.values.reflect.JdkAccess;
+import java.lang.invoke.VarHandle;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -15,14 +17,35 @@ import org.jspecify.annotations.Nullable;
  * A discarded object lets no call in until its dead threads have left, so these waits must end then.
  */
 public final class WaitSubstitutes {
+    private static final Overrides OF_FUTURE = new Overrides("join", "isDone", "copy", "newIncompleteFuture");
+    private static final Overrides OF_SEMAPHORE =
+            new Overrides("acquireUninterruptibly", "acquire", "tryAcquire", "isFair");
+    private static final Overrides OF_LOCK = new Overrides(
+            "writeLock", "tryWriteLock", "writeLockInterruptibly", "readLock", "tryReadLock", "readLockInterruptibly");
+    private static final Overrides OF_PHASER =
+            new Overrides("arriveAndAwaitAdvance", "arrive", "awaitAdvance", "awaitAdvanceInterruptibly", "getParent");
+
+    /** A phaser's state has the phase in its upper half, and the number of parties that have not arrived in these bits. */
+    private static final long UNARRIVED = 0xffff;
+
+    private static final VarHandle PHASER_STATE = phaserState();
+
     private interface Wait {
         long run() throws InterruptedException;
     }
 
     private WaitSubstitutes() {}
 
+    private static VarHandle phaserState() {
+        try {
+            return JdkAccess.LOOKUP.findVarHandle(Phaser.class, "state", long.class);
+        } catch (ReflectiveOperationException e) {
+            throw JdkAccess.unchecked(e);
+        }
+    }
+
     public static <T extends @Nullable Object> T join(CompletableFuture<T> future) {
-        Frame frame = frameFor(future);
+        Frame frame = frameFor(future, OF_FUTURE);
         if (frame != null && !future.isDone()) {
             untilDiscarded(frame, () -> awaitDone(future));
         }
@@ -40,7 +63,7 @@ public final class WaitSubstitutes {
 
     /** Woven code comes by {@link LockHooks}, since it also counts the permits. */
     static void acquireUninterruptibly(Semaphore semaphore) {
-        if (frameFor(semaphore) == null) {
+        if (frameFor(semaphore, OF_SEMAPHORE) == null) {
             semaphore.acquireUninterruptibly();
         } else {
             acquireUninterruptibly(semaphore, 1);
@@ -48,7 +71,7 @@ public final class WaitSubstitutes {
     }
 
     static void acquireUninterruptibly(Semaphore semaphore, int permits) {
-        Frame frame = frameFor(semaphore);
+        Frame frame = frameFor(semaphore, OF_SEMAPHORE);
         if (frame == null) {
             semaphore.acquireUninterruptibly(permits);
         } else if (semaphore.isFair() || !semaphore.tryAcquire(permits)) {
@@ -60,7 +83,7 @@ public final class WaitSubstitutes {
     }
 
     public static long writeLock(StampedLock lock) {
-        Frame frame = frameFor(lock);
+        Frame frame = frameFor(lock, OF_LOCK);
         if (frame == null) {
             return lock.writeLock();
         }
@@ -69,7 +92,7 @@ public final class WaitSubstitutes {
     }
 
     public static long readLock(StampedLock lock) {
-        Frame frame = frameFor(lock);
+        Frame frame = frameFor(lock, OF_LOCK);
         if (frame == null) {
             return lock.readLock();
         }
@@ -78,19 +101,34 @@ public final class WaitSubstitutes {
     }
 
     public static int arriveAndAwaitAdvance(Phaser phaser) {
-        return frameFor(phaser) == null ? phaser.arriveAndAwaitAdvance() : awaitAdvance(phaser, phaser.arrive());
+        if (frameFor(phaser, OF_PHASER) == null) {
+            return phaser.arriveAndAwaitAdvance();
+        }
+        if (phaser.getClass() == Phaser.class || phaser.getParent() != null) {
+            return awaitAdvance(phaser, phaser.arrive());
+        }
+        // If onAdvance ends the phaser, the last party gets another result than a waiter does. It need not wait.
+        while (true) {
+            long state = (long) PHASER_STATE.getVolatile(phaser);
+            if (state < 0 || (state & UNARRIVED) <= 1) {
+                return phaser.arriveAndAwaitAdvance();
+            }
+            if (PHASER_STATE.compareAndSet(phaser, state, state - 1)) {
+                return awaitAdvance(phaser, (int) (state >>> Integer.SIZE));
+            }
+        }
     }
 
     public static int awaitAdvance(Phaser phaser, int phase) {
-        Frame frame = frameFor(phaser);
+        Frame frame = frameFor(phaser, OF_PHASER);
         return frame == null
                 ? phaser.awaitAdvance(phase)
                 : (int) untilDiscarded(frame, () -> phaser.awaitAdvanceInterruptibly(phase));
     }
 
-    /** Null outside all objects, and for a subclass of the application's, whose own method must run. */
-    private static @Nullable Frame frameFor(Object synchroniser) {
-        return synchroniser.getClass().getClassLoader() == null ? CurrentThreads.frame() : null;
+    /** Null outside all objects, and for a subclass whose own method must run. */
+    private static @Nullable Frame frameFor(Object synchroniser, Overrides overrides) {
+        return overrides.anyIn(synchroniser) ? null : CurrentThreads.frame();
     }
 
     /** The runtime holds its own interrupts back, so the thread keeps its place. One from unwoven code is kept for afterwards. */

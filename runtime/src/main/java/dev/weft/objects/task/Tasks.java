@@ -18,16 +18,19 @@ import dev.weft.values.reflect.WeakIdentityMap;
 import java.io.Serializable;
 import java.lang.invoke.MethodHandle;
 import java.lang.reflect.Proxy;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.Timer;
 import java.util.TimerTask;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ForkJoinTask;
+import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.SubmissionPublisher;
 import org.jspecify.annotations.Nullable;
@@ -47,16 +50,35 @@ public final class Tasks {
     /** Whether code has ever come to a method that may start a parallel stream. */
     private static boolean anyForks;
 
-    /** The hand-overs of one object, whose runs cannot be told apart. */
-    private record Given(TaskScope scope, int pending) {
-        Given and(TaskScope next) {
-            return new Given(
-                    pending == 0 || next.groups.equals(scope.groups) ? next : next.outsideHolds(), pending + 1);
+    /**
+     * The hand-overs of one object, whose runs cannot be told apart. Each run takes and ends the oldest of the heirs. Guarded by
+     * the lock.
+     */
+    private static final class Given {
+        private final Queue<PermitHeirs.Heir> heirs = new ArrayDeque<>(0);
+        private TaskScope scope = TaskScope.FOR_NOBODY;
+        private int pending;
+
+        void add(TaskScope next, PermitHeirs.@Nullable Heir heir, boolean repeats) {
+            scope = pending++ == 0 || next.groups.equals(scope.groups) ? next : next.outsideHolds();
+            // A hand-over that was rejected has no run to take its heir.
+            while (!heirs.isEmpty() && !heirs.element().matters()) {
+                heirs.remove();
+            }
+            if (repeats) {
+                scope = scope.asHeir(heir, true);
+            } else if (heir != null) {
+                heirs.add(heir);
+            }
         }
 
         /** A run that no hand-over accounts for belongs to no hold. */
-        Given lessOne() {
-            return pending > 1 ? new Given(scope, pending - 1) : new Given(scope.outsideHolds(), 0);
+        TaskScope take(boolean repeats) {
+            TaskScope taken = scope.asHeir(heirs.poll(), false);
+            if (!repeats && (pending == 0 || --pending == 0)) {
+                scope = scope.outsideHolds();
+            }
+            return taken;
         }
     }
 
@@ -82,6 +104,9 @@ public final class Tasks {
             if (TaskGroup.anyOpen() && Workers.forwards(task)) {
                 threads.telling(false); // it may have been made for no hold
             }
+            if (task instanceof Thread || task instanceof Future) {
+                TaskWrapper.admitHeirIn(task, threads.frame());
+            }
             return task; // what it holds was handed over when it was made
         }
         any = true;
@@ -104,20 +129,25 @@ public final class Tasks {
         if (TaskGroup.anyJoined() && !TaskGroup.member().spokenFor(scope.groups).isEmpty()) {
             threads.telling(false); // the new task will not do that for these holds
         }
-        scope = scope.asHeir(PermitHeirs.admit(frame), mayRepeat(runner));
+        PermitHeirs.Heir heir = PermitHeirs.admit(frame);
+        boolean repeats = mayRepeat(runner);
         boolean mayWrap =
                 type.isInterface() && (runner == null || runner.getClass().getClassLoader() == null);
         if (isLambda || task instanceof SharedObject) {
             return mayWrap || (runner instanceof ExecutorService && hasOnly(task, type))
-                    ? TaskWrapper.of(type, task, scope)
+                    ? TaskWrapper.of(type, task, scope.asHeir(heir, repeats))
                     : task;
         }
         if (mayWrap && !queues && !(task instanceof ForkJoinTask)) {
-            return TaskWrapper.of(type, task, scope);
+            return TaskWrapper.of(type, task, scope.asHeir(heir, repeats));
         }
         try (var _ = LOCK.lock()) {
             Given given = GIVEN.get(task);
-            GIVEN.put(task, given == null ? new Given(scope, 1) : given.and(scope));
+            if (given == null) {
+                given = new Given();
+                GIVEN.put(task, given);
+            }
+            given.add(scope, heir, repeats);
         }
         GIVEN_CLASSES.add(task.getClass());
         return task;
@@ -188,9 +218,8 @@ public final class Tasks {
     public static @Nullable Object perform(Object task, MethodHandle method) throws Throwable {
         TaskScope scope;
         try (var _ = LOCK.lock()) {
-            Given given = Objects.requireNonNull(GIVEN.get(task));
-            scope = given.scope;
-            GIVEN.put(task, task instanceof TimerTask ? given : given.lessOne()); // a timer may repeat its task
+            scope = Objects.requireNonNull(GIVEN.get(task))
+                    .take(task instanceof TimerTask); // a timer may repeat its task
         }
         try {
             TaskRun run = TaskRun.current().begin(scope, task);

@@ -38,8 +38,12 @@ public final class ClassInits {
         RUNNING.computeIfPresent(Thread.currentThread(), (_, running) -> running.outer);
     }
 
+    public static boolean anyRunning() {
+        return !RUNNING.isEmpty();
+    }
+
     public static boolean isRunning(Thread thread) {
-        return !RUNNING.isEmpty() && RUNNING.containsKey(thread);
+        return anyRunning() && RUNNING.containsKey(thread);
     }
 
     /**

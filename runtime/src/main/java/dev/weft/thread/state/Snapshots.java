@@ -119,6 +119,20 @@ public final class Snapshots {
                     threads.add(Objects.requireNonNull(other.thread));
                 }
             }
+            // An initialiser that waits in the runtime is not active. It may have to be let go too, and must be armed
+            // for that.
+            for (Frame frame = ClassInits.anyRunning() ? resident.frames.first : null;
+                    frame != null;
+                    frame = frame.next) {
+                Thread thread = frame.segment.thread;
+                if (frame.segment != saver
+                        && thread != null
+                        && ClassInits.isRunning(thread)
+                        && !threads.contains(thread)) {
+                    others.add(frame.segment);
+                    threads.add(thread);
+                }
+            }
         }
         if (resident.stopping == null && !threads.isEmpty()) {
             resident.stopping = threads;

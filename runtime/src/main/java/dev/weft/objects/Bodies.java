@@ -24,6 +24,7 @@ import dev.weft.thread.api.Application;
 import dev.weft.thread.api.ThreadContext;
 import dev.weft.thread.jvm.ClassInits;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.Stay;
 import dev.weft.values.Values;
 import dev.weft.values.jdk.JdkTypes;
 import dev.weft.values.reflect.JdkLocks;
@@ -312,9 +313,9 @@ final class Bodies implements Application {
     }
 
     @Override
-    public boolean mustStay(Object body) {
+    public Stay stay(Object body) {
         Identity identity = Identity.require(body);
-        return identity.mustStay() || identity.holdsLocks();
+        return identity.holdsLocks() ? Stay.ALWAYS : identity.stay();
     }
 
     @Override

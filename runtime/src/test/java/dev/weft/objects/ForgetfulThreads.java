@@ -12,6 +12,7 @@ import dev.weft.thread.api.Application;
 import dev.weft.thread.api.Threads;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.Outcome;
+import dev.weft.thread.state.Stay;
 import dev.weft.timers.WakeUpKey;
 import dev.weft.weave.AppCode;
 import java.util.List;
@@ -122,7 +123,7 @@ public final class ForgetfulThreads implements Threads {
                 StateDiff diff = application.compare(cell.body, cell.state);
                 cell.state = diff.save(diff.sharing(frame.touched()), Map.of());
             }
-            if (--cell.frames == 0 && cell.body != null && !application.mustStay(cell.body)) {
+            if (--cell.frames == 0 && cell.body != null && application.stay(cell.body) == Stay.NOT_AT_ALL) {
                 cell.body = null;
             }
         }

@@ -158,13 +158,20 @@ public final class Saving {
         final transient Semaphore permit = new Semaphore(1);
         final String name = "gate";
         transient int passed;
-        private transient String label;
+        transient String truck;
 
-        String label() {
-            if (label == null) {
-                label = name + "!";
+        Gate() {}
+
+        Gate(String truck) {
+            this.truck = truck;
+        }
+
+        boolean take(String taker) {
+            if (truck != null) {
+                return false;
             }
-            return label;
+            truck = taker;
+            return true;
         }
     }
 
@@ -188,8 +195,12 @@ public final class Saving {
             return gates.getFirst().passed;
         }
 
-        String label() {
-            return gates.getFirst().label();
+        void addGateFor(String truck) {
+            gates.add(new Gate(truck));
+        }
+
+        boolean take(String truck) {
+            return gates.getFirst().take(truck);
         }
 
         void useAGate(boolean keeps) {
@@ -307,11 +318,17 @@ public final class Saving {
         assertThat(ForgetfulThreads.hasBody(stranger)).isFalse();
     }
 
-    /** Shows recheck6/06. */
-    public static void dropsABodyWhosePartOnlyKeepsWhatItCanWorkOutAgain() {
-        Dock dock = dockWithAGate("labelled");
-        assertThat(dock.label()).isEqualTo("gate!");
-        assertThat(ForgetfulThreads.hasBody(dock)).isFalse();
+    /** Shows core5/02 and connect5/03. */
+    public static void keepsABodyWhosePartTestsItsTransientFieldForNull() {
+        Dock dock = dockWithAGate("taken");
+        assertThat(List.of(dock.take("a"), dock.take("b"))).containsExactly(true, false);
+    }
+
+    /** Shows core5/03. */
+    public static void keepsABodyWhosePartWasMadeWithATransientValue() {
+        Dock dock = Weft.get(Dock.class, "made");
+        dock.addGateFor("a");
+        assertThat(dock.take("b")).isFalse();
     }
 
     /** Shows core4/13. */

@@ -8,6 +8,7 @@ import dev.weft.Shared;
 import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Faults;
+import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
 import java.time.Duration;
 import java.util.List;
@@ -84,6 +85,45 @@ class PlainLoadTest {
         }
         assertThat(Weft.get(Inbox.class, "inbox-0").fill()).isEqualTo(200);
         assertThat(Faults.evictions()).isEqualTo(evictions);
+    }
+
+    static final class Scanner {
+        transient int scans;
+        transient byte[] image;
+    }
+
+    @Shared
+    static class Parcel {
+        private final Scanner scanner = new Scanner();
+
+        synchronized int scan() {
+            if (scanner.image == null) {
+                scanner.image = new byte[200_000];
+            }
+            return ++scanner.scans;
+        }
+    }
+
+    /** Together they are larger than all heaps. */
+    private static void scanManyParcels(String prefix) {
+        for (int i = 0; i < 5_000; i++) {
+            assertThat(Weft.get(Parcel.class, prefix + i).scan()).isOne();
+        }
+    }
+
+    /** connect5/01 and recheck6/06 */
+    @Test
+    void idleObjectsWhosePartsHaveCachesLeaveTheHeapBeforeItIsFull() {
+        String evictions = Faults.evictions();
+        scanManyParcels("cached-");
+        assertThat(Faults.evictions()).isEqualTo(evictions);
+    }
+
+    @Test
+    @KnownBug("transients-in-a-full-heap")
+    void aPartsTransientFieldOutlastsAFullHeap() {
+        scanManyParcels("counted-");
+        assertThat(Weft.get(Parcel.class, "counted-0").scan()).isEqualTo(2);
     }
 
     @Shared

@@ -1,6 +1,5 @@
 package dev.weft.objects.shared;
 
-import dev.weft.values.bytecode.ConstructorAnalysis;
 import dev.weft.values.bytecode.HashUse;
 import dev.weft.values.jdk.Loggers;
 import dev.weft.values.object.Reachable;
@@ -11,7 +10,6 @@ import java.lang.reflect.Modifier;
 import java.util.List;
 import java.util.Timer;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
@@ -65,11 +63,10 @@ public final class Caches {
 
     private Caches() {}
 
-    /** The class expects to find the field unset, so a load loses nothing. Permits that are out would be lost. */
+    /** A load loses nothing with a hash code that is only kept to spare work. */
     private static boolean isWorkedOutAgain(Class<?> type, Field field) {
         return !Modifier.isFinal(field.getModifiers())
-                && field.getType() != Semaphore.class
-                && (field.getName().equals(HashUse.of(type).cache()) || new ConstructorAnalysis(type).isLazy(field));
+                && field.getName().equals(HashUse.of(type).cache());
     }
 
     /** Whether a part of this class has a cache that a load would lose. */

@@ -5,6 +5,7 @@ import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
 import dev.weft.spi.SharedClasses;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.Stay;
 import dev.weft.values.graph.ObjectTable;
 import dev.weft.values.object.Reachable;
 import java.util.ArrayList;
@@ -253,15 +254,14 @@ public final class Identity {
         return body != null && !dropped;
     }
 
-    /** Whether a task may refer to the body's objects, or it has something that a load would not bring back. */
-    public boolean mustStay() {
+    /** A task may refer to the body's objects, and its own transient fields may hold resources. */
+    public Stay stay() {
         Object own = Objects.requireNonNull(body);
+        if (spawned || type.hasUnsavedState(own) || hasStampOut()) {
+            return Stay.ALWAYS;
+        }
         UsedCaches used = usedCaches;
-        return spawned
-                || startsWithTransients
-                || type.hasUnsavedState(own)
-                || hasStampOut()
-                || (used != null && used.anyIn(own));
+        return startsWithTransients || (used != null && used.anyIn(own)) ? Stay.WHILE_THERE_IS_ROOM : Stay.NOT_AT_ALL;
     }
 
     /** The body's constructor, its load or its load hook has ended. */

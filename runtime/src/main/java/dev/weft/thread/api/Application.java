@@ -7,6 +7,7 @@ import dev.weft.model.ThreadId;
 import dev.weft.spi.TimerOwner.Fired;
 import dev.weft.spi.TimerTable.WakeUp;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.Stay;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -132,8 +133,7 @@ public interface Application {
     /** Comes before {@link #restore} if a thread will go on in the body. It may not change what gets replaced. */
     default void outliving(Object body, byte[] state) {}
 
-    /** Whether an idle body must stay in the heap, because it has something that {@link #load} would not bring back. */
-    boolean mustStay(Object body);
+    Stay stay(Object body);
 
     /**
      * The thread has ended or is fenced, and the body is given up. Unlocks the locks that it left held there, which

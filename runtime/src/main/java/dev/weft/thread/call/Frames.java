@@ -10,6 +10,7 @@ import dev.weft.thread.resident.ResidentObjects;
 import dev.weft.thread.save.UnlockedWrites;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.ResidentObject;
+import dev.weft.thread.state.Stay;
 import dev.weft.thread.state.TaskGroup;
 import dev.weft.thread.state.ThreadSegment;
 
@@ -83,13 +84,16 @@ public final class Frames {
         ResidentObject resident = frame.resident;
         ThreadSegment segment = frame.segment;
         int departures = resident.frames.departures();
-        boolean mustStay = frame.maybeBody() != null && app.mustStay(frame.maybeBody());
+        Stay stay = frame.maybeBody() == null ? Stay.NOT_AT_ALL : app.stay(frame.maybeBody());
         try (var _ = segment.loop().lock()) {
             if (frame.maybeBody() == resident.body()) {
                 // If another call has left since that look, it may know better.
-                mustStay |= resident.mustStay() && resident.frames.departures() != departures;
-                resident.setMustStay(mustStay);
-                if (mustStay && segment.locks().held() > 0) {
+                if (resident.frames.departures() != departures
+                        && resident.stay().compareTo(stay) > 0) {
+                    stay = resident.stay();
+                }
+                resident.setStay(stay);
+                if (stay != Stay.NOT_AT_ALL && segment.locks().held() > 0) {
                     residents.pin(segment, resident);
                 }
                 TaskGroup.left(frame);

@@ -37,6 +37,11 @@ public final class HeapUse {
         return used > LIMIT_BYTES / 2 && (used > LIMIT_BYTES / 4 * 3 || leftByCollection() > LIMIT_BYTES / 2);
     }
 
+    /** Whether the last collection left over two thirds of the heap in use. */
+    public static boolean isNearlyFull() {
+        return watched && leftByCollection() > LIMIT_BYTES / 3 * 2;
+    }
+
     private static long leftByCollection() {
         return Pools.HEAP.stream()
                 .map(MemoryPoolMXBean::getCollectionUsage)

@@ -11,6 +11,7 @@ import dev.weft.thread.jvm.HeapUse;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.IdleObjects;
 import dev.weft.thread.state.ResidentObject;
+import dev.weft.thread.state.Stay;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.wire.In;
 import java.util.Arrays;
@@ -56,6 +57,10 @@ public final class ResidentObjects {
     private int[] counts = {};
 
     private final IdleObjects idle = new IdleObjects();
+
+    /** The idle objects that stay {@linkplain Stay#WHILE_THERE_IS_ROOM while there is room}. */
+    private final IdleObjects spared = new IdleObjects();
+
     private int reuses;
 
     /** @param giveBack returns a borrowed object that has fallen idle to its primary */
@@ -104,8 +109,13 @@ public final class ResidentObjects {
 
     public void use(ResidentObject resident) {
         if (resident.addUser()) {
-            idle.remove(resident);
+            unlist(resident);
         }
+    }
+
+    private void unlist(ResidentObject resident) {
+        idle.remove(resident);
+        spared.remove(resident);
     }
 
     public void leave(ResidentObject resident) {
@@ -114,7 +124,7 @@ public final class ResidentObjects {
         }
         if (resident.isBorrowed() || resident.isDiscarded() || resident.body() == null || resident.history() == null) {
             leaveForGood(resident);
-        } else if (!resident.mustStay()) {
+        } else if (resident.stay() != Stay.ALWAYS) {
             keepOrDrop(resident, resident.history().state().length);
         }
     }
@@ -156,20 +166,28 @@ public final class ResidentObjects {
     }
 
     private void keepOrDrop(ResidentObject resident, int bytes) {
-        if (bytes < COSTLY_BYTES
+        if (resident.stay() == Stay.NOT_AT_ALL
+                && bytes < COSTLY_BYTES
                 && !resident.isExposed()
                 && !resident.isCostlyToLoad()
                 && !causality.isHot(resident.shard, resident.ref)) {
             drop(resident);
             return;
         }
-        boolean isNew = idle.add(resident, bytes + OVERHEAD_BYTES);
+        boolean isNew = (resident.stay() == Stay.NOT_AT_ALL ? idle : spared).add(resident, bytes + OVERHEAD_BYTES);
         // Objects that are only used again seldom take more room, and dropping them would have them loaded all the
         // time.
         boolean mustShrink = (isNew || ++reuses % REUSES_PER_LOOK == 0) && HeapUse.isTight();
         long limit = Math.min(idleLimitBytes, mustShrink ? idle.bytes() / 8 * 7 : Long.MAX_VALUE);
-        while (idle.bytes() > limit && idle.oldest() != resident) {
-            drop(idle.oldest());
+        shrink(idle, limit, resident);
+        if (mustShrink && HeapUse.isNearlyFull()) {
+            shrink(spared, spared.bytes() / 8 * 7, resident);
+        }
+    }
+
+    private void shrink(IdleObjects list, long limit, ResidentObject newest) {
+        while (list.bytes() > limit && list.oldest() != newest) {
+            drop(list.oldest());
         }
     }
 
@@ -216,7 +234,7 @@ public final class ResidentObjects {
     }
 
     private boolean drop(ResidentObject resident) {
-        idle.remove(resident);
+        unlist(resident);
         resident.discard();
         return remove(resident);
     }

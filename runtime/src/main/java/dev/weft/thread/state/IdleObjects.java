@@ -18,6 +18,7 @@ public final class IdleObjects {
     /** The weight is what the object is taken to cost, and is above 0. Returns whether it is new to the list. */
     public boolean add(ResidentObject resident, int weight) {
         boolean isNew = resident.idleBytes != LEFT;
+        resident.idleIn = this;
         resident.idleBytes = weight;
         bytes += weight;
         resident.idleBefore = newest;
@@ -32,10 +33,11 @@ public final class IdleObjects {
 
     /** Does nothing if the object is not in the list. */
     public void remove(ResidentObject resident) {
-        if (resident.idleBytes <= 0) {
+        if (resident.idleIn != this) {
             return;
         }
         bytes -= resident.idleBytes;
+        resident.idleIn = null;
         resident.idleBytes = LEFT;
         if (resident.idleBefore == null) {
             oldest = resident.idleAfter;

@@ -83,8 +83,7 @@ public final class ResidentObject extends Monitor {
      */
     boolean exposed;
 
-    /** The body has something that loading would not bring back, so it is never dropped as idle. */
-    boolean mustStay;
+    Stay stay = Stay.NOT_AT_ALL;
 
     /** Null until it has been loaded or constructed, and once the object is deleted. */
     @Nullable
@@ -177,6 +176,9 @@ public final class ResidentObject extends Monitor {
     int idleBytes;
 
     @Nullable
+    IdleObjects idleIn;
+
+    @Nullable
     ResidentObject idleBefore;
 
     @Nullable
@@ -255,8 +257,8 @@ public final class ResidentObject extends Monitor {
         exposed = true;
     }
 
-    public void setMustStay(boolean hasUnsavableState) {
-        mustStay = hasUnsavableState;
+    public void setStay(Stay stay) {
+        this.stay = stay;
     }
 
     // Its saved state, and the unsaved records behind it
@@ -343,7 +345,7 @@ public final class ResidentObject extends Monitor {
         body = null;
         heldTouched = deletedInHold ? Frame.ALL_FIELDS : 0;
         sharedHold = null;
-        mustStay = false;
+        stay = Stay.NOT_AT_ALL;
     }
 
     /** Comes before {@link #dropBody}. */
@@ -579,8 +581,8 @@ public final class ResidentObject extends Monitor {
         return exposed;
     }
 
-    public boolean mustStay() {
-        return mustStay;
+    public Stay stay() {
+        return stay;
     }
 
     public @Nullable Object body() {

@@ -192,6 +192,9 @@ final class CallSites {
             site.hook("constructing");
             site.code.putfield(site.owner.desc, Names.IDENTITY_MEMBER, Names.IDENTITY);
         }
+        if (onThis) {
+            FieldSites.noteGivenTransients(site);
+        }
     }
 
     private static void callJdkSuper(WovenMethod site, InvokeInstruction call) {

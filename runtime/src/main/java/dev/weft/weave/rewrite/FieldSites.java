@@ -18,6 +18,7 @@ import java.lang.classfile.TypeKind;
 import java.lang.classfile.instruction.ArrayLoadInstruction;
 import java.lang.classfile.instruction.ArrayStoreInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.LoadInstruction;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +39,7 @@ final class FieldSites {
 
     static void weave(WovenMethod site, int index, FieldInstruction access) {
         long searched = isPut(access) || !site.readsNoted ? note(site, index, access, true) : 0;
-        if (mayBeUnset(site, index, access)) {
+        if (mayBeUnset(site, access) && !(site.isNamed(Names.CONSTRUCTOR) && site.operands.input(index, 0).isThis)) {
             guardTransient(site, access);
         }
         if (setsConstant(site, access)) {
@@ -78,18 +79,35 @@ final class FieldSites {
     }
 
     /** Whether it is a transient field that a load has to rebuild. A class that writes itself has those saved. */
-    private static boolean mayBeUnset(WovenMethod site, int index, FieldInstruction access) {
+    private static boolean mayBeUnset(WovenMethod site, FieldInstruction access) {
         Hierarchy hierarchy = site.owner.hierarchy;
         String owner = access.owner().asInternalName();
-        if (isStatic(access)
-                || !hierarchy.isWoven(owner)
-                || (site.isNamed(Names.CONSTRUCTOR) && site.operands.input(index, 0).isThis)) {
+        if (isStatic(access) || !hierarchy.isWoven(owner)) {
             return false;
         }
         FieldInfo field = hierarchy.field(owner, access.name().stringValue());
         return field != null
                 && field.is(ClassFile.ACC_TRANSIENT)
                 && hierarchy.wovenChain(owner).stream().noneMatch(ClassInfo::writesItself);
+    }
+
+    /**
+     * Reports the transient fields that a constructor sets from its variables, which no load repeats. It comes where {@code this} can
+     * first be passed to a hook, since some compilers store earlier.
+     */
+    static void noteGivenTransients(WovenMethod site) {
+        boolean usesVariable = false;
+        for (int i = 0; i < site.listing.size(); i++) {
+            if (site.listing.at(i) instanceof LoadInstruction load) {
+                usesVariable |= load.slot() != 0;
+            } else if (site.listing.at(i) instanceof FieldInstruction access && isPut(access)) {
+                if (usesVariable && mayBeUnset(site, access)) {
+                    site.code.aload(0).loadConstant(access.name().stringValue());
+                    site.hook("assigningTransient");
+                }
+                usesVariable = false;
+            }
+        }
     }
 
     private static void guardTransient(WovenMethod site, FieldInstruction access) {

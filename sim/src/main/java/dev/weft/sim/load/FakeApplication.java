@@ -7,6 +7,7 @@ import dev.weft.model.StateDiff;
 import dev.weft.sim.cluster.Stack;
 import dev.weft.thread.api.Application;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.Stay;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.util.Arrays;
@@ -94,7 +95,7 @@ final class FakeApplication implements Application {
     }
 
     @Override
-    public boolean mustStay(Object body) {
-        return false;
+    public Stay stay(Object body) {
+        return Stay.NOT_AT_ALL;
     }
 }

@@ -36,6 +36,7 @@ enum Scenario {
     QUEUE_WITH_TWO_OUT(5, Scripts::queueWithTwoOut),
     SLOW_DISKS(5, Scripts::slowDisks),
     SLOW_LINK(5, Scripts::slowLink),
+    STUTTERING_CALLEE(5, Scripts::stutteringCallee),
     CALLERS_OUT_OF_REACH(100, scripts -> scripts.interrupts().callersOutOfReach()),
     HEAD_CUT_OFF(100, scripts -> scripts.interrupts().headCutOff()),
     TRACKERS_AND_CALLERS_LOST(100, scripts -> scripts.interrupts().trackersAndCallersLost()),

@@ -194,6 +194,12 @@ class SimulationTest {
         assertPasses(6, Scenario.SLOW_LINK);
     }
 
+    /** history/11 */
+    @Test
+    void aLoopOfCallsToANodeThatKeepsFreezingFailsInTime() throws InterruptedException {
+        assertPasses(12, Scenario.STUTTERING_CALLEE);
+    }
+
     @Test
     void aShortLapseOfEveryLeaseFailsNoThreadInALargeCluster() throws InterruptedException {
         assertPasses(4, Scenario.SHORT_LAPSE);

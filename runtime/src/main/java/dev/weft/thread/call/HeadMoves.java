@@ -99,6 +99,7 @@ public final class HeadMoves {
                 Permits.take(),
                 segment.isInsideLoad(),
                 segment.isNamed(),
+                heartbeats.hasMetAPause(segment),
                 progressMillis,
                 segment.monitors.contended(),
                 segment.interrupts().raised(),
@@ -112,7 +113,7 @@ public final class HeadMoves {
     void arrive(ThreadSegment segment, Baggage baggage, boolean returning) {
         saveTracker.expect(baggage.deps(), returning);
         segment.headArrives(baggage, returning);
-        heartbeats.arrived(segment, baggage.progressMillis(), returning);
+        heartbeats.arrived(segment, baggage, returning);
         if (baggage.permit()) {
             Permits.give(Objects.requireNonNull(segment.thread()));
         }

@@ -1,5 +1,6 @@
 package dev.weft.thread.deadline;
 
+import dev.weft.thread.message.Baggage;
 import dev.weft.link.Links;
 import dev.weft.model.Ref;
 import dev.weft.thread.base.Limits;
@@ -84,15 +85,15 @@ public final class Heartbeats {
         outages.viewChanged(local.view().shards(), local.loop.nanoTime());
     }
 
-    public void arrived(ThreadSegment segment, int progressMillis, boolean returning) {
+    public void arrived(ThreadSegment segment, Baggage baggage, boolean returning) {
         if (segment.lifetime() == null) {
             visiting.add(segment);
         }
         long now = local.loop.heldNanos();
         if (returning) {
-            segment.progress.returned(now, pauses.thawedNanos(now));
+            segment.progress.returned(now, baggage.thawed() ? now : pauses.thawedNanos(now));
         }
-        segment.progress.arrive(progressMillis, activity(segment), now);
+        segment.progress.arrive(baggage.progressMillis(), activity(segment), now);
     }
 
     /** The head has tried a step, and so may have parked in the runtime or gone on. */
@@ -121,6 +122,12 @@ public final class Heartbeats {
             segment.progress.restart();
         }
         return segment.progress.countedMillis();
+    }
+
+    /** For a head that is leaving. Its caller must not take the time that a pause has cost for the pace of a slow link. */
+    public boolean hasMetAPause(ThreadSegment segment) {
+        long now = local.loop.heldNanos();
+        return segment.progress.followsAPause(now, pauses.thawedNanos(now));
     }
 
     public void sent(ThreadSegment segment, long to) {

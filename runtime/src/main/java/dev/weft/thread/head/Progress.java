@@ -50,6 +50,9 @@ public final class Progress {
     private int savesAwaited;
     private long stalledUntilNanos;
 
+    /** When the last pause ended that the head's last call knew of, here or on a member that it went to. */
+    private long calleeThawedNanos;
+
     /** The head is kept out of an object that a drain is emptying. That is no fault, so it counts as queueing. */
     private boolean atGate;
 
@@ -65,10 +68,17 @@ public final class Progress {
     public Progress(long now) {
         sinceNanos = now;
         stalledUntilNanos = now;
+        calleeThawedNanos = now - ENOUGH_NANOS;
     }
 
-    /** The head is back from a call. Comes before {@link #arrive}. */
+    /** Whether a pause has just ended, of this process or of a member that the head has been to from here. */
+    public boolean followsAPause(long now, long thawedNanos) {
+        return now - thawedNanos < ENOUGH_NANOS || now - calleeThawedNanos < ENOUGH_NANOS;
+    }
+
+    /** The head is back from a call. The pause may be the callee's. Comes before {@link #arrive}. */
     public void returned(long now, long thawedNanos) {
+        calleeThawedNanos = thawedNanos;
         endStep(now, thawedNanos);
     }
 

@@ -11,6 +11,7 @@ import dev.weft.wire.Writable;
  * @param permit whether the application has unparked the thread; see {@code JavaThreads}
  * @param loading whether the call was made to load an object's state
  * @param named see {@code Lifetime.markNamed}
+ * @param thawed whether the sender, or a member that the thread called from there, has just been paused
  * @param progressMillis see {@code Progress}
  * @param contended see {@code MonitorUse.contended}
  * @param raised pairs of a sender and the number of its newest interrupt that has been raised
@@ -24,6 +25,7 @@ public record Baggage(
         boolean permit,
         boolean loading,
         boolean named,
+        boolean thawed,
         int progressMillis,
         int contended,
         long[] raised,
@@ -41,8 +43,9 @@ public record Baggage(
                 (flags & 4) != 0,
                 (flags & 2) != 0,
                 (flags & 16) != 0,
+                (flags & 32) != 0,
                 in.count(),
-                flags >>> 5,
+                flags >>> 6,
                 readNumbers(in),
                 in.count(),
                 Deps.read(in),
@@ -57,7 +60,7 @@ public record Baggage(
                 | (permit ? 4 : 0)
                 | (context.length > 0 ? 8 : 0)
                 | (named ? 16 : 0)
-                | (contended << 5));
+                | (thawed ? 32 : 0) | (contended << 6));
         out.varint(progressMillis);
         writeNumbers(out, raised);
         deps.write(out.varint(reports));

@@ -418,6 +418,23 @@ public final class Scripts {
         freezesInTurn();
     }
 
+    /** A method calls a node again and again, and that one runs for only moments between its freezes. */
+    public void stutteringCallee() {
+        List<Ref> objects = objectsApart(2);
+        MemberHost origin = cluster.clients.getFirst();
+        workload.stop();
+        workload.sleepAtEndOf(objects, origin, 0); // an object's first call saves
+        faults.after(20 * SECOND, () -> {
+            MemberHost callee = owner(objects.getLast());
+            for (int i = 0; i < 12; i++) {
+                faults.after(700 * MILLI * i, () -> pause(callee, 700 * MILLI - MILLI / 10));
+            }
+            faults.after(
+                    MILLI,
+                    () -> expectErrorInTime(workload.loop(objects.getFirst(), objects.getLast(), 12, false, origin)));
+        });
+    }
+
     /** One method calls four nodes in turn. Three freeze briefly as it comes, and the last for long. */
     public void faultsInARow() {
         List<Ref> objects = objectsApart(5);

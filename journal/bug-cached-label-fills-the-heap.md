@@ -10,4 +10,4 @@
 
 **Test.** `Saving.dropsABodyWhosePartOnlyKeepsWhatItCanWorkOutAgain`, seen failing.
 
-**Left.** Objects with any other transient field in use still stay, as those with one of their own always have.
+**Replaced.** That fix was a guess, and wrong both ways. It and its test are gone; see `bug-transient-cache-or-data.md`.

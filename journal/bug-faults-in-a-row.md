@@ -8,7 +8,7 @@ The simulation found it, in 3 of about 15,000 random seeds (1138, 2611 and 9654 
 seed 1138 passes without it. A wait at a drain's gate counts as queueing, and seed 2611 passes without that. Seed 9654 also has a drain, but becomes another run without the rule.
 
 **Why it is open.** Taking either rule out fails threads that meet no fault (`bug-slow-loop-fails-with-no-fault.md`, `bug-drain-fails-threads-at-its-gate.md`), which is worse than a late error.
-Three brief freezes are the same events as three slow hops. For the gate, the origin could stop its clock during the wait instead of starting it again. That was not tried.
+A callee that has noticed its own pause now says so, but an idle member has no ticks and notices none. Three brief freezes of idle members are the same events as three slow hops. For the gate, the origin could stop its clock during the wait instead of starting it again. That was not tried.
 
 **Test.** `SimulationTest.alsoIfOneMethodMeetsFourFreezesInARow`, expected to fail. The gate's part has no test.
 

@@ -11,3 +11,14 @@ Find `history/11`, by a model's test.
 **Tests.** `PauseDetectorTest.threadsThatQueueThroughPausesShowNoLoad`, `HeldUpTest.oneMembersLoadDoesNotExcuseAnothersSilence`.
 
 **Cost.** A process so starved that most of its ticks are over 200 ms late counts as paused, and excuses no call.
+
+## It came back before 0.4.0
+
+The find's script showed errors after 7 to 8 s again. I first blamed busy cores, and was wrong: on idle ones it showed in two runs of two.
+
+**Cause.** The fix in `bug-slow-loop-fails-with-no-fault.md` took three slow calls in a row for a slow link, and gave the call 4 s anew. Calls to a node that keeps freezing are slow too.
+The two tests above cover only the first cause, so CI did not notice.
+
+**Fix.** A returning head says whether its sender, or a member that it called, was paused within the last 1.5 s. Such a call clears the count. It is one bit of wire version 6.
+
+**Test.** `SimulationTest.aLoopOfCallsToANodeThatKeepsFreezingFailsInTime`. Its scenario failed in 12 of 12 seeds without the fix, and fails in none with it.

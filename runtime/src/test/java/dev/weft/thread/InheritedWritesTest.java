@@ -84,7 +84,18 @@ class InheritedWritesTest {
 
     private static Call visit() {
         Baggage baggage = new Baggage(
-                false, false, false, false, false, 0, 0, Baggage.NONE, 0, Deps.of(0, UNSAVED), Baggage.NONE, Reply.EMPTY);
+                false,
+                false,
+                false,
+                false,
+                false,
+                0,
+                0,
+                Baggage.NONE,
+                0,
+                Deps.of(0, UNSAVED),
+                Baggage.NONE,
+                Reply.EMPTY);
         CallChain holding = new CallChain(1);
         holding.push(PEER, 77); // a return to a caller that holds a monitor waits for no save
         return new Call(VISITOR, 1, 0, holding, baggage, Op.INVOKE, COUNTER, Reply.EMPTY);

@@ -341,7 +341,8 @@ final class LoneNode implements AutoCloseable {
     }
 
     static Baggage baggage(int contended, Deps deps) {
-        return new Baggage(false, false, false, false, false, 0, contended, Baggage.NONE, 0, deps, Baggage.NONE, Reply.EMPTY);
+        return new Baggage(
+                false, false, false, false, false, 0, contended, Baggage.NONE, 0, deps, Baggage.NONE, Reply.EMPTY);
     }
 
     void hear(Message message) {

@@ -1,6 +1,5 @@
 package dev.weft.thread.deadline;
 
-import dev.weft.thread.message.Baggage;
 import dev.weft.link.Links;
 import dev.weft.model.Ref;
 import dev.weft.thread.base.Limits;
@@ -8,6 +7,7 @@ import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.base.SlicedScan;
 import dev.weft.thread.head.Progress;
 import dev.weft.thread.head.Progress.Activity;
+import dev.weft.thread.message.Baggage;
 import dev.weft.thread.message.Message.Heartbeat;
 import dev.weft.thread.message.Message.Unserved;
 import dev.weft.thread.message.OutageLength;

@@ -60,7 +60,8 @@ public record Baggage(
                 | (permit ? 4 : 0)
                 | (context.length > 0 ? 8 : 0)
                 | (named ? 16 : 0)
-                | (thawed ? 32 : 0) | (contended << 6));
+                | (thawed ? 32 : 0)
+                | (contended << 6));
         out.varint(progressMillis);
         writeNumbers(out, raised);
         deps.write(out.varint(reports));

@@ -1,0 +1,18 @@
+# A part's transient field was dropped though it was data, or filled the heap though it was a cache
+
+Finds `core5/02`, `core5/03`, `connect5/01` and `connect5/03`, by models' tests. What is left is named `transients-in-a-full-heap`.
+
+**How it showed.** With no fault, `if (truck != null) return false; truck = taker;` in a part gave one gate to every caller, and a token that a part's constructor had stored was null at the
+next call. And a node of 256 MB ran out of memory after 7,000 idle objects whose part kept a sum in a transient `int`.
+
+**Cause.** The fix in `bug-cached-label-fills-the-heap.md` guessed from the bytecode: a field that is tested for null was a cache, and any other was data. A constructor's stores were not reported at all.
+
+**Fix.** The guess is gone, since the same code can be either. Every such object stays while there is room, on a list of its own, whose oldest leave once a collection has left two thirds of the heap in use.
+A constructor reports the transient fields that it sets from its variables.
+
+**Why the rest stays.** Transient data is in no save, so it cannot both stay and leave the heap. A node that kept all of it would end, and the failover would lose more of it than this does.
+
+**Tests.** `Saving.keepsABodyWhosePartTestsItsTransientFieldForNull`, `keepsABodyWhosePartWasMadeWithATransientValue`, and `PlainLoadTest.idleObjectsWhosePartsHaveCachesLeaveTheHeapBeforeItIsFull`.
+`aPartsTransientFieldOutlastsAFullHeap` is expected to fail. The four scripts hold.
+
+**Cost.** Such objects take up to two thirds of the heap, and crowd out other idle ones. That was not timed.

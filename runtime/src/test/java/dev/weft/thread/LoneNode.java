@@ -27,6 +27,7 @@ import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.Outcome;
+import dev.weft.thread.state.Stay;
 import dev.weft.wire.In;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
@@ -192,6 +193,7 @@ final class LoneNode implements AutoCloseable {
             case "save" -> new byte[] {((Counter) arguments[0]).value};
             case "compare" -> compare((Counter) arguments[0], (byte[]) arguments[1]);
             case "edit", "runnerOf" -> null;
+            case "stay" -> Stay.NOT_AT_ALL;
             case "context" -> ThreadContext.NONE;
             case "wasPart" -> arguments[2] == arguments[0];
             case "restore" -> {

@@ -1,6 +1,7 @@
 package dev.weft.thread.call;
 
 import dev.weft.thread.api.Application;
+import dev.weft.thread.base.Stay;
 import dev.weft.thread.causality.Causality;
 import dev.weft.thread.fencing.Rollbacks;
 import dev.weft.thread.message.Op;
@@ -10,7 +11,6 @@ import dev.weft.thread.resident.ResidentObjects;
 import dev.weft.thread.save.UnlockedWrites;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.ResidentObject;
-import dev.weft.thread.state.Stay;
 import dev.weft.thread.state.TaskGroup;
 import dev.weft.thread.state.ThreadSegment;
 

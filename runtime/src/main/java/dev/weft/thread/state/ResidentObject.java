@@ -1,6 +1,7 @@
 package dev.weft.thread.state;
 
 import dev.weft.model.Ref;
+import dev.weft.thread.base.Stay;
 import dev.weft.thread.change.History;
 import dev.weft.thread.jvm.WriteBarrier;
 import dev.weft.thread.message.Deps;

@@ -1,4 +1,4 @@
-package dev.weft.thread.state;
+package dev.weft.thread.base;
 
 /** How long an idle body must stay in the heap, because it has something that a load would not bring back. Shortest first. */
 public enum Stay {

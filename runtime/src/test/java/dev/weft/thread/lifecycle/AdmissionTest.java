@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.thread.base.Limits;
 import java.util.ArrayDeque;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 
 class AdmissionTest {
@@ -37,6 +38,22 @@ class AdmissionTest {
         assertThat(offer(8, 15)).isZero();
         offer(8, 200);
         assertThat(offer(8, 100)).isEqualTo(8 * 100);
+    }
+
+    /** The open bug {@code audit/01}. It is reported as skipped while it shows, and fails once it does not. */
+    @Test
+    void aMonitorThatHasFallenBehindHoldsBackNoStartThatNeedsAnother() {
+        int admitted = 0;
+        admission.queued(now, 2_000);
+        for (int i = 0; i < 600; i++) {
+            admission.queued(now, 1_000); // the monitor passes on every 10 ms, to a thread that has queued for a second
+            admission.ended(now);
+            admitted += offer(1, 10);
+        }
+        assertThat(admitted)
+                .as("if audit/01 is fixed, require starts within these 6 s, and take its line from the README")
+                .isZero();
+        Assumptions.abort("the known bug audit/01 shows");
     }
 
     @Test

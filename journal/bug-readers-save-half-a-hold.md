@@ -8,4 +8,5 @@ A model's test found it. No release had it.
 - **Test.** `FailedCallsWritesTest.aFailedReaderMakesNoOtherSaveHalfOfAHold`, seen failing.
 - **Cost.** In an object with private locks, each such reader and each new holder compares those fields until the dead call is fenced. If the dead call and the holder have both changed a field, it goes with the hold, unless the call only assigned it a plain value. What a reader saw there may be undone, as case 1 of the rule says. Keeping it would save half of the hold.
 - **Not taken.** Leaving out dead frames with an empty log would not cover one that has also counted itself, or whose transient lock has marked all fields.
-- **The same cause** was behind `core5/11` and five violations in a long `weft check`. There the dead call only kept the marks of a hold that it had released.
+- **The same cause** was behind `core5/11`, also a model's find. There the dead call only kept the marks of a hold that it had released, so half a hold stayed in a field that was used only under the monitor. Its test is `FailedCallsWritesTest.norDoesACallWhoseSynchronizedMethodIsOver`.
+- **The long check.** A 30-minute `weft check` had five violations of P7. A model then wrote `core5/20`, which shows the same symptom on the shape of the check's cells: a failed holder's unreleased write stays. That the five had this cause is inferred from that likeness. The tests are `norOneThatHasLeftABlockInWhichItWroteAnArray` and `norIfItOnlyCopiedTheArrayThere`. All three failed on commit 50fdae06.

@@ -21,5 +21,5 @@ Counting a refilled collection as replaced would have been one line. It would fa
 **Tests.** `UndoingTest.aWaiterKeepsItsMapEntryOrFails`, `aLoopOverAConcurrentQueueSeesEachElementOnceOrFails`, `soDoesAnyOtherWalk` and
 `aLoopThatGoesOnAfterItsOwnRefusalRepeatsNothing`. All four failed without the fix.
 
-**Cost.** A thread that has once walked a collection in its call now fails when that is undone, even if its loop is over. One that goes on after
+**Cost.** A thread that has once walked a collection in its call now fails when that is undone, even if its loop is over ([`walker-fails`](bug-walker-fails.md)). One that goes on after
 its own refused release is refused if it then changes a walked collection through a local variable. Reading a field tests one more mask; that was not timed.

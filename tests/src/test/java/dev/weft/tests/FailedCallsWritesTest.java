@@ -8,6 +8,8 @@ import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
+import java.io.Serializable;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -40,6 +42,15 @@ class FailedCallsWritesTest {
 
         void stay() throws InterruptedException {
             reach().awaitAdvanceInterruptibly(0);
+        }
+
+        /** Stays in another object, so that the caller's frame is paused. */
+        int stayAway() throws Exception {
+            String key = name;
+            return Box.fresh().call(() -> {
+                new Stop(key).stay();
+                return 0;
+            });
         }
 
         /** Returns once the work has come here. */
@@ -220,6 +231,16 @@ class FailedCallsWritesTest {
             return balances.merge("b", 100, Integer::sum);
         }
 
+        int payFeeAndTell(Stop told) throws Exception {
+            payFee();
+            return told.stayAway();
+        }
+
+        synchronized void payFee() {
+            balances.merge("a", -10, Integer::sum);
+            balances.merge("b", 10, Integer::sum);
+        }
+
         int total(Stop stop) throws InterruptedException {
             int sum = 0;
             for (int each : balances.values()) {
@@ -276,6 +297,104 @@ class FailedCallsWritesTest {
         reader.thread().join(EVENTUALLY);
         fail(holder);
         assertThat(bank.show()).isEqualTo("{a=100, b=0}");
+    }
+
+    /** core5/11 */
+    @Test
+    void norDoesACallWhoseSynchronizedMethodIsOver() throws Exception {
+        failAPayer(fresh(Bank.class));
+        failAPayer(bankWithPrivateLock());
+    }
+
+    private static void failAPayer(Bank bank) throws Exception {
+        failAFormerHolder(bank::payFeeAndTell, bank::transfer);
+        assertThat(bank.show()).isEqualTo("{a=80, b=20}");
+    }
+
+    /** Has the shape of the cells of {@code weft check}, which use their fields only under the monitor. */
+    @Shared
+    static class Cell {
+        private long[] journal = {};
+        private long holder;
+
+        long[] visit(Stop afterwards) throws Exception {
+            long[] view;
+            synchronized (this) {
+                open();
+                view = close();
+            }
+            afterwards.stayAway();
+            return view;
+        }
+
+        long[] look(Stop afterwards) throws Exception {
+            long[] view;
+            synchronized (this) {
+                view = view();
+            }
+            afterwards.stayAway();
+            return view;
+        }
+
+        long[] hold(Stop midway) throws Exception {
+            synchronized (this) {
+                open();
+                midway.stayAway();
+                return close();
+            }
+        }
+
+        synchronized void open() {
+            holder = 1;
+        }
+
+        synchronized long[] close() {
+            journal = Arrays.copyOf(journal, journal.length + 1);
+            journal[0] = 1;
+            holder = 0;
+            return view();
+        }
+
+        private long[] view() {
+            return Arrays.copyOf(journal, journal.length);
+        }
+
+        synchronized String show() {
+            return journal.length + " visits, holder " + holder;
+        }
+    }
+
+    /** core5/20 */
+    @Test
+    void norOneThatHasLeftABlockInWhichItWroteAnArray() throws Exception {
+        Cell cell = fresh(Cell.class);
+        failAFormerHolder(cell::visit, cell::hold);
+        assertThat(cell.show()).isEqualTo("2 visits, holder 0");
+    }
+
+    @Test
+    void norIfItOnlyCopiedTheArrayThere() throws Exception {
+        Cell cell = fresh(Cell.class);
+        failAFormerHolder(cell::look, cell::hold);
+        assertThat(cell.show()).isEqualTo("0 visits, holder 0");
+    }
+
+    interface Call extends Serializable {
+        Object run(Stop stop) throws Exception;
+    }
+
+    /** Of two calls that have released, one fails and one returns during a hold, whose thread then fails too. */
+    private static void failAFormerHolder(Call released, Call hold) throws Exception {
+        Stop first = new Stop();
+        Stop second = new Stop();
+        Stop midway = new Stop();
+        Victim failing = first.start(() -> released.run(first));
+        Victim living = second.start(() -> released.run(second));
+        Victim holder = midway.start(() -> hold.run(midway));
+        fail(failing);
+        second.open();
+        living.thread().join(EVENTUALLY);
+        fail(holder);
     }
 
     /** core5/08 */

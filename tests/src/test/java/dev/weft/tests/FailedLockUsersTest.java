@@ -21,7 +21,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Executor;
@@ -57,41 +56,6 @@ class FailedLockUsersTest {
     private static void until(BooleanSupplier condition) throws InterruptedException {
         while (!condition.getAsBoolean()) {
             Thread.sleep(10);
-        }
-    }
-
-    /** An undoing here replaces a monitor, and so fails the thread that is in it. */
-    @Shared
-    @SuppressWarnings("UnusedVariable")
-    static class Trap {
-        private final Map<String, Object> monitors = new HashMap<>(Map.of("own", new Object()));
-        private @Nullable Object unsavable;
-
-        Object run(Box.Code<?> work) throws Exception {
-            synchronized (Objects.requireNonNull(monitors.get("own"))) {
-                return work.run();
-            }
-        }
-
-        synchronized void spring() {
-            monitors.put("other", new Object());
-            unsavable = Thread.currentThread();
-        }
-    }
-
-    /** A thread that can be failed at will, with no fault. */
-    private record Victim(Trap trap, LogicalThread<?> thread) {
-        static Victim start(Box.Code<?> work) {
-            Trap trap = fresh(Trap.class);
-            return new Victim(trap, Weft.start(() -> trap.run(work)));
-        }
-
-        void kill() {
-            assertThatThrownBy(trap::spring).isInstanceOf(RefusedError.class);
-        }
-
-        void awaitFailure() {
-            assertThatThrownBy(() -> thread.join(EVENTUALLY)).hasCauseInstanceOf(ThreadFailedError.class);
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.weft.tests;
 
+import static dev.weft.tests.harness.Promises.EVENTUALLY;
 import static dev.weft.tests.harness.Promises.FAILURE_LIMIT;
 import static dev.weft.tests.harness.Promises.INTERRUPT_LIMIT;
 import static dev.weft.tests.harness.Promises.since;
@@ -69,6 +70,46 @@ class LatenessTest {
             backups.forEach(Faults::resume);
             sleeper.interrupt();
         }
+    }
+
+    @Test
+    @KnownBug(value = "late-waiter", racy = true)
+    void alsoForAWaiterWhoseCodeCannotReachTheOutside() throws Exception {
+        List<Box> boxes = Box.apart(3);
+        Box log = boxes.getFirst();
+        Box far = boxes.get(1);
+        List<String> backups = List.of(far.node(), boxes.get(2).node());
+        Box quiet = Box.beside(log);
+        Box busy = Box.beside(log);
+        LogicalThread<Long> waiter = Weft.start(() -> quiet.locked(() -> {
+            try {
+                quiet.awaitCount(quiet.add(1) + 1);
+            } catch (InterruptedException e) {
+                return System.nanoTime();
+            }
+            throw new IllegalStateException("the wait ended with no interrupt");
+        }));
+        quiet.awaitCount(1);
+        LogicalThread<Long> sender;
+        try {
+            backups.forEach(Faults::pause);
+            Weft.start(() -> busy.locked(() -> log.add(1) + far.count()));
+            sender = Weft.start(() -> log.call(() -> {
+                log.add(1);
+                long sentAt = System.nanoTime();
+                for (long due = sentAt + 600_000_000L; sentAt - due < 0; ) {
+                    sentAt = System.nanoTime();
+                }
+                waiter.interrupt();
+                return sentAt;
+            }));
+            Thread.sleep(1_800); // neither thread can end before the save does
+        } finally {
+            backups.forEach(Faults::resume);
+            Faults.awaitReady();
+        }
+        long sentAt = sender.join(EVENTUALLY);
+        assertThat(Duration.ofNanos(waiter.join(EVENTUALLY) - sentAt)).isLessThan(INTERRUPT_LIMIT);
     }
 
     @Test

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Callable;
@@ -42,6 +43,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** What an undoing leaves: the state of a fresh load, and no thread that goes on with something else or sleeps for ever. */
@@ -970,5 +972,48 @@ class UndoingTest {
             gate.add(1);
             assertThat(outcome(sweeper)).isEqualTo("true");
         }
+    }
+
+    @Shared
+    @SuppressWarnings("UnusedVariable")
+    static class Purse {
+        private final Map<String, Integer> coins = new TreeMap<>(Map.of("a", 1, "b", 2));
+        private @Nullable Object unsavable;
+
+        int report(boolean walks, Box gate) throws InterruptedException {
+            int kinds = kinds(walks);
+            gate.awaitCount(gate.add(1) + 1);
+            return kinds;
+        }
+
+        synchronized int kinds(boolean walks) {
+            return walks ? List.copyOf(coins.values()).size() : coins.size();
+        }
+
+        synchronized void spoil() {
+            coins.put("a", 0);
+            unsavable = Thread.currentThread();
+        }
+    }
+
+    private static int reportBesideARefusal(boolean walks) throws Exception {
+        Purse purse = Weft.get(Purse.class, UUID.randomUUID().toString());
+        Box gate = Box.fresh();
+        LogicalThread<Integer> reporter = Weft.start(() -> purse.report(walks, gate));
+        gate.awaitCount(1);
+        assertThatThrownBy(purse::spoil).isInstanceOf(RefusedError.class);
+        gate.add(1);
+        return reporter.join(EVENTUALLY);
+    }
+
+    @Test
+    void aRefusalSparesAThreadThatHasAskedForACollectionsSize() throws Exception {
+        assertThat(reportBesideARefusal(false)).isEqualTo(2);
+    }
+
+    @Test
+    @KnownBug("walker-fails")
+    void alsoOneWhoseWalkThroughItIsOver() throws Exception {
+        assertThat(reportBesideARefusal(true)).isEqualTo(2);
     }
 }

@@ -19,6 +19,9 @@ The find's script showed errors after 7 to 8 s again. I first blamed busy cores,
 **Cause.** The fix in `bug-slow-loop-fails-with-no-fault.md` took three slow calls in a row for a slow link, and gave the call 4 s anew. Calls to a node that keeps freezing are slow too.
 The two tests above cover only the first cause, so CI did not notice.
 
-**Fix.** A returning head says whether its sender, or a member that it called, was paused within the last 1.5 s. Such a call clears the count. It is one bit of wire version 6.
+**Fix.** A returning head says whether its sender, or a member that it called, was paused within the last 0.5 s. Such a call is no step. It is one bit of wire version 6.
+
+My first version said so for 1.5 s, and cleared the count each time. A model's test (`recheck9/01`) showed that one pause of 0.4 s then failed a loop over a slow link.
+`SlowLoopTest.onePauseOfItsCalleeFailsNoLoopOfSlowCalls` holds that side.
 
 **Test.** `SimulationTest.aLoopOfCallsToANodeThatKeepsFreezingFailsInTime`. Its scenario failed in 12 of 12 seeds without the fix, and fails in none with it.

@@ -10,7 +10,9 @@ import java.util.stream.Stream;
  * killed first, the pipe between them closes, and the process ends.
  */
 final class HeldProcess implements AutoCloseable {
-    private static final List<String> GATE = List.of("bash", "-c", "read -r && exec \"$@\" </dev/null", "weft");
+    /** Under sshd, {@code bash -c} would read {@code ~/.bashrc}, which may change the environment. */
+    private static final List<String> GATE =
+            List.of("bash", "--norc", "-c", "read -r && exec \"$@\" </dev/null", "weft");
 
     private final Process process;
 

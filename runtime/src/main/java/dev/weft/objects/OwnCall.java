@@ -9,7 +9,6 @@ import dev.weft.objects.shared.Operation;
 import dev.weft.objects.shared.SharedObject;
 import dev.weft.thread.state.Frame;
 import dev.weft.values.object.Reachable;
-import dev.weft.values.reflect.Classes;
 import dev.weft.values.reflect.Fields;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
@@ -79,14 +78,14 @@ public final class OwnCall {
         });
     }
 
-    /** A getter that stores into its own object, itself or through its helpers, most likely keeps its result, and its caller only reads. */
+    /** A getter that stores into its own object most likely keeps its result, and its caller only reads. */
     private static boolean isInGetterOf(Object copy) {
         return StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE)
                 .walk(frames -> frames.dropWhile(
                                 frame -> frame.getClassName().startsWith(OwnCall.class.getPackageName() + "."))
-                        .filter(frame -> !Classes.isJdk(frame.getDeclaringClass()))
-                        .takeWhile(frame -> frame.getDeclaringClass().isInstance(copy))
-                        .anyMatch(frame -> frame.getDescriptor().matches("\\(\\)[^V].*")));
+                        .limit(1)
+                        .anyMatch(frame -> frame.getDeclaringClass().isInstance(copy)
+                                && frame.getDescriptor().matches("\\(\\)[^V].*")));
     }
 
     private static Object place() {

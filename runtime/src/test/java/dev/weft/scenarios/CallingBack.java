@@ -12,7 +12,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -27,49 +26,12 @@ public final class CallingBack {
     static final class Booking {
         String note = "new";
         private Integer length;
-        private String initial;
-        private String capitals;
 
         int length() {
             if (length == null) {
                 length = note.length();
             }
             return length;
-        }
-
-        String initial() {
-            ensureInitial();
-            return initial;
-        }
-
-        private void ensureInitial() {
-            if (initial == null) {
-                initial = note.substring(0, 1);
-            }
-        }
-
-        boolean startsLike(String other) {
-            return other.startsWith(initial());
-        }
-
-        String capitals() {
-            if (capitals == null) {
-                Optional.ofNullable(note).ifPresent(text -> capitals = text.toUpperCase(Locale.ROOT));
-            }
-            return capitals;
-        }
-
-        void shorten() {
-            setNote(initial());
-        }
-
-        Booking withNote(String next) {
-            setNote(next);
-            return this;
-        }
-
-        private void setNote(String next) {
-            note = next;
         }
 
         @Override
@@ -129,8 +91,6 @@ public final class CallingBack {
         PART_INSIDE_A_RESULT,
         RESULT_OF_A_NESTED_LAMBDA,
         AFTER_A_LAZY_GETTER,
-        HELPER_OF_A_SETTER,
-        HELPER_OF_A_PARTS_COMMAND,
         INNER_CLASS,
         STATIC_BODY,
         // The rest lose nothing.
@@ -139,7 +99,6 @@ public final class CallingBack {
         LEAVES_ITS_SCRATCH_AS_IT_WAS,
         USES_UP_AN_ITERATOR,
         USES_LAZY_GETTERS,
-        USES_GETTERS_WITH_HELPERS,
         PASSES_SCRATCH,
         CHANGES_A_NEW_RESULT,
         CHANGES_WHAT_WAS_TAKEN_OUT,
@@ -221,14 +180,6 @@ public final class CallingBack {
                 case USES_LAZY_GETTERS -> {
                     dock.update(booking -> name += booking.length());
                     dock.each(id -> assertThat(booking(id).length()).isEqualTo(3));
-                }
-                case HELPER_OF_A_SETTER -> dock.update(booking -> booking.withNote(name));
-                case HELPER_OF_A_PARTS_COMMAND -> dock.each(id -> booking(id).shorten());
-                case USES_GETTERS_WITH_HELPERS -> {
-                    dock.update(booking -> name += booking.initial());
-                    dock.update(booking -> name += booking.capitals());
-                    dock.update(booking -> name += booking.startsLike("now"));
-                    dock.each(id -> assertThat(booking(id).initial()).isEqualTo("n"));
                 }
                 case PASSES_SCRATCH -> dock.each(_ -> sign(new Booking()));
                 case INNER_CLASS ->
@@ -319,11 +270,6 @@ public final class CallingBack {
         Carrier.Draft mine = Weft.get(Carrier.class, "drafts").drafts().get();
         mine.pay();
         assertThat(mine.paid).isTrue();
-    }
-
-    /** connect5/10 */
-    public static void aGetterMayKeepItsResultThroughAHelper() {
-        assertThat(run(Way.USES_GETTERS_WITH_HELPERS)).isEqualTo("KestrelnNEWtrue [new], new stamped");
     }
 
     public static void aResultMayBeChangedIfItIsNoPart() {

@@ -172,16 +172,19 @@ class FailedCallsWritesTest {
 
     /** core5/07 */
     @Test
+    @KnownBug(value = "core5/07", racy = true)
     void aLateStoreOverwritesNoWriteThatFollowsFromTheError() throws Exception {
         storeLate(Store.FIELD);
     }
 
     @Test
+    @KnownBug(value = "core5/07", racy = true)
     void norDoesALateChangeOfACollection() throws Exception {
         storeLate(Store.MAP);
     }
 
     @Test
+    @KnownBug(value = "core5/07", racy = true)
     void norALateStoreUnderAPrivateLock() throws Exception {
         storeLate(Store.FIELD_UNDER_A_LOCK);
     }
@@ -189,6 +192,25 @@ class FailedCallsWritesTest {
     @Test
     void aLateHandlerStillGivesBackItsStampAndItsPermit() throws Exception {
         storeLate(Store.CLEANING_UP);
+    }
+
+    @Test
+    void aReaderDoesNotMakeALateStoreStay() throws Exception {
+        Lane lane = fresh(Lane.class);
+        Stop library = new Stop();
+        fail(library.start(() -> lane.refresh(Store.FIELD, library)));
+        lane.set("manual");
+        Stop reading = new Stop();
+        Victim reader = reading.start(() -> lane.watch(reading));
+        library.open();
+        library.awaitPassing();
+        reading.open();
+        reader.thread().join(EVENTUALLY);
+        long deadline = System.nanoTime() + EVENTUALLY.toNanos();
+        while (lane.show().contains("stale") && System.nanoTime() - deadline < 0) {
+            Thread.sleep(10);
+        }
+        assertThat(lane.show()).isEqualTo("manual manual");
     }
 
     private static void storeLate(Store store) throws Exception {

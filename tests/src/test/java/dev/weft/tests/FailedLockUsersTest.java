@@ -134,6 +134,23 @@ class FailedLockUsersTest {
             return true;
         }
 
+        /** Its task gives the permit back, and then it waits until it fails. */
+        boolean liftOneWayOrAnother(boolean byTask, Box gate) throws InterruptedException {
+            if (byTask) {
+                cranes.acquire();
+                POOL.execute(() -> work(gate, true));
+            } else {
+                cranes.acquire();
+                try {
+                    work(gate, false);
+                } finally {
+                    cranes.release();
+                }
+            }
+            gate.awaitCount(3);
+            return true;
+        }
+
         /** Each box is for a worker that is running already. */
         long queue(Box boxes) throws InterruptedException {
             while (true) {
@@ -215,6 +232,21 @@ class FailedLockUsersTest {
     @KnownBug(value = "core4/01", racy = true)
     void alsoIfAFactoryOfTheJdksMadeTheirThreads() throws Exception {
         assertBothComeBackOnce(Ready.THREAD_OF_A_FACTORY);
+    }
+
+    /** recheck7/04 */
+    @Test
+    void alsoIfAnotherBranchOfItsMethodReleasesInAFinally() throws Exception {
+        Cranes cranes = fresh(Cranes.class);
+        Box gate = Box.fresh();
+        gate.add(1);
+        Victim caller = Victim.start(() -> cranes.liftOneWayOrAnother(true, gate));
+        gate.awaitCount(2);
+        caller.kill();
+        caller.awaitFailure();
+        for (int i = 0; i < 5; i++, Thread.sleep(20)) {
+            assertThat(cranes.free()).isEqualTo(2);
+        }
     }
 
     /** core5/06 */

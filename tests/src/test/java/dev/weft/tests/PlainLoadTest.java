@@ -102,6 +102,11 @@ class PlainLoadTest {
             }
             return ++scanner.scans;
         }
+
+        synchronized int zoom() {
+            scanner.image = new byte[4_000_000];
+            return scanner.image.length;
+        }
     }
 
     /** Together they are larger than all heaps. */
@@ -116,6 +121,18 @@ class PlainLoadTest {
     void idleObjectsWhosePartsHaveCachesLeaveTheHeapBeforeItIsFull() {
         String evictions = Faults.evictions();
         scanManyParcels("cached-");
+        assertThat(Faults.evictions()).isEqualTo(evictions);
+    }
+
+    /** recheck8/01 */
+    @Test
+    void alsoIfTheirCachesGrowAtALaterUse() {
+        String evictions = Faults.evictions();
+        List<Parcel> parcels = IntStream.range(0, 400)
+                .mapToObj(i -> Weft.get(Parcel.class, "zoomed-" + i))
+                .toList();
+        parcels.forEach(Parcel::scan);
+        parcels.forEach(parcel -> assertThat(parcel.zoom()).isPositive());
         assertThat(Faults.evictions()).isEqualTo(evictions);
     }
 

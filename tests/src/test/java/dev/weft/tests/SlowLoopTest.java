@@ -24,6 +24,19 @@ class SlowLoopTest {
         assertThat(savesAreReported(2_000)).isTrue();
     }
 
+    /** recheck9/01. The pause slows one call, and the next still comes back marked. */
+    @Test
+    void onePauseOfItsCalleeFailsNoLoopOfSlowCalls() {
+        Progress progress = new Progress(0);
+        long now = 0;
+        for (int call = 0; !progress.change(Activity.RUNTIME, now, NEVER_PAUSED); call++) {
+            now += (call == 4 ? 830 : 430) * Limits.MILLI;
+            progress.returned(now, NEVER_PAUSED, call == 4 || call == 5);
+            progress.arrive(0, Activity.APPLICATION, now);
+            assertThat(now).isLessThan(Limits.FAULT_TIMEOUT_NANOS);
+        }
+    }
+
     private static boolean savesAreReported(long eachMillis) {
         Progress progress = new Progress(0);
         long each = eachMillis * Limits.MILLI;

@@ -91,7 +91,7 @@ public final class Heartbeats {
         }
         long now = local.loop.heldNanos();
         if (returning) {
-            segment.progress.returned(now, baggage.thawed() ? now : pauses.thawedNanos(now));
+            segment.progress.returned(now, pauses.thawedNanos(now), baggage.thawed());
         }
         segment.progress.arrive(baggage.progressMillis(), activity(segment), now);
     }

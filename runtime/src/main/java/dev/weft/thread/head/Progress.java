@@ -50,7 +50,7 @@ public final class Progress {
     private int savesAwaited;
     private long stalledUntilNanos;
 
-    /** When the last pause ended that the head's last call knew of, here or on a member that it went to. */
+    /** When the head last came back from a member that had just been paused. */
     private long calleeThawedNanos;
 
     /** The head is kept out of an object that a drain is emptying. That is no fault, so it counts as queueing. */
@@ -68,18 +68,21 @@ public final class Progress {
     public Progress(long now) {
         sinceNanos = now;
         stalledUntilNanos = now;
-        calleeThawedNanos = now - ENOUGH_NANOS;
+        calleeThawedNanos = now - LONG_WAIT_NANOS;
     }
 
     /** Whether a pause has just ended, of this process or of a member that the head has been to from here. */
     public boolean followsAPause(long now, long thawedNanos) {
-        return now - thawedNanos < ENOUGH_NANOS || now - calleeThawedNanos < ENOUGH_NANOS;
+        return now - thawedNanos < LONG_WAIT_NANOS || now - calleeThawedNanos < LONG_WAIT_NANOS;
     }
 
-    /** The head is back from a call. The pause may be the callee's. Comes before {@link #arrive}. */
-    public void returned(long now, long thawedNanos) {
-        calleeThawedNanos = thawedNanos;
-        endStep(now, thawedNanos);
+    /** The head is back from a call. One that the callee's pause has slowed is no step. Comes before {@link #arrive}. */
+    public void returned(long now, long thawedNanos, boolean calleeHasThawed) {
+        if (calleeHasThawed) {
+            calleeThawedNanos = now;
+        } else {
+            endStep(now, thawedNanos);
+        }
     }
 
     private void endStep(long now, long thawedNanos) {

@@ -32,14 +32,18 @@ public final class HeapUse {
         if (!watched) {
             return false;
         }
-        Runtime jvm = Runtime.getRuntime();
-        long used = jvm.totalMemory() - jvm.freeMemory();
+        long used = used();
         return used > LIMIT_BYTES / 2 && (used > LIMIT_BYTES / 4 * 3 || leftByCollection() > LIMIT_BYTES / 2);
     }
 
-    /** Whether the last collection left over two thirds of the heap in use. */
+    /** Whether the last collection left over two thirds of the heap in use, or hardly any is free now. */
     public static boolean isNearlyFull() {
-        return watched && leftByCollection() > LIMIT_BYTES / 3 * 2;
+        return watched && (used() > LIMIT_BYTES / 8 * 7 || leftByCollection() > LIMIT_BYTES / 3 * 2);
+    }
+
+    private static long used() {
+        Runtime jvm = Runtime.getRuntime();
+        return jvm.totalMemory() - jvm.freeMemory();
     }
 
     private static long leftByCollection() {

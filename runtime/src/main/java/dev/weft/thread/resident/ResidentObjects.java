@@ -180,8 +180,9 @@ public final class ResidentObjects {
         boolean mustShrink = (isNew || ++reuses % REUSES_PER_LOOK == 0) && HeapUse.isTight();
         long limit = Math.min(idleLimitBytes, mustShrink ? idle.bytes() / 8 * 7 : Long.MAX_VALUE);
         shrink(idle, limit, resident);
-        if (mustShrink && HeapUse.isNearlyFull()) {
-            shrink(spared, spared.bytes() / 8 * 7, resident);
+        // Any use may have filled a transient field.
+        if ((mustShrink || (resident.stay() != Stay.NOT_AT_ALL && HeapUse.isTight())) && HeapUse.isNearlyFull()) {
+            shrink(spared, spared.bytes() / 2, resident);
         }
     }
 

@@ -4,23 +4,16 @@ import dev.weft.ThreadFailedError;
 import dev.weft.loop.Loop;
 import dev.weft.model.StateDiff;
 import dev.weft.thread.api.Application;
-import dev.weft.thread.base.Limits;
 import dev.weft.thread.change.Baseline;
 import dev.weft.thread.change.ChangeLog;
 import dev.weft.thread.change.SharedHold;
 import dev.weft.thread.jvm.WriteBarrier;
-import dev.weft.thread.state.Death;
 import dev.weft.thread.state.Frame;
-import dev.weft.thread.state.LaterWrites;
 import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.Snapshots;
 import dev.weft.thread.state.ThreadSegment;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.locks.Lock;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -96,9 +89,6 @@ public final class ChangeWatcher implements Frame.Observer {
         }
         // A snapshot empties the log, so the report must come after the last one that precedes the change.
         do {
-            if (target != null && changesTooLate(frame, target)) {
-                throw failure(frame);
-            }
             log = logOf(frame);
             if (log != null) {
                 log.add(target);
@@ -134,9 +124,6 @@ public final class ChangeWatcher implements Frame.Observer {
             watchHolder(frame, frame.touched() | fields);
         }
         do {
-            if (assignsTooLate(frame, fields)) {
-                throw failure(frame);
-            }
             log = logOf(frame);
             SharedHold hold =
                     frame.isInHold() ? null : log == null ? frame.resident.sharedHold() : holdOf(frame.resident);
@@ -152,58 +139,6 @@ public final class ChangeWatcher implements Frame.Observer {
         if (frame.isUndone()) {
             throw Objects.requireNonNull(frame.group()).refusal();
         }
-    }
-
-    /** Whether a dead call would overwrite a later write. A handler may still count down what it has counted up. */
-    private boolean assignsTooLate(Frame frame, long fields) {
-        LaterWrites later = fields == 0 ? null : writesAfter(frame);
-        if (later == null || ((fields & ~frame.read) == 0 && mayBeCleaningUp(frame))) {
-            return false;
-        }
-        try (var _ = loop.lock()) {
-            return (later.assignedSinceDeathOf(frame) & fields) != 0;
-        }
-    }
-
-    /** The same for a part. It may always give back what others wait for. */
-    private boolean changesTooLate(Frame frame, Object target) {
-        LaterWrites later = writesAfter(frame);
-        if (later == null || mayBeCleaningUp(frame) || isWaitedFor(target)) {
-            return false;
-        }
-        byte[] state = frame.resident.state();
-        if (state == null || !frame.hasBody() || !app.wasPart(frame.body(), state, target)) {
-            return false;
-        }
-        try (var _ = loop.lock()) {
-            return (later.markedSinceDeathOf(frame) & frame.reachable()) != 0;
-        }
-    }
-
-    private static boolean isWaitedFor(Object target) {
-        return target instanceof Semaphore
-                || target instanceof BlockingQueue
-                || target instanceof CountDownLatch
-                || target instanceof Lock
-                || target.getClass().getPackageName().equals(Lock.class.getPackageName());
-    }
-
-    /** Null unless the frame is a dead call. */
-    private static @Nullable LaterWrites writesAfter(Frame frame) {
-        return frame.isDead() && !frame.isInHold() ? frame.resident.frames.laterWrites() : null;
-    }
-
-    /** It has only just died, or it still has a lock, which has kept writers out and which an error could leave locked. */
-    private boolean mayBeCleaningUp(Frame dead) {
-        return dead.mayHaveLockSinceDeath()
-                || loop.nanoTime() - Objects.requireNonNull(dead.segment.death()).atNanos <= Limits.GRACE_NANOS;
-    }
-
-    /** It is a new error, since a resource's {@code close} must not throw what is already thrown. */
-    private static ThreadFailedError failure(Frame dead) {
-        Death death = Objects.requireNonNull(dead.segment.death());
-        death.forgetError();
-        return dead.segment.failure(death);
     }
 
     /** Where the frame's changes go, if anywhere. A watch that is no longer needed ends here. */

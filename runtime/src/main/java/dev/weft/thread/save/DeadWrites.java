@@ -56,7 +56,6 @@ public final class DeadWrites {
             InObject known = in(frame.resident);
             known.frames.add(frame);
             known.hasLocks |= frame.mayUsePrivateLocks();
-            frame.resident.frames.died(frame);
         }
     }
 

@@ -181,9 +181,6 @@ public final class Frame {
 
     private boolean usesStamps;
 
-    /** Written under the lock, by whoever fails its thread. */
-    private volatile boolean diedWithLock;
-
     // What it counts, and where it is
 
     /**
@@ -502,15 +499,6 @@ public final class Frame {
         usesStamps = true;
     }
 
-    /** A {@code StampedLock} has no owner, so nothing counts who holds it. */
-    public boolean mayHaveLockSinceDeath() {
-        return diedWithLock && (usesStamps || segment.locks.held() > 0);
-    }
-
-    void noteDeath() {
-        diedWithLock = usesStamps || segment.locks.held() > 0;
-    }
-
     /** Its code is about to take a private lock, and will read under that what it may wait for. */
     public void locksPrivately() {
         if (mayHaveReadUndone) {
@@ -615,12 +603,6 @@ public final class Frame {
 
     /** For the frame's own thread. */
     public void markSaved() {
-        LaterWrites later = resident == null ? null : resident.frames.laterWrites();
-        if (later != null) {
-            try (var _ = segment.loop().lock()) {
-                later.note(this);
-            }
-        }
         aliased |= reached;
         written = 0;
         reached = 0;

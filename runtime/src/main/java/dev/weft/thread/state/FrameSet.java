@@ -64,21 +64,6 @@ public final class FrameSet {
         saves++;
     }
 
-    /** Null unless a dead call is in the object. Whether it is may be read without the lock. */
-    private volatile @Nullable LaterWrites laterWrites;
-
-    public @Nullable LaterWrites laterWrites() {
-        return laterWrites;
-    }
-
-    public void died(Frame frame) {
-        if (!frame.isInHold()) {
-            LaterWrites later = Objects.requireNonNullElseGet(laterWrites, LaterWrites::new);
-            later.died(frame);
-            laterWrites = later;
-        }
-    }
-
     void add(Frame frame) {
         frame.next = first;
         if (first != null) {
@@ -94,10 +79,6 @@ public final class FrameSet {
 
     void remove(Frame frame) {
         departures++;
-        LaterWrites later = laterWrites;
-        if (later != null && !later.left(frame)) {
-            laterWrites = null;
-        }
         setUnsaved(frame, false);
         if (frame.listed && listed != null) {
             frame.listed = false;

@@ -10,9 +10,11 @@ import java.lang.classfile.instruction.ConstantInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LoadInstruction;
+import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.classfile.instruction.ThrowInstruction;
 import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Weaves the calls that take and give back a semaphore's permits; see {@code objects.barrier.SemaphorePermits}. */
@@ -83,7 +85,9 @@ final class PermitSites {
         String field = fieldBefore(site, taken);
         int most = SemaphorePermits.NO_HANDLER;
         for (var range : site.listing.catches) {
-            boolean always = range.catchType().isEmpty() && site.listing.position(range.tryEnd()) > taken;
+            boolean always = range.catchType().isEmpty()
+                    && site.listing.position(range.tryEnd()) > taken
+                    && !isInAnotherBranch(site, taken, site.listing.position(range.tryStart()));
             most = always ? Math.max(most, SemaphorePermits.CLEANS_UP) : most;
             for (int i = site.listing.position(range.handler());
                     i < site.listing.size() && !(site.listing.at(i) instanceof ThrowInstruction);
@@ -98,6 +102,22 @@ final class PermitSites {
             }
         }
         return most;
+    }
+
+    /** Whether the code after this taking leaves for good before that place, which has a taking of its own. */
+    private static boolean isInAnotherBranch(WovenMethod site, int taken, int place) {
+        boolean hasLeft = false;
+        for (int i = taken + 1; i < place; i++) {
+            hasLeft |= site.listing.is(i, Opcode.GOTO) || site.listing.at(i) instanceof ReturnInstruction;
+            if (hasLeft
+                    && site.listing.at(i) instanceof InvokeInstruction call
+                    && !call.name().equalsString("release")
+                    && movesPermits(site, call)
+                    && Objects.equals(fieldBefore(site, i), fieldBefore(site, taken))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** The field from which the call at this index has its receiver, if only plain loads of arguments lie between. */

@@ -8,8 +8,11 @@ import dev.weft.local.Lifetime;
 import dev.weft.local.LocalCluster;
 import dev.weft.tests.harness.Command;
 import dev.weft.tests.harness.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -32,5 +35,22 @@ class UnlistedProcessTest {
                 .filter(child -> child.info().commandLine().orElse("").contains(ran.toString()))
                 .forEach(child -> assertThat(child.onExit()).succeedsWithin(Command.PATIENCE));
         assertThat(ran).doesNotExist();
+    }
+
+    /** Shows recheck9/02. */
+    @Test
+    void underSshdAProcessKeepsItsEnvironment(@TempDir Path folder) throws IOException {
+        Path seen = folder.resolve("seen");
+        Files.writeString(folder.resolve(".bashrc"), "export WEFT_OPTS=replaced\n");
+        ClusterSpec spec = ClusterSpec.of(1, List.of(TestCluster.APP)).withLaunchHook((_, command) -> {
+            command.command("sh", "-c", "echo $WEFT_OPTS >>\"$0\"", seen.toString());
+            command.environment()
+                    .putAll(Map.of("HOME", folder.toString(), "SSH_CLIENT", "any", "SHLVL", "0", "WEFT_OPTS", "given"));
+        });
+
+        assertThatThrownBy(() -> LocalCluster.up(folder.resolve("cluster"), spec, Lifetime.DETACHED, _ -> {}))
+                .hasMessageContaining("stopped while starting");
+
+        assertThat(Files.readAllLines(seen)).containsOnly("given");
     }
 }

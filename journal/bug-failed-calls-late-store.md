@@ -5,7 +5,7 @@ Find `core5/07`, by a model's test.
 **How it shows.** A call without the monitor runs `rate = slowLibraryCall()`, and its thread fails. The caller gets the error and sets the field, which is acknowledged. Then the dead frame comes out and stores.
 
 **Cause.** Nothing stops a dead frame's store. The fence undoes it, unless a living call has saved the object whole or marked the field, or may have seen it by way of a private lock.
-It stayed beside writers in 0.2.0 and 0.3.0. The case of private locks is new in 0.4.0, with [the fix of core4/09](bug-private-lock-passes-on-before-the-undoing.md).
+It stayed beside writers in 0.2.0 and 0.3.0. Since 0.4.0 a reader that takes no lock makes it stay too, if the object has used a private lock (`last/01`). That came with [the fix of core4/09](bug-private-lock-passes-on-before-the-undoing.md), which I kept, since that loss needs no late store.
 
 **Fixed in part.** For a while any reader made the store stay. [That is mended](bug-readers-save-half-a-hold.md); see `FailedCallsWritesTest.aReaderDoesNotMakeALateStoreStay`.
 

@@ -6,6 +6,8 @@ Find `recheck7/04`, by a model's test. No release had it.
 
 **Cause.** `PermitSites` took any later `finally` that releases for this taking's own, so the task's release did not end the loan.
 
-**Fix.** A `finally` is not a taking's own if a jump or a return lies before it, and then another taking from the same field. This is still a guess from the order of the code, and costs nothing at run time.
+**Fix.** A `finally` is not a taking's own if the code goes straight from the taking to a return, or to a jump past the `try`. That costs nothing at run time. With a condition on the way, it still counts as the taking's own.
+
+**A wrong first version** counted any jump, even one to a `try` that both branches share. A model's test (`last/02`) then lost a permit in a crash; its script holds now.
 
 **Test.** `FailedLockUsersTest.alsoIfAnotherBranchOfItsMethodReleasesInAFinally`.

@@ -7,11 +7,14 @@ next call. And a node of 256 MB ran out of memory after 7,000 idle objects whose
 
 **Cause.** The fix in `bug-cached-label-fills-the-heap.md` guessed from the bytecode: a field that is tested for null was a cache, and any other was data. A constructor's stores were not reported at all.
 
-**Fix.** The guess is gone, since the same code can be either. Every such object stays while there is room, on a list of its own, whose older half leaves once a collection has left two thirds of the heap in use, or under an eighth is free.
+**Fix.** The guess is gone, since the same code can be either. Every such object stays while there is room, on a list of its own, whose older half leaves once a collection has left two thirds of the heap in use, or a third while under an eighth is free.
 A constructor reports the transient fields that it sets from its variables.
 
 **A mistake in it.** At first the heap was looked at only for a new object and at every 64th use, and only by the last collection. A model's test (`recheck8/01`) filled caches of 8 MB at a second use, and a node ended.
-Now each use of such an object looks. Garbage counts towards the eighth, so a burst of it in a small heap can drop them too. `PlainLoadTest.alsoIfTheirCachesGrowAtALaterUse` shows it.
+Now each use of such an object looks. `PlainLoadTest.alsoIfTheirCachesGrowAtALaterUse` shows it.
+
+I then dropped them whenever under an eighth was free. Another model's test (`last/03`) showed that garbage alone did that, with 5% of the heap live. Hence the third.
+Its script holds now. My port of it passed without the fix too, since it depends on when the collector runs, so I left that out.
 
 **Why the rest stays.** Transient data is in no save, so it cannot both stay and leave the heap. A node that kept all of it would end, and the failover would lose more of it than this does.
 

@@ -104,7 +104,7 @@ class PlainLoadTest {
         }
 
         synchronized int zoom() {
-            scanner.image = new byte[4_000_000];
+            scanner.image = new byte[4_000_000].clone();
             return scanner.image.length;
         }
     }

@@ -36,9 +36,9 @@ public final class HeapUse {
         return used > LIMIT_BYTES / 2 && (used > LIMIT_BYTES / 4 * 3 || leftByCollection() > LIMIT_BYTES / 2);
     }
 
-    /** Whether the last collection left over two thirds of the heap in use, or hardly any is free now. */
+    /** Whether the last collection left over two thirds of the heap in use, or over a third and hardly any is free now. */
     public static boolean isNearlyFull() {
-        return watched && (used() > LIMIT_BYTES / 8 * 7 || leftByCollection() > LIMIT_BYTES / 3 * 2);
+        return watched && leftByCollection() > LIMIT_BYTES / 3 * (used() > LIMIT_BYTES / 8 * 7 ? 1 : 2);
     }
 
     private static long used() {

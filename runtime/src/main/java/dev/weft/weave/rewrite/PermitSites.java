@@ -14,7 +14,6 @@ import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.classfile.instruction.ThrowInstruction;
 import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Weaves the calls that take and give back a semaphore's permits; see {@code objects.barrier.SemaphorePermits}. */
@@ -104,17 +103,15 @@ final class PermitSites {
         return most;
     }
 
-    /** Whether the code after this taking leaves for good before that place, which has a taking of its own. */
+    /** Whether the code after this taking goes straight to a return, or to a jump past that place. */
     private static boolean isInAnotherBranch(WovenMethod site, int taken, int place) {
-        boolean hasLeft = false;
         for (int i = taken + 1; i < place; i++) {
-            hasLeft |= site.listing.is(i, Opcode.GOTO) || site.listing.at(i) instanceof ReturnInstruction;
-            if (hasLeft
-                    && site.listing.at(i) instanceof InvokeInstruction call
-                    && !call.name().equalsString("release")
-                    && movesPermits(site, call)
-                    && Objects.equals(fieldBefore(site, i), fieldBefore(site, taken))) {
+            if (site.listing.at(i) instanceof BranchInstruction jump) {
+                return jump.opcode() == Opcode.GOTO && site.listing.position(jump.target()) > place;
+            } else if (site.listing.at(i) instanceof ReturnInstruction) {
                 return true;
+            } else if (site.listing.is(i, Opcode.TABLESWITCH) || site.listing.is(i, Opcode.LOOKUPSWITCH)) {
+                return false;
             }
         }
         return false;

@@ -344,7 +344,7 @@ final class LoneNode implements AutoCloseable {
 
     static Baggage baggage(int contended, Deps deps) {
         return new Baggage(
-                false, false, false, false, false, 0, contended, Baggage.NONE, 0, deps, Baggage.NONE, Reply.EMPTY);
+                false, false, false, false, false, 0, contended, Baggage.NONE, 0, deps, Baggage.NONE, Reply.EMPTY, 0);
     }
 
     void hear(Message message) {

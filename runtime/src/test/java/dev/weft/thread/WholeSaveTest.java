@@ -77,7 +77,19 @@ class WholeSaveTest {
             return 0;
         };
         Baggage baggage = new Baggage(
-                false, false, false, false, false, 0, 0, Baggage.NONE, 0, holdersReleases, Baggage.NONE, Reply.EMPTY);
+                false,
+                false,
+                false,
+                false,
+                false,
+                0,
+                0,
+                Baggage.NONE,
+                0,
+                holdersReleases,
+                Baggage.NONE,
+                Reply.EMPTY,
+                0);
         CallChain holding = new CallChain(1);
         holding.push(PEER, 77);
         node.hear(new Call(new ThreadId(PEER, 1), 1, 0, holding, baggage, Op.INVOKE, COUNTER, Reply.EMPTY));

@@ -1,19 +1,0 @@
-# An added Scala or Kotlin field lacked its default, and an added lazy val dropped saved data
-
-Find `connect4/06`. A model's test found it.
-
-**How it showed.** After an upgrade, a field that was added to a trait or to a Kotlin constructor was null or zero, and one that `init` fills was empty.
-In Scala 2, a lazy val that was added before others read zero, and one of those was worked out anew, which lost its saved contents.
-
-**Cause.** For traits and `init`, that of [transient fields](bug-transient-field-comes-back-empty.md). Kotlin keeps default arguments in a constructor of their own, which was not read.
-Scala 2 marks lazy vals by their position in `bitmap$N`, which was loaded as a plain number.
-
-**Fix.** `DefaultArguments` cuts out the default. `LazyValBits` moves the old bits past the added lazy vals. A lazy val that holds a value always counts as worked out,
-and if the old bits do not fit the values, only that counts.
-
-**Open.** A layout has its fields by name, and not their order or which were lazy. So lazy vals that only change places are not noticed, and a removal is not if the old bits still fit the values.
-`UnnoticedEditsTest.lazyValsInAnotherOrder` shows it. Closing that takes a new stored format. A Kotlin default that uses another parameter or a variable is not run, so such a `var` is null or zero, as any field with a setter may be.
-
-**Tests.** `MisreadingTest.aTraitsFieldGetsItsInitialisersValue`, `anAddedPropertyGetsItsDefaultArgument`, `lazyValsKeepTheirValuesWhenOneIsAddedOrRemoved`.
-
-**Cost.** No format changes. An added field of a trait is now refused where a class's would be. After a removal, a lazy val that had come out as null or zero may be worked out again.

@@ -1,20 +1,0 @@
-# Brief faults in a row pass for progress (open)
-
-The simulation found it, in 3 of about 15,000 random seeds (1138, 2611 and 9654 of commit 34212516). Its name is `faults-in-a-row`.
-
-**How it shows.** A short call that needs no lock has neither ended nor failed 5 s after its start. Nothing is lost.
-
-**Cause.** Two fixes let a wait count as progress, after which the call has 4 s anew. `SlowSteps` takes three slow steps that have ended for a slow disk or link, and
-seed 1138 passes without it. A wait at a drain's gate counts as queueing, and seed 2611 passes without that. Seed 9654 also has a drain, but becomes another run without the rule.
-
-**Why it is open.** Taking either rule out fails threads that meet no fault (`bug-slow-loop-fails-with-no-fault.md`, `bug-drain-fails-threads-at-its-gate.md`), which is worse than a late error.
-A callee that has noticed its own pause now says so, but an idle member has no ticks and notices none. Three brief freezes of idle members are the same events as three slow hops. For the gate, the origin could stop its clock during the wait instead of starting it again. That was not tried.
-
-**Test.** `SimulationTest.alsoIfOneMethodMeetsFourFreezesInARow`, expected to fail. The gate's part has no test.
-
-## Two more seeds of that sweep
-
-- 8761 breaks P3. The sender had unsaved writes, and failed 24 ms into its `interrupt()`, beside a node that kept freezing. The first retry is due after 30 ms, and a failed sender withdraws its interrupt.
-  Its `interrupt()` never returned, so the check was wrong. It now counts an interrupt whose sender fails in its wait for a save as `leads/07`.
-- 9029 breaks `SlowCallsAreSpared`. A sleeping thread was "held up" while the controllers had had no majority for 3.4 s, which that check did not count as touching its members.
-  The head had lost its lease 0.9 s into the sleep. The check now asks for the lease after the 1.5 s.

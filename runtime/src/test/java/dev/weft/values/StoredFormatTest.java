@@ -75,14 +75,14 @@ class StoredFormatTest {
         }
     }
 
-    /** 0.2.0 cannot read today's layouts, and knows only format 1. */
+    /** 0.4.0 cannot read today's layouts, and knows up to format 2. */
     @Test
-    void whatIsWrittenHasVersionTwoAndALaterOneIsRefused() {
+    void whatIsWrittenHasVersionThreeAndALaterOneIsRefused() {
         for (Object body : List.of(new Sample(), new Leg("flat", 1, Mode.RAIL))) {
             byte[] state = codecs.codec.save(body);
-            assertThat(state[0]).isEqualTo((byte) 2);
-            state[0] = 3;
-            assertThatThrownBy(() -> codecs.load(body.getClass(), state)).hasMessageContaining("format 3");
+            assertThat(state[0]).isEqualTo((byte) 3);
+            state[0] = 4;
+            assertThatThrownBy(() -> codecs.load(body.getClass(), state)).hasMessageContaining("format 4");
         }
     }
 

@@ -2,6 +2,9 @@ package dev.weft.values.codec;
 
 /** What a {@link TypeCodec} may ask of the reader that calls it. */
 public interface ReadContext {
+    /** The format in which the graph was written. */
+    int version();
+
     /** Whether the graph is a shared object's state. */
     boolean isState();
 

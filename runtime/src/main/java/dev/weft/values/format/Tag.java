@@ -3,7 +3,7 @@ package dev.weft.values.format;
 /** The number that each value starts with. These are part of the stored format. */
 public final class Tag {
     /** The first byte of a graph. */
-    public static final int VERSION = 2;
+    public static final int VERSION = 3;
 
     /** Its graphs are read alike. Stored hashes of constants cover this byte, so a graph that is only compared keeps it. */
     public static final int FIRST_VERSION = 1;
@@ -28,6 +28,11 @@ public final class Tag {
     public static final int LONG_STRING = 64;
 
     private Tag() {}
+
+    /** The format of a saved state. One below {@link #VERSION} was written by an earlier release. */
+    public static int versionOf(byte[] state) {
+        return Byte.toUnsignedInt(state[0]);
+    }
 
     public static boolean isKnownVersion(int version) {
         return version >= FIRST_VERSION && version <= VERSION;

@@ -18,7 +18,13 @@
   <modules>
     <module>api</module>
     <module>telemetry</module>
-    <module>runtime</module>
+    <module>runtime/core</module>
+    <module>runtime/cluster</module>
+    <module>runtime/storage</module>
+    <module>runtime/values</module>
+    <module>runtime/threads</module>
+    <module>runtime/objects</module>
+    <module>runtime/member</module>
     <module>controller</module>
     <module>agent</module>
     <module>local</module>

@@ -16,7 +16,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.weft</groupId>
-      <artifactId>weft-runtime</artifactId>
+      <artifactId>weft-cluster</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.weft</groupId>
-      <artifactId>weft-runtime</artifactId>
+      <artifactId>weft-core</artifactId>
       <version>${project.version}</version>
     </dependency>
   </dependencies>

@@ -1,0 +1,175 @@
+package dev.weft.objects.shared;
+
+import dev.weft.inspect.MethodName;
+import dev.weft.thread.state.Frame;
+import dev.weft.values.bytecode.Fingerprints;
+import dev.weft.values.bytecode.WholeCode;
+import dev.weft.values.reflect.JdkValues;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** One thing that can be asked of a shared object: a method, or the reading or writing of a field. */
+public final class Operation {
+    private static final MethodType SHAPE = MethodType.methodType(Object.class, Object.class, Object[].class);
+
+    /** Names it in requests. A hash of its name and types, so that it outlasts other changes to the class. */
+    public final long id;
+
+    /** Names it in errors. */
+    public final String name;
+
+    /** Names it in measurements and traces, by the shared class, which need not be the one that declares it. */
+    public final MethodName method;
+
+    public final String argumentsName;
+    public final String resultName;
+
+    public final boolean isSynchronized;
+
+    /** Whether it is the body of a lambda. */
+    public final boolean isLambda;
+
+    /** Whether it uses a transient field, which may lead outside the body. The caller then exposes the frame first. */
+    public final boolean exposes;
+
+    private final java.lang.reflect.Member member;
+    private final boolean writes;
+    private final long mask;
+    private final long reaches;
+    private final long looksAt;
+    private @Nullable MethodHandle handle;
+
+    Operation(Class<?> shared, java.lang.reflect.Member member, boolean writes, String wireName) {
+        this.id = Fingerprints.hash(wireName);
+        this.member = member;
+        this.writes = writes;
+        this.name = member.getDeclaringClass().getName() + "." + member.getName();
+        this.method = new MethodName(shared.getName(), member.getName());
+        this.argumentsName = (isMethod() ? "the arguments of " : "the new value of ") + name;
+        this.resultName = (isMethod() ? "the result of " : "the value of ") + name;
+        long bit = isMethod() || Modifier.isTransient(member.getModifiers()) ? 0 : 1L << SharedType.bit((Field) member);
+        this.exposes = !isMethod() && Modifier.isTransient(member.getModifiers());
+        this.mask = writes ? bit : 0;
+        this.looksAt = writes ? 0 : bit;
+        this.reaches = mayHoldParts() ? mask : 0;
+        this.isSynchronized = member instanceof Method declared && declared.isAnnotationPresent(WasSynchronized.class);
+        this.isLambda = isMethod() && Modifier.isPrivate(member.getModifiers()) && isLambda(member.getName());
+    }
+
+    /** How woven code names a method, given its class's internal name, and its own name and descriptor. */
+    public static String methodKey(String owner, String signature) {
+        return owner + "." + signature;
+    }
+
+    /** Whether a method of this name and these modifiers is a static lambda body, as Kotlin makes them. */
+    public static boolean isKotlinLambda(String name, int modifiers) {
+        return Modifier.isStatic(modifiers)
+                && Modifier.isPrivate(modifiers)
+                && (name.contains("$lambda") || name.startsWith("$anonfun"));
+    }
+
+    /** Whether a compiler gives this name to the body of a lambda, or of a local function. */
+    public static boolean isLambda(String method) {
+        return WholeCode.isNumbered(method);
+    }
+
+    public static String getterKey(String owner, String field) {
+        return owner + "." + field;
+    }
+
+    public static String setterKey(String owner, String field) {
+        return owner + "." + field + "=";
+    }
+
+    public java.lang.reflect.Member member() {
+        return member;
+    }
+
+    /** Whether it assigns a field. */
+    public boolean writes() {
+        return writes;
+    }
+
+    public boolean isMethod() {
+        return member instanceof Method;
+    }
+
+    /** Whether this is a saved field whose value may be mutable. */
+    boolean mayHoldParts() {
+        return member instanceof Field field
+                && !Modifier.isTransient(field.getModifiers())
+                && !field.getType().isPrimitive()
+                && !JdkValues.contains(field.getType().getName());
+    }
+
+    public Class<?> fieldType() {
+        return ((Field) member).getType();
+    }
+
+    /** Runs exactly this member, overridden or not, on the frame's body. */
+    public @Nullable Object run(Frame frame, @Nullable Object[] arguments) throws Throwable {
+        MethodHandle target = handle;
+        if (target != null && isMethod()) {
+            FieldMarks.met(frame);
+        } else {
+            target = prepare(frame, arguments);
+        }
+        return target.invoke(frame.body(), arguments);
+    }
+
+    /** Apart, so that {@link #run} is small enough to be inlined, and takes no room of its own on a parked stack. */
+    private MethodHandle prepare(Frame frame, @Nullable Object[] arguments) throws IllegalAccessException {
+        MethodHandle target = handle;
+        if (target == null) {
+            target = link();
+            handle = target;
+        }
+
+        if (mask != 0 && frame.reports()) {
+            frame.assigning(mask, arguments[0]);
+        }
+        frame.written |= mask;
+        if (isMethod()) {
+            FieldMarks.met(frame);
+        } else {
+            FieldMarks.looked(frame, looksAt);
+        }
+        frame.reach(reaches);
+        return target;
+    }
+
+    private MethodHandle link() throws IllegalAccessException {
+        Class<?> owner = member.getDeclaringClass();
+        MethodHandles.Lookup lookup = MethodHandles.privateLookupIn(owner, MethodHandles.lookup());
+        MethodHandle direct = member instanceof Method declared
+                ? link(lookup, declared)
+                : writes ? lookup.unreflectSetter((Field) member) : lookup.unreflectGetter((Field) member);
+        return direct.asSpreader(Object[].class, direct.type().parameterCount() - 1)
+                .asType(SHAPE);
+    }
+
+    /** A static lambda body gets the body in place of its first argument of that class, which has come as a handle. */
+    private static MethodHandle link(MethodHandles.Lookup lookup, Method method) throws IllegalAccessException {
+        Class<?> owner = method.getDeclaringClass();
+        if (!Modifier.isStatic(method.getModifiers())) {
+            return lookup.unreflectSpecial(method, owner).asFixedArity();
+        }
+        MethodHandle direct = lookup.unreflect(method).asFixedArity();
+        int self = direct.type().parameterList().indexOf(owner);
+        int[] order = IntStream.range(0, method.getParameterCount())
+                .map(index -> index == self ? 0 : index + 1)
+                .toArray();
+        return MethodHandles.permuteArguments(direct, direct.type().insertParameterTypes(0, owner), order);
+    }
+
+    @Override
+    public String toString() {
+        return member.toString();
+    }
+}

@@ -25,7 +25,11 @@ import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,6 +60,8 @@ public final class ConsoleServer implements AutoCloseable {
     private final boolean secure;
     private final Surveyor surveyor;
     private final @Nullable Gateway gateway;
+    private final @Nullable CertificateFiles certificate;
+    private final @Nullable Thread reloader;
 
     /** Serves at once, whether or not the cluster runs. The message of a failure is fit to print. */
     public ConsoleServer(Options options) throws IOException {
@@ -65,7 +71,9 @@ public final class ConsoleServer implements AutoCloseable {
             throw new IOException("the host " + listen.host() + " is unknown; give an address of this machine");
         }
         secure = options.identity != null || !address.getAddress().isLoopbackAddress();
-        SslContext tls = secure ? tls(options) : null;
+        certificate = options.identity == null ? null : new CertificateFiles(options.identity, InstantSource.system());
+        Supplier<SslContext> tls =
+                certificate != null ? certificate::context : secure ? clusterTls(options.config) : null;
         surveyor = new Surveyor(options.config);
         gateway = options.member == null ? null : new Gateway(options.member);
         Router router = new Router(options.tokens);
@@ -81,6 +89,9 @@ public final class ConsoleServer implements AutoCloseable {
                             + "); give a free port of this machine with --listen",
                     e);
         }
+        reloader = certificate == null
+                ? null
+                : Thread.ofPlatform().name("certificate-reloader").daemon().start(certificate::keepReloading);
     }
 
     public Address address() {
@@ -94,19 +105,37 @@ public final class ConsoleServer implements AutoCloseable {
     @Override
     public void close() {
         server.close();
+        if (reloader != null) {
+            reloader.interrupt();
+        }
         if (gateway != null) {
             gateway.close();
         }
         surveyor.close();
     }
 
-    private static SslContext tls(Options options) throws IOException {
-        TlsFiles files = options.identity;
-        Credentials own = options.config.credentials();
-        SslContextBuilder tls = files == null
-                ? SslContextBuilder.forServer(own.privateKey(), own.certificate())
-                : SslContextBuilder.forServer(files.certificate.toFile(), files.key.toFile());
-        return tls.sslProvider(SslProvider.JDK).build();
+    private static Supplier<SslContext> clusterTls(ClusterConfig config) throws IOException {
+        Credentials own = config.credentials();
+        SslContext context = SslContextBuilder.forServer(own.privateKey(), own.certificate())
+                .sslProvider(SslProvider.JDK)
+                .build();
+        return () -> context;
+    }
+
+    /** Whether this console, whatever the cluster's state, can do its work. */
+    private boolean isFit() {
+        return (gateway == null || gateway.trouble().isEmpty()) && (certificate == null || !certificate.hasExpired());
+    }
+
+    private List<String> troubles() {
+        List<String> troubles = new ArrayList<>();
+        if (gateway != null) {
+            gateway.trouble().ifPresent(troubles::add);
+        }
+        if (certificate != null) {
+            certificate.trouble().ifPresent(troubles::add);
+        }
+        return troubles;
     }
 
     private void routeOpen(Router router) throws IOException {
@@ -117,7 +146,7 @@ public final class ConsoleServer implements AutoCloseable {
         router.open("/healthz", () -> Response.text(200, "text/plain", "ok\n"));
         router.open(
                 "/readyz",
-                () -> readiness.isServing()
+                () -> isFit() && readiness.isServing()
                         ? Response.text(200, "text/plain", "ready\n")
                         : Response.text(503, "text/plain", "not ready\n"));
     }
@@ -131,11 +160,12 @@ public final class ConsoleServer implements AutoCloseable {
 
     private void routeInspection(Router router) {
         router.route("GET", "/metrics", _ -> Prometheus.scrape(surveyor));
-        router.route("GET", "/v1/overview", _ -> Response.json(Overview.of(surveyor.begin())));
+        router.route("GET", "/v1/overview", _ -> Response.json(Overview.of(surveyor.begin(), troubles())));
         router.route("GET", "/v1/deadlocks", _ -> Response.json(Deadlocks.of(surveyor.begin())));
         router.route("GET", "/v1/locks", this::locks, "object", "limit");
         router.route("GET", "/v1/slow", this::slow, "by", "minutes", "limit");
-        router.route("GET", "/v1/threads", this::threads, "name", "minAgeSeconds", "state", "object", "limit");
+        router.route(
+                "GET", "/v1/threads", this::threads, "name", "minAgeSeconds", "state", "object", "search", "limit");
         router.route(
                 "GET",
                 "/v1/threads/{id}",
@@ -167,6 +197,7 @@ public final class ConsoleServer implements AutoCloseable {
                 1_000L * request.number("minAgeSeconds", 0, Integer.MAX_VALUE),
                 state.isEmpty() ? null : ThreadState.parse(state),
                 request.text("object"),
+                request.text("search"),
                 request.number("limit", 50, ThreadList.MAX_LIMIT));
         return Response.json(ThreadList.of(surveyor.begin(), filter));
     }

@@ -5,15 +5,14 @@ import dev.weft.RefusedError;
 import dev.weft.ThreadFailedError;
 import dev.weft.Weft;
 import dev.weft.claims.Claim;
-import dev.weft.member.Member;
 import dev.weft.member.MemberOptions;
 import dev.weft.spi.ContextCarrier;
 import dev.weft.thread.SavedStates;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -32,12 +31,10 @@ import org.slf4j.LoggerFactory;
  * <p>A start begins a logical thread, which first takes the {@link Claim} of its key, and runs the method only if it
  * won. It then settles the claim with the outcome. All that a gateway knows is in claims, so a retry may reach any
  * gateway. A thread dies with its gateway; whoever next reads its claim settles that as failed, and it is not run again.
- *
- * <p>The process joins the cluster at its first call, so a console that only watches is not a member.
  */
 final class Gateway implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Gateway.class);
-    private static final Duration JOIN_LIMIT = Duration.ofSeconds(10);
+    private static final Duration THREAD_LIMIT = Duration.ofSeconds(10);
     private static final Duration KEPT_FOR = Duration.ofHours(24);
     private static final Duration SWEEP_EVERY = Duration.ofHours(1);
     private static final int TURNS = 4_096;
@@ -51,7 +48,7 @@ final class Gateway implements AutoCloseable {
     private final List<Lock> turns =
             Stream.<Lock>generate(ReentrantLock::new).limit(TURNS).toList();
 
-    private @Nullable Member member;
+    private final ClusterClient client;
 
     /** A claimed key. The outcome is null until it is settled. */
     private record Entry(
@@ -65,6 +62,9 @@ final class Gateway implements AutoCloseable {
 
     Gateway(MemberOptions options) {
         this.options = options;
+        client = new ClusterClient(
+                options,
+                () -> Thread.ofPlatform().name("claim-sweeper").daemon().start(this::sweepForEver));
         try {
             claims = Class.forName(Claim.CLASS, false, options.app().loader()).asSubclass(Claim.class);
         } catch (ClassNotFoundException e) {
@@ -111,11 +111,14 @@ final class Gateway implements AutoCloseable {
         return describe(key, follow(claim, entry, wait));
     }
 
+    /** Why no call can run here, if that is known. */
+    Optional<String> trouble() {
+        return client.trouble();
+    }
+
     @Override
-    public synchronized void close() {
-        if (member != null) {
-            member.close();
-        }
+    public void close() {
+        client.close();
     }
 
     private Entry startClaiming(String key, Claim claim, String digest, byte[] body, Map<String, String> context)
@@ -131,7 +134,7 @@ final class Gateway implements AutoCloseable {
         CompletableFuture<Entry> claimed = new CompletableFuture<>();
         try {
             Invocation call = asked.withArguments(body);
-            ContextCarrier.Scope caller = member().attach(context);
+            ContextCarrier.Scope caller = client.require().attach(context);
             try {
                 Weft.start(call.name() + " (" + key + ")", () -> {
                     place.use(() -> {
@@ -178,7 +181,7 @@ final class Gateway implements AutoCloseable {
     /** A thread that dies before its first instruction never says so, hence the limit. */
     private static Entry awaitClaim(CompletableFuture<Entry> claimed) throws InterruptedException {
         try {
-            return claimed.get(JOIN_LIMIT.toSeconds(), TimeUnit.SECONDS);
+            return claimed.get(THREAD_LIMIT.toSeconds(), TimeUnit.SECONDS);
         } catch (ExecutionException | TimeoutException e) {
             throw new HttpError(
                     503,
@@ -200,7 +203,7 @@ final class Gateway implements AutoCloseable {
             if (wait.isZero() && thread.isAlive()) {
                 return entry;
             }
-            thread.join(wait.isZero() ? JOIN_LIMIT : wait);
+            thread.join(wait.isZero() ? THREAD_LIMIT : wait);
         } catch (TimeoutException _) {
             return entry;
         } catch (ExecutionException e) {
@@ -250,20 +253,8 @@ final class Gateway implements AutoCloseable {
                     "an idempotency key has up to 128 letters, digits and . _ : - and starts with a"
                             + " letter or digit");
         }
-        try {
-            member().awaitJoined(JOIN_LIMIT);
-        } catch (IllegalStateException | UncheckedIOException e) {
-            throw new HttpError(503, "this console cannot join the cluster: " + e.getMessage(), e);
-        }
+        client.require();
         return Weft.get(claims, key);
-    }
-
-    private synchronized Member member() {
-        if (member == null) {
-            member = Member.start(options);
-            Thread.ofPlatform().name("claim-sweeper").daemon().start(this::sweepForEver);
-        }
-        return member;
     }
 
     private void sweepForEver() {
@@ -271,7 +262,7 @@ final class Gateway implements AutoCloseable {
             for (Thread.sleep(Duration.ofMinutes(1)); ; Thread.sleep(SWEEP_EVERY)) {
                 try {
                     sweep(System.currentTimeMillis() - KEPT_FOR.toMillis());
-                } catch (ThreadFailedError | RefusedError e) {
+                } catch (ThreadFailedError | RefusedError | HttpError e) {
                     LOG.warn("Old calls will be forgotten in an hour, not now: {}", e.getMessage());
                 }
             }
@@ -282,7 +273,7 @@ final class Gateway implements AutoCloseable {
 
     /** A day's keys do not fit the heap. A page that fails does not keep the later ones. */
     private void sweep(long beforeMillis) throws InterruptedException {
-        SavedStates saved = new SavedStates(member().threads());
+        SavedStates saved = new SavedStates(client.require().threads());
         int failures = 0;
         for (int page = 0, pages = saved.pagesOfKeys(); page < pages; page++) {
             try {

@@ -18,6 +18,7 @@ import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Serves HTTP/1.1. One thread does all reading and writing, and never waits for a caller or a handler. */
@@ -36,7 +37,8 @@ final class HttpListener implements AutoCloseable {
     private final EventLoopGroup thread = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
     private final Channel socket;
 
-    HttpListener(InetSocketAddress address, @Nullable SslContext tls, HttpLimits limits, Service service)
+    /** Asks {@code tls} at each connection. Without it, serves plain HTTP. */
+    HttpListener(InetSocketAddress address, @Nullable Supplier<SslContext> tls, HttpLimits limits, Service service)
             throws IOException {
         Crowd crowd = new Crowd(limits);
         ChannelFuture bound = new ServerBootstrap()
@@ -46,7 +48,11 @@ final class HttpListener implements AutoCloseable {
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        setUp(channel, tls, new HttpConnection(channel, crowd, service), limits);
+                        setUp(
+                                channel,
+                                tls == null ? null : tls.get(),
+                                new HttpConnection(channel, crowd, service),
+                                limits);
                     }
                 })
                 .bind(address)

@@ -6,6 +6,7 @@ import dev.weft.inspect.Query;
 import dev.weft.inspect.Vitals;
 import dev.weft.membership.protocol.ClusterStatus;
 import dev.weft.membership.protocol.Profile;
+import dev.weft.placement.Health;
 import dev.weft.survey.Coverage;
 import dev.weft.survey.Survey;
 import java.util.HashMap;
@@ -13,15 +14,22 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The members and their counters. The page works out rates from two of these. */
+/**
+ * The members and their counters. The page works out rates from two of these.
+ *
+ * @param warnings what needs an operator even if the cluster is ready
+ */
 record Overview(
         boolean ready,
         List<String> whyNotReady,
+        List<String> warnings,
         int controllers,
         long controllersReachable,
         List<Row> members,
+        List<ClusterStatus.AbsentNode> absentNodes,
         List<Double> bucketSeconds,
         long[] callTimes,
         long[] threadTimes,
@@ -37,7 +45,7 @@ record Overview(
             int serves,
             @Nullable Map<String, Long> metrics) {}
 
-    static Overview of(Survey survey) throws InterruptedException {
+    static Overview of(Survey survey, List<String> consoleTroubles) throws InterruptedException {
         Histogram calls = new Histogram();
         Histogram threads = new Histogram();
         Map<Long, Map<String, Long>> metrics = new HashMap<>();
@@ -64,9 +72,11 @@ record Overview(
         return new Overview(
                 status.ready(),
                 status.whyNotReady(),
+                warnings(status, consoleTroubles),
                 status.controllers().size(),
                 reachableControllers(status),
                 members,
+                status.absentNodes(),
                 IntStream.range(0, Histogram.BUCKETS - 1)
                         .mapToObj(Histogram::upperBoundSeconds)
                         .toList(),
@@ -75,7 +85,15 @@ record Overview(
                 survey.coverage());
     }
 
-    static String role(Profile profile) {
+    /** Absent nodes are left out, since the coverage gives each with its reason. */
+    private static List<String> warnings(ClusterStatus status, List<String> consoleTroubles) {
+        return Stream.concat(
+                        status.unfitNodes().stream().filter(line -> !line.startsWith(Health.ABSENT)),
+                        consoleTroubles.stream())
+                .toList();
+    }
+
+    private static String role(Profile profile) {
         return profile.isNode() ? "node" : "client";
     }
 

@@ -26,12 +26,10 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -88,19 +86,18 @@ final class Prometheus {
         survey.askAll(new Query.Measure(), Vitals::read).forEach(answer -> answers.put(answer.member(), answer.row()));
         GaugeSnapshot.Builder up =
                 GaugeSnapshot.builder().name("weft_member_up").help("1 if the member answered.");
-        Set<String> names = new HashSet<>();
         Map<Long, Labels> labelsOf = new HashMap<>();
         for (MemberInfo member : survey.status().members()) {
-            Profile profile = member.profile();
-            // Clients may share a name.
-            String name = names.add(profile.title()) ? profile.name() : profile.name() + "#" + member.incarnation();
-            Labels labels = Labels.of("member", name, "role", Overview.role(profile));
+            Labels labels = labels(member);
             labelsOf.put(member.incarnation(), labels);
             Vitals vitals = answers.get(member.incarnation());
             up.dataPoint(new GaugeDataPointSnapshot(vitals == null ? 0 : 1, labels, null));
             if (vitals != null) {
                 members.put(labels, vitals);
             }
+        }
+        for (ClusterStatus.AbsentNode node : survey.status().absentNodes()) {
+            up.dataPoint(new GaugeDataPointSnapshot(0, nodeLabels(node.name()), null));
         }
         families.add(up.build());
         for (Metric metric : Metric.values()) {
@@ -114,6 +111,19 @@ final class Prometheus {
             methods.add(Objects.requireNonNull(labelsOf.get(answer.member())), answer.row());
         }
         families.addAll(methods.families());
+    }
+
+    /** Clients may share a name, so only the incarnation keeps a series to one process. */
+    private static Labels labels(MemberInfo member) {
+        Profile profile = member.profile();
+        return profile.isNode()
+                ? nodeLabels(profile.name())
+                : Labels.of(
+                        "member", profile.name(), "role", "client", "incarnation", Long.toString(member.incarnation()));
+    }
+
+    private static Labels nodeLabels(String name) {
+        return Labels.of("member", name, "role", "node");
     }
 
     private void gauge(String name, String help, long value) {

@@ -1,8 +1,8 @@
 package dev.weft.survey;
 
+import dev.weft.inspect.HotObject;
 import dev.weft.inspect.LockState;
 import dev.weft.inspect.Query;
-import dev.weft.inspect.Vitals;
 import dev.weft.membership.View;
 import dev.weft.model.ThreadId;
 import dev.weft.survey.Survey.From;
@@ -14,11 +14,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * The most wanted monitors, the busiest objects, and the dead threads that keep monitors.
  *
- * @param locks those of dead threads first, then by the length of the queue, then by waiters
+ * @param locks those of dead threads first, then by the length of the queue, then by waiters, then by name
+ * @param moreLocks whether the limit has left out a lock
+ * @param moreHottest whether it has left out a busy object
  */
-public record LockList(List<Lock> locks, List<Hot> hottest, List<ThreadSummary> stuck, Coverage coverage) {
-    private static final int HOTTEST = 10;
-
+public record LockList(
+        List<Lock> locks,
+        boolean moreLocks,
+        List<Hot> hottest,
+        boolean moreHottest,
+        List<ThreadSummary> stuck,
+        Coverage coverage) {
     /** A {@link LockState}, and where it is. */
     public record Lock(
             String object,
@@ -36,33 +42,34 @@ public record LockList(List<Lock> locks, List<Hot> hottest, List<ThreadSummary> 
 
     public static LockList of(Survey survey, String object, int limit) throws InterruptedException {
         ThreadList.requireLimit(limit);
-        List<Lock> locks = survey.askAll(new Query.Locks(object, limit), LockState::read).stream()
-                .map(found -> lock(survey, found))
-                .sorted(Comparator.comparing(Lock::holderDead)
-                        .thenComparingInt(Lock::queued)
-                        .thenComparingInt(Lock::waiting)
-                        .reversed()
-                        .thenComparing(Lock::object))
+        // One more than the limit shows whether any is left out.
+        List<From<LockState>> wanted = survey.askAll(new Query.Locks(object, limit + 1), LockState::read);
+        List<From<HotObject>> busy = survey.askAll(new Query.Hottest(object, limit + 1), HotObject::read);
+        List<Lock> locks = wanted.stream()
+                .sorted(Comparator.comparing(found -> found.row().rank(), LockState.Rank.MOST_WANTED_FIRST))
                 .limit(limit)
+                .map(found -> lock(survey, found))
                 .toList();
-        List<Hot> hottest = survey.askAll(new Query.Measure(), Vitals::read).stream()
-                .flatMap(found -> found.row().hottest().stream()
-                        .map(hot -> new Hot(
-                                hot.object(),
-                                survey.nameOf(found.member()),
-                                hot.callsPerSecond(),
-                                hot.queuedPerSecond())))
-                .filter(hot -> hot.object.contains(object))
-                .sorted(Comparator.comparingInt((Hot hot) -> hot.callsPerSecond + hot.queuedPerSecond)
-                        .reversed())
-                .limit(HOTTEST)
+        List<Hot> hottest = busy.stream()
+                .sorted(Comparator.comparing(From::row, HotObject.HOTTEST_FIRST))
+                .limit(limit)
+                .map(found -> new Hot(
+                        found.row().object(),
+                        survey.nameOf(found.member()),
+                        found.row().callsPerSecond(),
+                        found.row().queuedPerSecond()))
                 .toList();
         List<ThreadId> stuck = survey.status().stuck().stream()
                 .map(View.Stuck::thread)
                 .distinct()
                 .toList();
         return new LockList(
-                locks, hottest, List.copyOf(ThreadSummary.of(survey, stuck).values()), survey.coverage());
+                locks,
+                wanted.size() > limit,
+                hottest,
+                busy.size() > limit,
+                List.copyOf(ThreadSummary.of(survey, stuck).values()),
+                survey.coverage());
     }
 
     private static Lock lock(Survey survey, From<LockState> found) {

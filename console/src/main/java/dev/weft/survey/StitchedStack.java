@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,12 +102,13 @@ public record StitchedStack(
             }
         }
         long member = thread.origin();
+        String calledLine = "";
         while (true) {
             ArrayDeque<Presence.Visit> visits = unused.get(member);
             if (visits == null) {
                 boolean silent = !survey.answers(member);
                 if (silent) {
-                    path.add(new Step(survey.nameOf(member), null, false, List.of(), true));
+                    path.add(new Step(survey.nameOf(member), null, false, from(calledLine, List.of()), true));
                 } else if (!isDead(parts)) {
                     return false;
                 }
@@ -114,12 +116,14 @@ public record StitchedStack(
                     return true;
                 }
                 member = earliest(unused);
+                calledLine = "";
                 continue;
             }
             Presence.Visit visit = visits.remove();
             Presence presence = Objects.requireNonNull(presences.get(member));
             boolean last = visits.isEmpty();
-            append(path, survey.nameOf(member), presence, visit);
+            path.add(step(survey.nameOf(member), presence, visit, calledLine));
+            calledLine = visit.calledLine();
             if (last) {
                 unused.remove(member);
             }
@@ -144,22 +148,23 @@ public record StitchedStack(
                 .getKey();
     }
 
-    private static void append(List<Step> path, String member, Presence presence, Presence.Visit visit) {
+    private static Step step(String member, Presence presence, Presence.Visit visit, String calledLine) {
         boolean atMonitor = visit.object().isEmpty() && visit.lines().isEmpty() && visit.callee() == 0;
         String object = atMonitor && presence.awaited() != null ? presence.object() : visit.object();
-        if (!path.isEmpty() && !visit.lines().isEmpty()) {
-            // A method's prologue makes the call, so its caller's stack ends in the same method.
-            Step caller = path.getLast();
-            List<String> lines = caller.lines;
-            if (!lines.isEmpty()
-                    && method(lines.getFirst()).equals(method(visit.lines().getLast()))) {
-                path.set(
-                        path.size() - 1,
-                        new Step(caller.member, caller.object, caller.locked, lines.subList(1, lines.size()), false));
-            }
-        }
-        path.add(new Step(
-                member, ThreadSummary.unlessEmpty(object), presence.holds().contains(object), visit.lines(), false));
+        return new Step(
+                member,
+                ThreadSummary.unlessEmpty(object),
+                presence.holds().contains(object),
+                from(calledLine, visit.lines()),
+                false);
+    }
+
+    /** A callee has no line of the called method while it queues, or makes the object. The caller's then stands in. */
+    private static List<String> from(String calledLine, List<String> lines) {
+        return calledLine.isEmpty()
+                        || (!lines.isEmpty() && method(lines.getLast()).equals(method(calledLine)))
+                ? lines
+                : Stream.concat(lines.stream(), Stream.of(calledLine)).toList();
     }
 
     private static String method(String line) {

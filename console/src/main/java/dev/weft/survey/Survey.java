@@ -8,12 +8,14 @@ import dev.weft.wire.In;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 
 /** One look at the members that the controllers listed at its start. A member that fails to answer is not asked again. */
 public final class Survey {
@@ -47,8 +49,19 @@ public final class Survey {
 
     <T> List<From<T>> ask(Collection<Long> whom, Query query, Function<In, T> reader, Duration limit)
             throws InterruptedException {
+        return askEach(whom, _ -> query, reader, limit);
+    }
+
+    /** Asks every member a question of its own. */
+    <T> List<From<T>> askEach(LongFunction<Query> queryFor, Function<In, T> reader) throws InterruptedException {
+        return askEach(members.keySet(), queryFor, reader, QUIET_LIMIT);
+    }
+
+    private <T> List<From<T>> askEach(
+            Collection<Long> whom, LongFunction<Query> queryFor, Function<In, T> reader, Duration limit)
+            throws InterruptedException {
         Surveyor.Replies replies = surveyor.ask(
-                whom.stream().distinct().filter(this::answers).map(members::get).toList(), query, limit);
+                whom.stream().distinct().filter(this::answers).map(members::get).toList(), queryFor, limit);
         troubles.putAll(replies.troubles());
         List<From<T>> rows = new ArrayList<>();
         replies.answers().forEach((member, bytes) -> {
@@ -86,17 +99,22 @@ public final class Survey {
     public Coverage coverage() {
         List<Coverage.Gap> missing = new ArrayList<>();
         troubles.forEach((member, why) -> missing.add(new Coverage.Gap(nameOf(member), why)));
-        Map<String, Coverage.Gap> down = new TreeMap<>();
+        Map<String, String> lastEviction = new HashMap<>();
         for (Departure gone : status.evictions()) {
             Coverage.Gap gap = new Coverage.Gap(nameOf(gone), "evicted because " + gone.reason());
             if (gone.epoch() > status.stableEpoch() && gone.epoch() <= status.fenceEpoch()) {
                 missing.add(gap); // its threads are not fenced, so they may still hold locks
             }
-            if (gone.title().startsWith("node ")) {
-                down.put(gap.member(), gap);
-            }
+            lastEviction.put(gone.title(), gap.why());
         }
-        members.values().forEach(member -> down.remove(member.profile().name()));
+        if (members.isEmpty() && status.controllers().stream().noneMatch(ClusterStatus.ControllerInfo::caughtUp)) {
+            missing.add(new Coverage.Gap("every member", "no controller that answers knows the members yet"));
+        }
+        Map<String, Coverage.Gap> down = new TreeMap<>();
+        for (ClusterStatus.AbsentNode node : status.absentNodes()) {
+            String why = lastEviction.getOrDefault(node.title(), "it has not joined again");
+            down.put(node.name(), new Coverage.Gap(node.name(), why));
+        }
         missing.forEach(gap -> down.remove(gap.member()));
         return new Coverage(missing.isEmpty(), missing, List.copyOf(down.values()));
     }

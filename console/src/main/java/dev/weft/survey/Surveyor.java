@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
@@ -86,12 +87,13 @@ public final class Surveyor implements AutoCloseable {
     }
 
     /** Asks them all at once, and gives up on the rest when nothing has come from any for that long. */
-    Replies ask(Collection<MemberInfo> members, Query query, Duration quiet) throws InterruptedException {
+    Replies ask(Collection<MemberInfo> members, LongFunction<Query> queryFor, Duration quiet)
+            throws InterruptedException {
         BlockingQueue<Event> events = new LinkedBlockingQueue<>();
         Map<Long, Out> open = new HashMap<>();
         members.forEach(member -> open.put(member.incarnation(), new Out()));
         loop.execute(() -> members.forEach(member -> lines.computeIfAbsent(member.incarnation(), _ -> new Line(member))
-                .ask(query, events)));
+                .ask(queryFor.apply(member.incarnation()), events)));
         Replies replies = new Replies(new HashMap<>(), new HashMap<>());
         try {
             for (Event event;

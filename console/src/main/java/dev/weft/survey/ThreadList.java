@@ -9,7 +9,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.LongFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,9 +23,17 @@ import org.jspecify.annotations.Nullable;
 public record ThreadList(int matching, List<ThreadSummary> threads, Coverage coverage) {
     public static final int MAX_LIMIT = 100_000;
 
-    /** A thread must pass every part. An empty text, an age of 0 and a null state let all pass. */
+    /** An origin numbers its threads as they begin. */
+    private static final Comparator<ThreadId> BY_ID =
+            Comparator.comparingLong(ThreadId::origin).thenComparingLong(ThreadId::number);
+
+    /**
+     * A thread must pass every part. An empty text, an age of 0 and a null state let all pass.
+     *
+     * @param search passes the thread with that ID, and those that it would pass as {@code name} or as {@code object}
+     */
     public record Filter(
-            String name, long minAgeMillis, @Nullable ThreadState state, String object, int limit) {
+            String name, long minAgeMillis, @Nullable ThreadState state, String object, String search, int limit) {
         public Filter {
             requireLimit(limit);
             if (state == ThreadState.CALLING) {
@@ -38,7 +49,10 @@ public record ThreadList(int matching, List<ThreadSummary> threads, Coverage cov
         }
     }
 
-    /** Names and ages are known where threads began, and states and objects where they are; the IDs are joined here. */
+    /**
+     * States and objects are known where threads are, and names and ages where they began. So the first are asked for
+     * first, and each origin then picks the oldest of its own threads among those.
+     */
     public static ThreadList of(Survey survey, Filter filter) throws InterruptedException {
         Set<ThreadId> placed = filter.state == null ? null : matching(survey, filter.state, "");
         if (!filter.object.isEmpty()) {
@@ -48,24 +62,32 @@ public record ThreadList(int matching, List<ThreadSummary> threads, Coverage cov
             }
             placed = touching;
         }
-        Query origins =
-                new Query.Origins(filter.name, filter.minAgeMillis, placed == null ? filter.limit : Integer.MAX_VALUE);
+        Set<ThreadId> found = foundByObjectOrId(survey, filter.search);
+        Map<Long, List<Long>> placedAt = placed == null ? null : numbersByOrigin(placed);
+        Map<Long, List<Long>> foundAt = numbersByOrigin(found);
+        LongFunction<Query> origins = member -> new Query.Origins(
+                filter.name,
+                filter.minAgeMillis,
+                placedAt == null ? null : placedAt.getOrDefault(member, List.of()),
+                filter.search,
+                foundAt.getOrDefault(member, List.of()),
+                filter.limit);
         List<Births.Birth> births = new ArrayList<>();
         int count = 0;
-        for (From<Births> answer : survey.askAll(origins, Births::read)) {
+        for (From<Births> answer : survey.askEach(origins, Births::read)) {
             count += answer.row().count();
             births.addAll(answer.row().oldest());
         }
-        if (placed != null) {
-            Set<ThreadId> wanted = placed;
-            births.removeIf(birth -> !wanted.contains(birth.thread()));
-            count = births.size();
-        }
-        births.sort(Comparator.comparingLong(Births.Birth::ageMillis).reversed());
+        births.sort(Comparator.comparingLong(Births.Birth::ageMillis)
+                .reversed()
+                .thenComparing(Births.Birth::thread, BY_ID));
         List<ThreadId> threads =
                 new ArrayList<>(births.stream().map(Births.Birth::thread).toList());
         if (filter.name.isEmpty() && filter.minAgeMillis == 0) {
-            List<ThreadId> orphans = orphans(survey, placed);
+            if (placed != null) {
+                found.retainAll(placed);
+            }
+            List<ThreadId> orphans = orphans(survey, filter.search.isEmpty() ? placed : found);
             threads.addAll(0, orphans);
             count += orphans.size();
         }
@@ -81,7 +103,26 @@ public record ThreadList(int matching, List<ThreadSummary> threads, Coverage cov
                     !survey.coverage().complete() || !survey.status().stuck().isEmpty();
             seen = mayBeAny ? matching(survey, null, "") : Set.of();
         }
-        return seen.stream().filter(thread -> !survey.answers(thread.origin())).toList();
+        return seen.stream()
+                .filter(thread -> !survey.answers(thread.origin()))
+                .sorted(BY_ID)
+                .toList();
+    }
+
+    private static Set<ThreadId> foundByObjectOrId(Survey survey, String search) throws InterruptedException {
+        Set<ThreadId> found = search.isEmpty() ? new LinkedHashSet<>() : matching(survey, null, search);
+        if (ThreadId.isId(search)) {
+            found.addAll(
+                    ThreadSummary.of(survey, List.of(ThreadId.parse(search))).keySet());
+        }
+        return found;
+    }
+
+    private static Map<Long, List<Long>> numbersByOrigin(Set<ThreadId> threads) {
+        return threads.stream()
+                .sorted(BY_ID)
+                .collect(Collectors.groupingBy(
+                        ThreadId::origin, Collectors.mapping(ThreadId::number, Collectors.toList())));
     }
 
     private static Set<ThreadId> matching(Survey survey, @Nullable ThreadState state, String object)

@@ -31,6 +31,7 @@ class ReadinessTest {
                 0,
                 List.of(),
                 List.of(),
+                List.of(),
                 4,
                 4,
                 4,

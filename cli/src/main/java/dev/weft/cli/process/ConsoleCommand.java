@@ -5,7 +5,6 @@ import dev.weft.cli.common.Hosts;
 import dev.weft.cli.common.Names;
 import dev.weft.cli.common.Serving;
 import dev.weft.config.ClusterConfig;
-import dev.weft.config.PrivateFiles;
 import dev.weft.console.ConsoleServer;
 import dev.weft.local.Server;
 import dev.weft.local.UserError;
@@ -57,9 +56,6 @@ public final class ConsoleCommand implements Callable<Integer> {
     public Integer call() throws InterruptedException {
         if ((certificate == null) != (key == null)) {
             throw new UserError("give --cert and --key together");
-        }
-        if (key != null) {
-            PrivateFiles.require(key);
         }
         ClusterConfig config = dir.config();
         ConsoleServer.Options options = new ConsoleServer.Options(

@@ -19,7 +19,7 @@ public final class LocksCommand extends SurveyCommand<LockList> {
     @Option(names = "--object", paramLabel = "TEXT", description = "Only objects whose Class[key] contains this.")
     String object = "";
 
-    @Option(names = "--limit", paramLabel = "N", description = "How many locks to show. Default: ${DEFAULT-VALUE}.")
+    @Option(names = "--limit", paramLabel = "N", description = "How many of each to show. Default: ${DEFAULT-VALUE}.")
     int limit = 20;
 
     @Override
@@ -43,6 +43,9 @@ public final class LocksCommand extends SurveyCommand<LockList> {
                             rows.add(List.of(hot.object(), hot.member(), hot.callsPerSecond(), hot.queuedPerSecond())));
             line("");
             Console.printTable(rows);
+        }
+        if (report.moreLocks() || report.moreHottest()) {
+            line("There are more; raise --limit, or narrow the lists with --object.");
         }
         for (ThreadSummary thread : report.stuck()) {
             line("");

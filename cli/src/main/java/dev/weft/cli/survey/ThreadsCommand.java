@@ -37,13 +37,19 @@ public final class ThreadsCommand extends SurveyCommand<ThreadList> {
             description = "Only those that run in, hold or await an object whose Class[key] contains this.")
     String object = "";
 
+    @Option(
+            names = "--search",
+            paramLabel = "TEXT",
+            description = "Only those that --name or --object would find by this, or whose ID it is.")
+    String search = "";
+
     @Option(names = "--limit", paramLabel = "N", description = "How many to show. Default: ${DEFAULT-VALUE}.")
     int limit = 50;
 
     @Override
     ThreadList survey(Surveyor surveyor) throws InterruptedException {
         ThreadList.Filter filter = new ThreadList.Filter(
-                name, ageMillis(), state == null ? null : ThreadState.parse(state), object, limit);
+                name, ageMillis(), state == null ? null : ThreadState.parse(state), object, search, limit);
         return ThreadList.of(surveyor.begin(), filter);
     }
 

@@ -33,8 +33,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers tools. A command is answered once it has been applied here. */
 final class AdminDesk {
-    private static final int REASONS_SHOWN = 10;
-
     private final Peers peers;
     private final Watch watch;
     private final Grants grants;
@@ -123,7 +121,7 @@ final class AdminDesk {
         List<MemberInfo> members = state == null ? List.of() : members(state, reasons);
         Health health = Health.of(view.shards());
         return new ClusterStatus(
-                reasons.stream().limit(REASONS_SHOWN).toList(),
+                Health.abridged(reasons),
                 health.unfit(),
                 view.epoch(),
                 view.fenceEpoch(),
@@ -131,11 +129,21 @@ final class AdminDesk {
                 leader == null ? -1 : leader.index(),
                 controllers,
                 members,
+                absentNodes(view.shards()),
                 view.shards().count(),
                 health.served(),
                 health.fullyCopied(),
                 view.stuck(),
                 view.departures());
+    }
+
+    private static List<ClusterStatus.AbsentNode> absentNodes(Layout layout) {
+        List<Layout.Load> loads = layout.loads();
+        return layout.nodes().stream()
+                .filter(node -> !node.live()
+                        && (!node.draining() || loads.get(node.id()).copies() > 0))
+                .map(node -> new ClusterStatus.AbsentNode(node.name(), node.machine()))
+                .toList();
     }
 
     private ControllerInfo controller(int index, Beat own, List<String> reasons) {

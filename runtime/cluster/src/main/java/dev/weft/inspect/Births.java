@@ -7,7 +7,7 @@ import dev.weft.wire.Out;
 import dev.weft.wire.Writable;
 import java.util.List;
 
-/** How many of a member's own threads match, and the oldest of them. */
+/** How many of a member's own threads match, and the oldest of them, in no order. */
 public record Births(int count, List<Birth> oldest) implements Writable {
     /** A thread as its origin knows it. The name is empty if it has none. */
     public record Birth(ThreadId thread, String name, long ageMillis) implements Writable {

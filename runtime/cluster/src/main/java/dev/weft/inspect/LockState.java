@@ -5,6 +5,7 @@ import dev.weft.model.ThreadId;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import dev.weft.wire.Writable;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,19 @@ public record LockState(
         implements Writable {
     /** How many of a monitor's queue, and of its waiters, are named. */
     public static final int NAMED = 20;
+
+    /** A monitor's place in a list. Members cut their lists in this order, and tools merge them in it. */
+    public record Rank(boolean holderDead, int queued, int waiting, String object) {
+        public static final Comparator<Rank> MOST_WANTED_FIRST = Comparator.comparing(Rank::holderDead)
+                .thenComparingInt(Rank::queued)
+                .thenComparingInt(Rank::waiting)
+                .reversed()
+                .thenComparing(Rank::object);
+    }
+
+    public Rank rank() {
+        return new Rank(holderDead, queued, waiting, object);
+    }
 
     public static LockState read(In in) {
         return new LockState(

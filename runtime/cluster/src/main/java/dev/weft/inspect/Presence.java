@@ -40,18 +40,20 @@ public record Presence(
      * A stretch of the stack that lies in one object, or in none.
      *
      * @param lines innermost first, without the runtime's
+     * @param calledLine the line of the method that it calls on another member; empty if it asks for anything else
      * @param callee the member that it calls, or 0 if the next visit is on this one or there is none
      * @param progress never falls along a thread's chain, so it orders the visits of different members
      */
-    public record Visit(String object, List<String> lines, long callee, int progress) implements Writable {
+    public record Visit(String object, List<String> lines, String calledLine, long callee, int progress)
+            implements Writable {
         static Visit read(In in) {
-            return new Visit(in.string(), Encodings.list(in, In::string), in.varint(), in.count());
+            return new Visit(in.string(), Encodings.list(in, In::string), in.string(), in.varint(), in.count());
         }
 
         @Override
         public void write(Out out) {
             Encodings.list(out.string(object), lines, (line, to) -> to.string(line));
-            out.varint(callee).varint(progress);
+            out.string(calledLine).varint(callee).varint(progress);
         }
     }
 

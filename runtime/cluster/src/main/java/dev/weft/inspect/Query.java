@@ -9,7 +9,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A question to one member. The answer is a list of rows, and the member's threads go on while it is made.
+ * A question to one member. The answer is a list of rows, and the member's threads go on while it is made. A name
+ * contains a text whatever the case of their letters.
  *
  * <pre>
  * question:  MAGIC (4 bytes), VERSION (1), number, tag (1), fields
@@ -18,12 +19,19 @@ import org.jspecify.annotations.Nullable;
  */
 public sealed interface Query extends Writable {
     int MAGIC = 0x4B4F4F4C;
-    int VERSION = 2;
+    int VERSION = 3;
 
     static Query read(In in) {
         int tag = in.u8();
         return switch (tag) {
-            case 0 -> new Origins(in.string(), in.varint(), in.count());
+            case 0 ->
+                new Origins(
+                        in.string(),
+                        in.varint(),
+                        in.bool() ? Encodings.numbers(in) : null,
+                        in.string(),
+                        Encodings.numbers(in),
+                        in.count());
             case 1 -> new Matching(in.bool() ? ThreadState.read(in) : null, in.string());
             case 2 -> new Describe(Encodings.list(in, ThreadId::read), in.bool());
             case 3 -> new Locks(in.string(), in.count());
@@ -32,15 +40,30 @@ public sealed interface Query extends Writable {
             case 6 -> new Interrupt(ThreadId.read(in));
             case 7 -> new Methods();
             case 8 -> new Recent(in.count(), CallTime.Rank.parse(in.string()));
+            case 9 -> new Hottest(in.string(), in.count());
             default -> throw new IllegalArgumentException("unknown query " + tag);
         };
     }
 
-    /** One {@link Births} row, of the live threads that began on the member and whose name contains the text. */
-    record Origins(String name, long minAgeMillis, int limit) implements Query {
+    /**
+     * One {@link Births} row, of the live threads that began on the member and pass every part. Both lists have threads'
+     * numbers, in rising order.
+     *
+     * @param name what a thread's name must contain
+     * @param among the threads to choose from, or null for all
+     * @param search what a thread's name must contain too, unless the thread is one of {@code found}
+     */
+    record Origins(
+            String name, long minAgeMillis, @Nullable List<Long> among, String search, List<Long> found, int limit)
+            implements Query {
         @Override
         public void write(Out out) {
-            out.u8(0).string(name).varint(minAgeMillis).varint(limit);
+            out.u8(0).string(name).varint(minAgeMillis).bool(among != null);
+            if (among != null) {
+                Encodings.numbers(out, among);
+            }
+            Encodings.numbers(out.string(search), found);
+            out.varint(limit);
         }
     }
 
@@ -73,6 +96,14 @@ public sealed interface Query extends Writable {
         @Override
         public void write(Out out) {
             out.u8(3).string(object).varint(limit);
+        }
+    }
+
+    /** A {@link HotObject} for each of the busiest objects whose name contains the text. */
+    record Hottest(String object, int limit) implements Query {
+        @Override
+        public void write(Out out) {
+            out.u8(9).string(object).varint(limit);
         }
     }
 

@@ -14,28 +14,10 @@ import java.util.List;
  * @param threads every started thread, from start to end
  * @param lockWaits every stay in a monitor's queue that ended with the monitor
  */
-public record Vitals(List<Long> values, Histogram calls, Histogram threads, Histogram lockWaits, List<Hot> hottest)
-        implements Writable {
-
-    /** An object's estimated load over the last few seconds. */
-    public record Hot(String object, int callsPerSecond, int queuedPerSecond) implements Writable {
-        static Hot read(In in) {
-            return new Hot(in.string(), in.count(), in.count());
-        }
-
-        @Override
-        public void write(Out out) {
-            out.string(object).varint(callsPerSecond).varint(queuedPerSecond);
-        }
-    }
+public record Vitals(List<Long> values, Histogram calls, Histogram threads, Histogram lockWaits) implements Writable {
 
     public static Vitals read(In in) {
-        return new Vitals(
-                Encodings.numbers(in),
-                Histogram.read(in),
-                Histogram.read(in),
-                Histogram.read(in),
-                Encodings.list(in, Hot::read));
+        return new Vitals(Encodings.numbers(in), Histogram.read(in), Histogram.read(in), Histogram.read(in));
     }
 
     /** 0 if the member's release is too old to know it. */
@@ -49,6 +31,5 @@ public record Vitals(List<Long> values, Histogram calls, Histogram threads, Hist
         calls.write(out);
         threads.write(out);
         lockWaits.write(out);
-        Encodings.list(out, hottest);
     }
 }

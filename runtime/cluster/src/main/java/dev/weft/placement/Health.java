@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 
 /**
  * What every report means by "served", "fully copied" and "ready". When all shards are fully copied, the loss of any one
@@ -16,7 +15,10 @@ import java.util.stream.Collectors;
  * @param unfit names the nodes that are absent or can take no copies, even if the others have made up for them
  */
 public record Health(int served, int fullyCopied, List<String> troubles, List<String> unfit) {
-    private static final int NAMES_SHOWN = 10;
+    /** Starts the line of {@link #unfit} that names the absent nodes. */
+    public static final String ABSENT = "absent nodes";
+
+    private static final int SHOWN = 10;
 
     public static Health of(Layout layout) {
         List<Node> nodes = layout.nodes();
@@ -46,7 +48,7 @@ public record Health(int served, int fullyCopied, List<String> troubles, List<St
             troubles.add(crowded + " shards have two copies on one machine");
         }
         List<String> unfit = new ArrayList<>();
-        name(nodes, node -> !node.live() && !node.draining(), "absent nodes", unfit);
+        name(nodes, node -> !node.live() && !node.draining(), ABSENT, unfit);
         name(nodes, node -> node.is(Node.Condition.DISK_FAILED), "nodes whose disks are full or fail", unfit);
         name(nodes, node -> node.is(Node.Condition.NO_ROOM), "nodes with no memory for more copies", unfit);
         if (!troubles.isEmpty()) {
@@ -56,9 +58,18 @@ public record Health(int served, int fullyCopied, List<String> troubles, List<St
         return new Health(served, served - lacking - crowded, troubles, unfit);
     }
 
+    /** The first few of the items, and then how many were left out, if any were. */
+    public static List<String> abridged(List<String> items) {
+        List<String> shown = new ArrayList<>(items.subList(0, Math.min(SHOWN, items.size())));
+        if (items.size() > SHOWN) {
+            shown.add("and " + (items.size() - SHOWN) + " more");
+        }
+        return shown;
+    }
+
     private static void name(List<Node> nodes, Predicate<Node> which, String title, List<String> lines) {
-        String names =
-                nodes.stream().filter(which).map(Node::name).limit(NAMES_SHOWN).collect(Collectors.joining(", "));
+        String names = String.join(
+                ", ", abridged(nodes.stream().filter(which).map(Node::name).toList()));
         if (!names.isEmpty()) {
             lines.add(title + ": " + names);
         }

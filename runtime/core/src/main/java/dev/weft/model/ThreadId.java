@@ -18,9 +18,14 @@ public record ThreadId(long origin, long number) implements Writable {
         return new ThreadId(in.varint(), in.varint());
     }
 
+    /** Whether {@link #parse} takes the text. */
+    public static boolean isId(String text) {
+        return TEXT.matcher(text).matches();
+    }
+
     /** Reads what {@link #toString} gives. */
     public static ThreadId parse(String text) {
-        if (!TEXT.matcher(text).matches()) {
+        if (!isId(text)) {
             throw new IllegalArgumentException("a thread ID looks like 12-3456, not \"" + text + "\"");
         }
         int dash = text.indexOf('-');

@@ -182,6 +182,36 @@ class InspectionTest {
     }
 
     @Test
+    void aLimitKeepsTheOldestThreadsAndTheFirstLocks() throws Exception {
+        try (Scene crowd = Scene.play(cluster, "crowd", "Plan")) {
+            Await.until(() -> threads("Plan", ThreadState.WAITING, "").matching(), count -> count == Scenes.CROWD);
+            List<String> oldest = crowd.threads().subList(0, 50);
+
+            assertThat(ids(threads("Plan", null, ""))).isEqualTo(oldest);
+            assertThat(ids(threads("", ThreadState.WAITING, ""))).isEqualTo(oldest);
+            assertThat(ids(threads("pLAN", null, "yard[plan/"))).isEqualTo(oldest);
+            assertThat(json("threads", "--search", crowd.threads().getLast()).get("threads"))
+                    .extracting(thread -> thread.get("id").asString())
+                    .containsExactly(crowd.threads().getLast());
+
+            LockList all = LockList.of(surveyor.begin(), "", Scenes.GATES);
+            LockList few = LockList.of(surveyor.begin(), "", 3);
+            assertThat(few.locks()).isEqualTo(all.locks().subList(0, 3));
+            assertThat(List.of(few.moreLocks(), all.moreLocks())).containsExactly(true, false);
+        }
+    }
+
+    @Test
+    void aBusyObjectIsFoundByNameAmongBusierOnes() throws Exception {
+        try (var _ = Scene.play(cluster, "spread", "wide")) {
+            assertThat(Await.until(
+                            () -> LockList.of(surveyor.begin(), "wide/cool", 5).hottest(), hot -> !hot.isEmpty()))
+                    .extracting(LockList.Hot::object)
+                    .containsExactly(YARD + "[wide/cool]");
+        }
+    }
+
+    @Test
     void tasksOfThePoolsLeaveNoThreadsBehind() throws Exception {
         try (Scene scene = Scene.play(cluster, "pool", "pool")) {
             assertThat(scene.client().awaitLine(Scenes.SURPLUS)).endsWith(Scenes.SURPLUS + "0 0");
@@ -222,6 +252,11 @@ class InspectionTest {
             assertThat(mostWanted.holder()).isEqualTo(ids.get(0));
             assertThat(mostWanted.queue()).containsExactlyInAnyOrder(ids.get(2), ids.get(3));
             assertThat(weft("stack", ids.get(0)).awaitSuccess()).contains("behind thread " + ids.get(1));
+            assertThat(stack(surveyor.begin(), scene).path())
+                    .extracting(StitchedStack.Step::member, InspectionTest::methods)
+                    .endsWith(
+                            tuple(scene.nodes().get(0), List.of(YARD + ".swap")),
+                            tuple(scene.nodes().get(1), List.of(YARD + ".load")));
 
             assertThat(weft("kill", ids.get(0)).awaitSuccess()).contains("dead and fenced");
 
@@ -335,7 +370,7 @@ class InspectionTest {
     }
 
     private static ThreadList threads(String name, ThreadState state, String object) throws InterruptedException {
-        return ThreadList.of(surveyor.begin(), new ThreadList.Filter(name, 0, state, object, 50));
+        return ThreadList.of(surveyor.begin(), new ThreadList.Filter(name, 0, state, object, "", 50));
     }
 
     private static List<String> ids(ThreadList list) {

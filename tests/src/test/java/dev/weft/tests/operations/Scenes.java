@@ -20,6 +20,11 @@ public final class Scenes {
     static final String SET = "set: ";
     static final String SURPLUS = "logical threads beyond one for each Java thread: ";
 
+    /** How many threads the scene "crowd" has, and at how many yards they wait. */
+    static final int CROWD = 2_000;
+
+    static final int GATES = 80;
+
     private static final List<LogicalThread<?>> THREADS = new ArrayList<>();
 
     private Scenes() {}
@@ -77,6 +82,13 @@ public final class Scenes {
                     }
                 });
             }
+            case "crowd" -> {
+                for (int i = 0; i < CROWD; i++) {
+                    start(name + "-" + i, Weft.get(Yard.class, name + "/gate" + i % GATES)::awaitOpen);
+                }
+            }
+            case "stubborn" -> start(name, () -> outlastInterrupts(a));
+            case "spread" -> start(name, () -> spread(name));
             case "churn" -> {
                 for (int i = 0; i < 24; i++) {
                     start(name, () -> churn(yards));
@@ -102,6 +114,28 @@ public final class Scenes {
                 Thread.sleep(1);
             }
             yards.getFirst().load();
+        }
+    }
+
+    private static void outlastInterrupts(Yard gate) {
+        for (int count = 1; ; count++) {
+            try {
+                gate.awaitOpen();
+            } catch (InterruptedException _) {
+                System.out.println("interrupt " + count);
+            }
+        }
+    }
+
+    /** Calls many yards, and the one named "cool" a quarter as often as each of the others. */
+    private static void spread(String name) {
+        for (int round = 0; ; round++) {
+            for (int i = 0; i < GATES; i++) {
+                Weft.get(Yard.class, name + "/hot" + i).loads();
+            }
+            if (round % 4 == 0) {
+                Weft.get(Yard.class, name + "/cool").loads();
+            }
         }
     }
 

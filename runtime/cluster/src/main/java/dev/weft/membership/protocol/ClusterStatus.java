@@ -14,6 +14,7 @@ import java.util.List;
  * @param whyNotReady empty when every object is served and has all its copies, and every controller has caught up
  * @param unfitNodes names those that are absent or can take no copies, whether or not it is ready
  * @param leader the leading controller's index, or -1
+ * @param absentNodes those that the cluster expects back. One that was drained and holds no copy is retired, not absent
  * @param evictions the most recent ones, oldest first
  */
 public record ClusterStatus(
@@ -25,6 +26,7 @@ public record ClusterStatus(
         int leader,
         List<ControllerInfo> controllers,
         List<MemberInfo> members,
+        List<AbsentNode> absentNodes,
         int shards,
         int shardsServed,
         int shardsFullyCopied,
@@ -51,6 +53,7 @@ public record ClusterStatus(
                 in.i32(),
                 Encodings.list(in, ControllerInfo::read),
                 Encodings.list(in, MemberInfo::read),
+                Encodings.list(in, AbsentNode::read),
                 in.count(),
                 in.count(),
                 in.count(),
@@ -65,6 +68,7 @@ public record ClusterStatus(
         out.varint(epoch).varint(fenceEpoch).varint(stableEpoch).i32(leader);
         Encodings.list(out, controllers);
         Encodings.list(out, members);
+        Encodings.list(out, absentNodes);
         out.varint(shards).varint(shardsServed).varint(shardsFullyCopied);
         Encodings.stuck(out, stuck);
         Encodings.list(out, evictions);
@@ -83,6 +87,23 @@ public record ClusterStatus(
         public void write(Out out) {
             Encodings.address(out.varint(index), address);
             out.string(machine).varint(pid).bool(reachable).bool(caughtUp);
+        }
+    }
+
+    /** A node that has been a member, and is none now. */
+    public record AbsentNode(String name, String machine) implements Writable {
+        static AbsentNode read(In in) {
+            return new AbsentNode(in.string(), in.string());
+        }
+
+        /** As in a {@link Departure}. */
+        public String title() {
+            return Profile.title(true, name);
+        }
+
+        @Override
+        public void write(Out out) {
+            out.string(name).string(machine);
         }
     }
 

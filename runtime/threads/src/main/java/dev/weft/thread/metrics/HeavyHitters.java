@@ -3,7 +3,6 @@ package dev.weft.thread.metrics;
 import dev.weft.model.Ref;
 import dev.weft.thread.base.Limits;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 
@@ -39,14 +38,12 @@ final class HeavyHitters {
     }
 
     /** Leaves out objects that were named only once, since that says nothing of their rate. */
-    List<Ref> top(int count, long nowNanos) {
+    List<Ref> frequent(long nowNanos) {
         advance(nowNanos);
         Object2IntOpenHashMap<Ref> both = previous.clone();
         current.forEach(both::addTo);
         return both.object2IntEntrySet().stream()
                 .filter(entry -> entry.getIntValue() > 1)
-                .sorted(Comparator.comparingInt(entry -> -entry.getIntValue()))
-                .limit(count)
                 .map(Map.Entry::getKey)
                 .toList();
     }

@@ -3,6 +3,7 @@ package dev.weft.thread.metrics;
 import dev.weft.ThreadFailedError;
 import dev.weft.inspect.CallTime;
 import dev.weft.inspect.Histogram;
+import dev.weft.inspect.HotObject;
 import dev.weft.inspect.MethodName;
 import dev.weft.inspect.MethodTotals;
 import dev.weft.inspect.Metric;
@@ -25,12 +26,12 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Counts what a member does. Every call is timed; one in about {@value #SAMPLE} counts towards the hottest objects. */
 public final class Meters {
     private static final int SAMPLE = 32;
-    private static final int HOTTEST = 10;
 
     private final LocalMember local;
     private final ThreadSegments segments;
@@ -153,19 +154,18 @@ public final class Meters {
 
     /** Shares the live histograms, so it must be written out before the lock is let go. */
     public Vitals read() {
+        return new Vitals(Arrays.stream(Metric.values()).map(this::value).toList(), callTimes, threadTimes, queueTimes);
+    }
+
+    /** Every object whose rates can be estimated, in no order. They are at most about two thousand. */
+    public Stream<HotObject> hotObjects() {
         long now = local.loop.nanoTime();
-        Set<Ref> hottest = new LinkedHashSet<>(contended.top(HOTTEST, now));
-        hottest.addAll(called.top(HOTTEST, now));
-        return new Vitals(
-                Arrays.stream(Metric.values()).map(this::value).toList(),
-                callTimes,
-                threadTimes,
-                queueTimes,
-                hottest.stream()
-                        .map(ref -> new Vitals.Hot(
-                                ref.toString(), (int) Math.ceil(SAMPLE * called.perSecond(ref, now)), (int)
-                                        Math.ceil(contended.perSecond(ref, now))))
-                        .toList());
+        Set<Ref> objects = new LinkedHashSet<>(contended.frequent(now));
+        objects.addAll(called.frequent(now));
+        return objects.stream().map(ref -> {
+            int callRate = (int) Math.ceil(SAMPLE * called.perSecond(ref, now));
+            return new HotObject(ref.toString(), callRate, (int) Math.ceil(contended.perSecond(ref, now)));
+        });
     }
 
     /** Shares the live histograms too. */

@@ -7,6 +7,7 @@ import dev.weft.thread.call.Invocations;
 import dev.weft.thread.call.Operations;
 import dev.weft.thread.head.Outcall;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.ThreadSegment;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -29,6 +30,9 @@ final class StackSections {
     private static final String RUN = Operations.class.getName() + ".run";
 
     private static final String INVOKE = Invocations.class.getName() + ".invoke";
+
+    /** A handle's method passes its call on with this, so the line before it is the callee's, and has not begun to run. */
+    private static final String FORWARD = "dev.weft.objects.hooks.Hooks.call";
 
     /** Each of these runs in a frame of its own. */
     private static final Set<String> ENTRIES = Set.of(
@@ -92,6 +96,7 @@ final class StackSections {
     private List<Presence.Visit> cut(StackTraceElement[] stack) {
         boolean inApplication = false;
         boolean invoking = false;
+        boolean forwarding = false;
         String previous = "";
         for (StackTraceElement element : Arrays.asList(stack).reversed()) {
             String type = element.getClassName();
@@ -102,8 +107,9 @@ final class StackSections {
                 }
                 inApplication = false;
                 invoking |= method.equals(INVOKE);
+                forwarding |= method.equals(FORWARD);
                 if (previous.equals(PERFORM) && !method.equals(RUN) && !outcalls.isEmpty()) {
-                    callOut();
+                    callOut(forwarding && !lines.isEmpty() ? lines.removeFirst() : "");
                 } else if (isEntry(method) && !method.equals(previous)) {
                     enter(frames.pop().ref()); // a bridge method shows the same name twice
                 }
@@ -111,41 +117,43 @@ final class StackSections {
                 inApplication |= element.getModuleName() == null;
                 if (inApplication && !type.startsWith("jdk.internal.") && !type.equals("java.lang.VirtualThread")) {
                     invoking = false;
+                    forwarding = false;
                     lines.addFirst(method + "(" + source(element) + ")");
                 }
             }
             previous = method;
         }
         while (!outcalls.isEmpty()) {
-            callOut(); // the JVM cuts a very deep stack short
+            callOut(""); // the JVM cuts a very deep stack short
         }
         frames.forEach(frame -> enter(frame.ref()));
-        if (invoking && segment.monitors.awaited() != null && !lines.isEmpty()) {
+        ResidentObject awaited = ThreadQueries.awaitedBy(segment);
+        if (invoking && awaited != null && !lines.isEmpty()) {
             // A call within this node that queues has no frame yet, and its method's line is the callee's.
             String callee = lines.removeFirst();
-            enter(segment.monitors.awaited().ref);
+            enter(awaited.ref);
             lines.add(callee);
         }
         if (segment.hasHead() || !lines.isEmpty()) {
-            end(0, Integer.MAX_VALUE);
+            end("", 0, Integer.MAX_VALUE);
         }
         return visits;
     }
 
     private void enter(Ref ref) {
         if (!object.isEmpty() || !lines.isEmpty()) {
-            end(0, outcalls.isEmpty() ? Integer.MAX_VALUE : outcalls.element().chainSize);
+            end("", 0, outcalls.isEmpty() ? Integer.MAX_VALUE : outcalls.element().chainSize);
         }
         object = ref.toString();
     }
 
-    private void callOut() {
+    private void callOut(String calledLine) {
         Outcall call = outcalls.pop();
-        end(call.target, call.chainSize);
+        end(calledLine, call.target, call.chainSize);
     }
 
-    private void end(long callee, int progress) {
-        visits.add(new Presence.Visit(object, List.copyOf(lines), callee, progress));
+    private void end(String calledLine, long callee, int progress) {
+        visits.add(new Presence.Visit(object, List.copyOf(lines), calledLine, callee, progress));
         lines.clear();
         object = "";
     }

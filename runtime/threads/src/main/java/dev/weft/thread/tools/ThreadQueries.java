@@ -2,6 +2,7 @@ package dev.weft.thread.tools;
 
 import dev.weft.inspect.Births;
 import dev.weft.inspect.CallTime;
+import dev.weft.inspect.HotObject;
 import dev.weft.inspect.LockState;
 import dev.weft.inspect.Presence;
 import dev.weft.inspect.Query;
@@ -23,12 +24,12 @@ import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
 import dev.weft.wire.Writable;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -59,6 +60,7 @@ public final class ThreadQueries {
             case Query.Matching matching -> matching(matching, answer);
             case Query.Describe describe -> describe(describe, answer);
             case Query.Locks locks -> locks(locks, answer);
+            case Query.Hottest hottest -> answerWithAll(hottest(hottest), answer);
             case Query.Queues _ -> queues(answer);
             case Query.Measure _ -> answerWith(meters.read(), answer);
             case Query.Methods _ -> answerWithAll(meters.methodTotals(), answer);
@@ -78,21 +80,50 @@ public final class ThreadQueries {
         answer.end();
     }
 
-    /** Segments are in order of arrival, so the first that match are the oldest. */
+    /** Ages are those at the question's arrival, so they compare between members whose scans take different times. */
     private void origins(Query.Origins query, Answer answer) {
-        List<Births.Birth> oldest = new ArrayList<>();
+        record Start(ThreadId thread, String name, long ageNanos) {}
+        long askedNanos = loop.nanoTime();
+        TopN<Start> oldest = new TopN<>(
+                query.limit(),
+                Comparator.comparingLong((Start start) -> -start.ageNanos())
+                        .thenComparingLong(start -> start.thread().number()));
         int[] count = {0};
         Consumer<ThreadSegment> visit = segment -> {
-            Births.Birth birth = birth(segment);
-            if (birth != null
-                    && birth.ageMillis() >= query.minAgeMillis()
-                    && birth.name().contains(query.name())
-                    && isListed(segment)
-                    && count[0]++ < query.limit()) {
-                oldest.add(birth);
+            Lifetime lifetime = segment.lifetime();
+            if (lifetime == null) {
+                return;
+            }
+            Start start = new Start(segment.id, nameOf(lifetime), Math.max(0, askedNanos - lifetime.startNanos));
+            if (start.ageNanos() / Limits.MILLI >= query.minAgeMillis()
+                    && isWanted(query, segment.id.number(), start.name())
+                    && isListed(segment)) {
+                count[0]++;
+                oldest.offer(start);
             }
         };
-        segments.scan(visit, () -> answerWith(new Births(count[0], oldest), answer));
+        Runnable report = () -> {
+            List<Births.Birth> births = oldest.items().stream()
+                    .map(start -> new Births.Birth(start.thread(), start.name(), start.ageNanos() / Limits.MILLI))
+                    .toList();
+            answerWith(new Births(count[0], births), answer);
+        };
+        new SlicedScan<>(loop, visit, report).run(segments.own());
+    }
+
+    private static boolean isWanted(Query.Origins query, long number, String name) {
+        List<Long> among = query.among();
+        return (among == null || Collections.binarySearch(among, number) >= 0)
+                && contains(name, query.name())
+                && (contains(name, query.search()) || Collections.binarySearch(query.found(), number) >= 0);
+    }
+
+    private List<HotObject> hottest(Query.Hottest query) {
+        return meters.hotObjects()
+                .filter(hot -> contains(hot.object(), query.object()))
+                .sorted(HotObject.HOTTEST_FIRST)
+                .limit(query.limit())
+                .toList();
     }
 
     private void matching(Query.Matching query, Answer answer) {
@@ -133,19 +164,21 @@ public final class ThreadQueries {
     }
 
     private void locks(Query.Locks query, Answer answer) {
-        record Rank(ResidentObject resident, boolean dead, int queued, int waiting) {}
-        Comparator<Rank> order =
-                Comparator.comparing(Rank::dead).thenComparingInt(Rank::queued).thenComparingInt(Rank::waiting);
-        PriorityQueue<Rank> best = new PriorityQueue<>(order);
+        record Ranked(ResidentObject resident, LockState.Rank rank) {}
+        TopN<Ranked> best =
+                new TopN<>(query.limit(), Comparator.comparing(Ranked::rank, LockState.Rank.MOST_WANTED_FIRST));
         Set<ResidentObject> kept = new HashSet<>();
         Consumer<ResidentObject> consider = resident -> {
-            Rank rank = new Rank(resident, isHeldByDead(resident), queueLength(resident), resident.waiterCount());
-            if ((best.size() < query.limit() || (!best.isEmpty() && order.compare(rank, best.element()) > 0))
-                    && isNamed(resident, query.object())
-                    && kept.add(resident)) {
-                best.add(rank);
-                if (best.size() > query.limit()) {
-                    kept.remove(best.remove().resident());
+            if (kept.contains(resident)) {
+                return;
+            }
+            LockState.Rank rank = new LockState.Rank(
+                    isHeldByDead(resident), queueLength(resident), resident.waiterCount(), resident.ref.toString());
+            if (contains(rank.object(), query.object())) {
+                kept.add(resident);
+                Ranked dropped = best.offer(new Ranked(resident, rank));
+                if (dropped != null) {
+                    kept.remove(dropped.resident());
                 }
             }
         };
@@ -158,12 +191,13 @@ public final class ThreadQueries {
                 consider.accept(awaited);
             }
         };
-        Consumer<Rank> report = rank -> {
-            if (holderOrMaker(rank.resident()) != null || rank.resident().hasWaiters()) {
-                answer.add(lockState(rank.resident()));
+        Consumer<Ranked> report = ranked -> {
+            LockState lock = lockState(ranked.resident());
+            if (lock.holder() != null || lock.queued() + lock.waiting() > 0) {
+                answer.add(lock);
             }
         };
-        segments.scan(visit, () -> new SlicedScan<>(loop, report, answer::end).run(best));
+        segments.scan(visit, () -> new SlicedScan<>(loop, report, answer::end).run(best.items()));
     }
 
     private static LockState lockState(ResidentObject resident) {
@@ -184,7 +218,7 @@ public final class ThreadQueries {
     }
 
     /** The object whose monitor or body the segment waits for. */
-    private static @Nullable ResidentObject awaitedBy(ThreadSegment segment) {
+    static @Nullable ResidentObject awaitedBy(ThreadSegment segment) {
         return segment.monitors.awaited() != null ? segment.monitors.awaited() : segment.monitors.awaitedBody();
     }
 
@@ -236,10 +270,11 @@ public final class ThreadQueries {
         Lifetime lifetime = segment.lifetime();
         return lifetime == null
                 ? null
-                : new Births.Birth(
-                        segment.id,
-                        Objects.requireNonNullElse(lifetime.name, ""),
-                        millisSince(segment, lifetime.startNanos));
+                : new Births.Birth(segment.id, nameOf(lifetime), millisSince(segment, lifetime.startNanos));
+    }
+
+    private static String nameOf(Lifetime lifetime) {
+        return Objects.requireNonNullElse(lifetime.name, "");
     }
 
     private static ThreadState state(ThreadSegment segment) {
@@ -272,7 +307,17 @@ public final class ThreadQueries {
     }
 
     private static boolean isNamed(ResidentObject resident, String text) {
-        return text.isEmpty() || resident.ref.toString().contains(text);
+        return text.isEmpty() || contains(resident.ref.toString(), text);
+    }
+
+    /** Ignores the case of letters, and allocates nothing. */
+    private static boolean contains(String name, String text) {
+        for (int at = 0; at + text.length() <= name.length(); at++) {
+            if (name.regionMatches(true, at, text, 0, text.length())) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static boolean isHeldByDead(ResidentObject resident) {

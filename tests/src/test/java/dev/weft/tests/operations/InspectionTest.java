@@ -23,10 +23,14 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class InspectionTest {
     private static final String YARD = Yard.class.getName();
 
@@ -106,7 +110,9 @@ class InspectionTest {
         }
     }
 
+    /** It comes first, since a crowd of calls would take its calls' places among the slowest. */
     @Test
+    @Order(1)
     void theSlowCarrierStandsOutFromItsCallersAndFromThoseWhoQueueBehindIt() throws Exception {
         String key = "slow\u001b[2J";
         cluster.run(SlowPlans.class, key).awaitSuccess();

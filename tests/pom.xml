@@ -10,8 +10,11 @@
   <description>Tests on real clusters of real processes. They need the installation that `mvn package` lays out.</description>
 
   <properties>
-    <!-- bin/test-faults runs these. -->
-    <excludedGroups>long,root</excludedGroups>
+    <!-- bin/test-faults runs the others. -->
+    <tags>!long &amp; !root</tags>
+    <!-- A lane has eight cores, which ten cold JVMs need to keep the time limits. -->
+    <lanes.per.core>0.125</lanes.per.core>
+    <build.id>${maven.build.timestamp}</build.id>
     <logback.version>1.6.8</logback.version>
     <lombok.version>1.18.42</lombok.version>
   </properties>
@@ -134,6 +137,39 @@
             </path>
           </annotationProcessorPaths>
         </configuration>
+      </plugin>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <systemPropertyVariables>
+            <build.id>${build.id}</build.id>
+          </systemPropertyVariables>
+        </configuration>
+        <executions>
+          <!-- Most tests mainly wait, so they share one JVM and all cores; see junit-platform.properties. -->
+          <execution>
+            <id>default-test</id>
+            <configuration>
+              <groups>!timed &amp; (${tags})</groups>
+            </configuration>
+          </execution>
+          <!-- The timed ones follow, one at a time in each lane. -->
+          <execution>
+            <id>timed</id>
+            <goals>
+              <goal>test</goal>
+            </goals>
+            <configuration>
+              <groups>timed &amp; (${tags})</groups>
+              <forkCount>${lanes.per.core}C</forkCount>
+              <systemPropertyVariables>
+                <lanes.per.core>${lanes.per.core}</lanes.per.core>
+                <lane.number>0${surefire.forkNumber}</lane.number>
+                <junit.jupiter.execution.parallel.enabled>false</junit.jupiter.execution.parallel.enabled>
+              </systemPropertyVariables>
+            </configuration>
+          </execution>
+        </executions>
       </plugin>
       <!-- An application's own logging and coverage. They stay off the tests' class path, which has the runtime's. -->
       <plugin>

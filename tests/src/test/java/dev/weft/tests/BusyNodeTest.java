@@ -15,6 +15,7 @@ import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Faults;
 import dev.weft.tests.harness.OnCluster;
+import dev.weft.tests.harness.Timed;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.Test;
 @OnCluster(
         nodes = 3,
         jvmOptions = {"-XX:ActiveProcessorCount=1", "-Xmx1g"})
+@Timed
 class BusyNodeTest {
     static final class SlowToLoad {
         static final long VALUE = load();

@@ -5,15 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weft.local.ClusterSpec;
 import dev.weft.tests.harness.Command;
 import dev.weft.tests.harness.TestCluster;
+import dev.weft.tests.harness.Timed;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.parallel.Isolated;
 
 /** {@code weft check} as on real machines: several parts load one cluster, and somebody else injects the faults. */
-@Isolated("ten cold JVMs need the machine to keep the time limits")
+@Timed
 class ExistingClusterCheckTest {
     @TempDir
     Path records;

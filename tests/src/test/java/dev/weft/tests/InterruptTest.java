@@ -12,6 +12,7 @@ import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Faults;
 import dev.weft.tests.harness.OnCluster;
+import dev.weft.tests.harness.Timed;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.Test;
 
 /** Interrupts while every process is healthy. */
 @OnCluster
+@Timed
 class InterruptTest {
     @Test
     void aThreadInterruptedInALocksQueueEntersInTurnWithItsFlagSet() throws Exception {

@@ -16,6 +16,7 @@ import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Faults;
 import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
+import dev.weft.tests.harness.Timed;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -31,6 +32,7 @@ import org.junit.jupiter.api.Test;
 
 /** Where errors and interrupts can miss their limits. */
 @OnCluster(nodes = 3)
+@Timed
 class LatenessTest {
     @Test
     @KnownBug(value = "audit/02", racy = true)

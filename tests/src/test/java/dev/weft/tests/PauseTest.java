@@ -14,6 +14,7 @@ import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Faults;
 import dev.weft.tests.harness.OnCluster;
+import dev.weft.tests.harness.Timed;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.Test;
 
 /** Processes that freeze, and thaw later. */
 @OnCluster
+@Timed
 class PauseTest {
     @Test
     void anInterruptForAFrozenHeadEndsInFailureAndTheHeadSavesNothing() throws Exception {

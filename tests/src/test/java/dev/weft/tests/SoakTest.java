@@ -1,13 +1,13 @@
 package dev.weft.tests;
 
+import dev.weft.tests.harness.Timed;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.parallel.Isolated;
 
 /** Half an hour of every fault at a real load. It needs about eight cores to itself. */
 @Tag("long")
 @Tag("root")
-@Isolated
+@Timed
 class SoakTest {
     @Test
     void twoHundredFaultsInThirtyMinutes() throws InterruptedException {

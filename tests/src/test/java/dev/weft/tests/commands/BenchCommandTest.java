@@ -10,6 +10,7 @@ import dev.weft.local.Signals;
 import dev.weft.local.os.ProcessStat;
 import dev.weft.tests.harness.Command;
 import dev.weft.tests.harness.TestCluster;
+import dev.weft.tests.harness.Timed;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Small runs, judged on their answers alone: how fast they are depends on the machine. */
+@Timed
 class BenchCommandTest {
     @TempDir
     Path scratch;

@@ -19,8 +19,9 @@ final class OnClusterExtension implements BeforeAllCallback, InvocationIntercept
     public void beforeAll(ExtensionContext context) throws InterruptedException {
         Class<?> type = context.getRequiredTestClass();
         OnCluster wanted = type.getAnnotation(OnCluster.class);
-        List<Path> app = Stream.concat(Stream.of(type), Stream.of(wanted.libraries()))
-                .map(TestCluster::locationOf)
+        List<Path> app = Stream.concat(
+                        Stream.of(TestApps.of(type)),
+                        Stream.of(wanted.libraries()).map(TestCluster::locationOf))
                 .toList();
         ClusterSpec spec = ClusterSpec.of(wanted.nodes(), app).withJvmOptions(List.of(wanted.jvmOptions()));
         context.getStore(NAMESPACE).put(TestCluster.class, TestCluster.start(type.getSimpleName(), spec));

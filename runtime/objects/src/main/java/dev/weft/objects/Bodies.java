@@ -26,7 +26,7 @@ import dev.weft.thread.base.Stay;
 import dev.weft.thread.jvm.ClassInits;
 import dev.weft.thread.state.Frame;
 import dev.weft.values.Values;
-import dev.weft.values.graph.Loan;
+import dev.weft.values.lending.BorrowedValues;
 import dev.weft.values.jdk.JdkTypes;
 import dev.weft.values.reflect.JdkLocks;
 import dev.weft.wire.In;
@@ -140,9 +140,8 @@ final class Bodies implements Application {
         try {
             In in = new In(request);
             long id = in.i64();
-            var lenders = identity.lenders;
-            if (lenders != null && frame.thread() != null && lenders.get(frame.thread()) instanceof int[] entries) {
-                entries[0]++;
+            if (identity.hasLent()) {
+                LendingCall.entering(identity);
             }
             var later = dev.weft.values.codec.Unchecked.BY_BODY;
             if (!later.isEmpty()
@@ -159,50 +158,13 @@ final class Bodies implements Application {
                 }
             }
             Operation operation = identity.type.operation(id);
-            if (id == Messages.INNER) {
-                Loan inner = messages.borrow(in);
-                Object result;
-                try {
-                    result = OwnCall.runInner(inner.values);
-                } catch (Throwable thrown) {
-                    return frame.isDead()
-                            ? failureIn(frame, thrown)
-                            : giveBack(frame, inner, thrown, true, "an exception");
-                }
-                return giveBack(frame, inner, result, false, "a result");
-            }
             if (operation == null) {
-                return id == TimerCalls.FIRE ? fire(frame, identity, in) : Messages.noSuchOperation();
+                return id == TimerCalls.FIRE ? fire(frame, identity, in) : invokeInner(frame, identity, id, in);
             }
             frame.setMethod(operation.method);
             awaitRoomForResult(frame, operation);
-            Loan loan = identity.type.isOwnCall(operation, id) ? messages.borrow(in) : null;
-            @Nullable Object[] arguments = loan != null ? loan.values : messages.arguments(in);
-            Dispatch.exposeFor(operation);
-            Contexts contexts = space.contexts;
-            if (frame.group() != null || (frame.resident != null && frame.resident.hasDeadFrames)) {
-                frame.exact = true;
-                Parts.watch(identity); // so that the barrier tells what a task changes from what it only reads
-            }
-            Object result;
-            try {
-                result = contexts == null
-                        ? operation.run(frame, arguments)
-                        : contexts.traced(frame, operation.method, () -> operation.run(frame, arguments));
-                awaitRoomForResult(frame, operation);
-            } catch (Throwable thrown) {
-                if (!frame.isDead()) {
-                    refuseLateChanges(frame, identity, Frame.ALL_FIELDS); // an exception releases too
-                    if (loan != null) {
-                        return giveBack(frame, loan, ClassInits.refusalBehind(thrown), true, "the exception " + thrown);
-                    }
-                }
-                throw thrown;
-            }
-            refuseLateChanges(frame, identity, Frame.ALL_FIELDS);
-            return loan != null
-                    ? giveBack(frame, loan, result, false, operation.resultName)
-                    : reply(frame, result, operation);
+            BorrowedValues borrowed = identity.type.lendsValues(operation, id) ? messages.borrow(in) : null;
+            return run(frame, identity, operation, borrowed != null ? borrowed.values() : messages.arguments(in), borrowed);
         } catch (Throwable thrown) {
             return failureIn(frame, thrown);
         } finally {
@@ -211,24 +173,74 @@ final class Bodies implements Application {
         }
     }
 
+    /** Serves a request that is for no operation of the shared class. */
+    private byte[] invokeInner(Frame frame, Identity identity, long id, In in) throws Throwable {
+        if (id != Operation.INNER && id != ~Operation.INNER) {
+            return Messages.noSuchOperation();
+        }
+        BorrowedValues borrowed = id == Operation.INNER ? null : messages.borrow(in);
+        @Nullable Object[] arguments = borrowed != null ? borrowed.values() : messages.arguments(in);
+        Operation operation = InnerMethods.maybeOf(arguments);
+        if (operation == null) {
+            return Messages.noSuchOperation();
+        }
+        frame.setMethod(operation.method);
+        return run(frame, identity, operation, arguments, borrowed);
+    }
+
+    private byte[] run(
+            Frame frame,
+            Identity identity,
+            Operation operation,
+            @Nullable Object[] arguments,
+            @Nullable BorrowedValues borrowed)
+            throws Throwable {
+        Dispatch.exposeFor(operation);
+        Contexts contexts = space.contexts;
+        if (frame.group() != null || (frame.resident != null && frame.resident.hasDeadFrames)) {
+            frame.exact = true;
+            Parts.watch(identity); // so that the barrier tells what a task changes from what it only reads
+        }
+        Object result;
+        try {
+            result = contexts == null
+                    ? operation.run(frame, arguments)
+                    : contexts.traced(frame, operation.method, () -> operation.run(frame, arguments));
+            awaitRoomForResult(frame, operation);
+        } catch (Throwable thrown) {
+            if (!frame.isDead()) {
+                refuseLateChanges(frame, identity, Frame.ALL_FIELDS); // an exception releases too
+                byte[] reply = borrowed == null ? null : maybeGiveBack(frame, thrown, operation, borrowed);
+                if (reply != null) {
+                    return reply;
+                }
+            }
+            throw thrown;
+        }
+        refuseLateChanges(frame, identity, Frame.ALL_FIELDS);
+        return reply(frame, result, operation, borrowed);
+    }
+
     private static void awaitRoomForResult(Frame frame, Operation operation) {
         if (frame.segment != null) {
             frame.segment.calls.awaitRoomForResult(operation.method);
         }
     }
 
-    private byte[] giveBack(Frame frame, Loan loan, @Nullable Object outcome, boolean threw, String what) {
+    private byte @Nullable [] maybeGiveBack(Frame frame, Throwable thrown, Operation operation, BorrowedValues borrowed) {
         try {
-            return messages.giveBack(loan, outcome, threw, what);
+            return messages.maybeThrew(ClassInits.refusalBehind(thrown), operation, borrowed);
         } catch (RuntimeException | Error e) {
             frame.refuseResult();
             throw e;
         }
     }
 
-    private byte[] reply(Frame frame, @Nullable Object result, Operation operation) {
+    private byte[] reply(Frame frame, @Nullable Object result, Operation operation, @Nullable BorrowedValues borrowed) {
         try {
-            return messages.returned(result, operation.resultName);
+            return borrowed == null
+                    ? messages.returned(result, operation.resultName)
+                    : messages.returned(result, operation, borrowed);
         } catch (RuntimeException | Error e) {
             frame.refuseResult();
             throw e;

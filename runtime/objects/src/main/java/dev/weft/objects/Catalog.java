@@ -119,9 +119,16 @@ final class Catalog implements Values.References {
     }
 
     @Override
-    public void lendThrough(Object handle) {
-        Identity identity = Identity.require(handle);
-        identity.lends = identity.body() == null;
+    public boolean isCallbackWithData(Object inner) {
+        return CallbackTypes.hasData(inner.getClass());
+    }
+
+    @Override
+    public void capturedFirst(Object inner, Object value) {
+        Identity identity = Identity.of(value);
+        if (identity != null && identity.body() == null && CallbackTypes.isOwnMethodReference(inner.getClass(), value)) {
+            identity.markBoundToOwnMethod();
+        }
     }
 
     @Override

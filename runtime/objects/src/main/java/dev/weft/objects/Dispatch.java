@@ -1,5 +1,7 @@
 package dev.weft.objects;
 
+import java.util.Objects;
+import dev.weft.values.lending.LentValues;
 import dev.weft.RefusedError;
 import dev.weft.model.Ref;
 import dev.weft.objects.barrier.Parts;
@@ -25,7 +27,7 @@ public final class Dispatch {
 
     /** Runs a method or writes a field. Values are copied only if they come from outside the object. */
     public @Nullable Object call(Identity target, Operation operation, @Nullable Object[] arguments) throws Throwable {
-        boolean isOwnCall = OwnCall.takeAnnouncement(target) || operation.isLambda || target.lends;
+        boolean isOwnCall = OwnCall.begins(target, operation);
         ClassInits.requireNone();
         Frame own = ownFrame(target);
         if (own != null) {
@@ -36,8 +38,7 @@ public final class Dispatch {
         if (visit != null) {
             return runInside(target, visit, operation, arguments);
         }
-        long lent = OwnCall.lent(arguments, isOwnCall);
-        return lent != 0 ? lend(target, operation, arguments, lent) : send(target, operation, arguments);
+        return send(target, operation, arguments, isOwnCall);
     }
 
     private @Nullable Object runInside(Identity target, Frame visit, Operation operation, @Nullable Object[] arguments)
@@ -54,7 +55,7 @@ public final class Dispatch {
         ClassInits.requireNone();
         Frame own = ownFrame(target);
         if (own == null) {
-            return Borrowed.guard(send(target, getter, Messages.NO_ARGUMENTS), getter, use);
+            return Borrowed.guard(send(target, getter, Messages.NO_ARGUMENTS, false), getter, use);
         }
         own.reach(mask);
         exposeFor(getter);
@@ -79,72 +80,43 @@ public final class Dispatch {
         return frame != null && frame.ref().equals(target.ref) && !frame.isInDeletedBody() ? frame : null;
     }
 
-    private @Nullable Object send(Identity target, Operation operation, @Nullable Object[] arguments) throws Throwable {
-        Peeks.calling(operation);
-        Ref ref = target.ref; // a parked thread then keeps no handle alive
-        return result(ref, operation, threads.call(ref, messages.request(operation, arguments)));
-    }
-
-    private @Nullable Object lend(Identity target, Operation operation, @Nullable Object[] arguments, long lent)
+    private @Nullable Object send(Identity target, Operation operation, @Nullable Object[] arguments, boolean isOwnCall)
             throws Throwable {
         Peeks.calling(operation);
-        var out = new dev.weft.wire.Out();
-        var loan = messages.lend(out, ~operation.id, operation.argumentsName, arguments, lent);
-        byte[] reply = callLending(target.ref, out.toBytes(), loan);
-        return Messages.givesBack(reply)
-                ? messages.takeBack(loan, reply, operation)
-                : result(target.ref, operation, reply);
+        Ref ref = target.ref; // a parked thread then keeps no handle alive
+        Messages.Request request = messages.request(operation, arguments, isOwnCall);
+        LentValues lent = request.lent();
+        if (lent == null) {
+            return result(ref, operation, threads.call(ref, request.bytes()), null);
+        }
+        LendingCall call = new LendingCall(threads, operation, lent);
+        return result(ref, operation, call.perform(ref, request.bytes()), call);
     }
 
-    /** If the thread comes back into the lender meanwhile, that may read a part whose copy has changed. */
-    private byte[] callLending(Ref target, byte[] request, dev.weft.values.graph.Loan loan) throws Throwable {
-        Frame frame = threads.frame();
-        if (frame == null || !frame.hasBody() || frame.thread() == null) {
-            return threads.call(target, request);
-        }
-        Identity lender = Identity.require(frame.body());
-        if (lender.lenders == null) {
-            lender.lenders = new java.util.concurrent.ConcurrentHashMap<>();
-        }
-        int[] fresh = {0};
-        int[] entries = lender.lenders.computeIfAbsent(frame.thread(), _ -> fresh);
-        int before = entries[0];
-        try {
-            return threads.call(target, request);
-        } finally {
-            lender.lenders.remove(frame.thread(), fresh);
-            if (entries[0] != before) {
-                loan.seenMeanwhile = () -> Parts.partsNow(lender);
-            }
-        }
-    }
-
+    /** Whether the calling thread has only a handle to the object, and is not in it. */
     public boolean isAway(Identity outer) {
         return outer.frame() == null && !outer.mayBeLive() && ownFrame(outer) == null;
     }
 
-    /** Runs a method of an inner object in its outer one. */
-    public @Nullable Object atHome(Identity outer, @Nullable Object[] values) throws Throwable {
-        var out = new dev.weft.wire.Out();
-        var loan = messages.lend(out, Messages.INNER, "an inner object and its arguments", values, -1);
-        byte[] reply = callLending(outer.ref, out.toBytes(), loan);
-        if (Messages.givesBack(reply)) {
-            return messages.takeBack(loan, reply, null);
-        }
-        throw messages.thrown(reply);
+    /** Runs a method of an inner object in its outer one. The values are those of {@link InnerMethods#values}. */
+    public @Nullable Object callInner(Identity outer, @Nullable Object[] values) throws Throwable {
+        ClassInits.requireNone();
+        return send(outer, Objects.requireNonNull(InnerMethods.maybeOf(values)), values, true);
     }
 
-    private @Nullable Object result(Ref target, Operation operation, byte[] reply) throws Throwable {
+    private @Nullable Object result(Ref target, Operation operation, byte[] reply, @Nullable LendingCall lending)
+            throws Throwable {
         if (Messages.isNoSuchOperation(reply)) {
             throw new RefusedError("The node that owns " + target + " has a version of its class without " + operation
                     + ". Run the same version of the class on both sides.");
         }
         Throwable thrown;
         try {
+            Object outcome = lending == null ? messages.value(reply) : messages.takeBack(reply, lending.lent, lending);
             if (!Messages.isThrown(reply)) {
-                return messages.value(reply);
+                return outcome;
             }
-            thrown = messages.thrownBy(operation, reply);
+            thrown = messages.thrownBy(operation, (Throwable) Objects.requireNonNull(outcome));
         } catch (RefusedError unreadable) {
             // A refusal would say that the method's writes have been undone, and the owner has released them.
             throw operation.isSynchronized

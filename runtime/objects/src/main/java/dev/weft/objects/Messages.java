@@ -1,11 +1,15 @@
 package dev.weft.objects;
 
+import dev.weft.objects.shared.Immutables;
+import java.util.Arrays;
+import java.util.List;
+import dev.weft.values.lending.BorrowedValues;
+import dev.weft.values.lending.LentValues;
 import dev.weft.RefusedError;
 import dev.weft.objects.shared.Operation;
 import dev.weft.thread.jvm.OutOfMemory;
 import dev.weft.values.Values;
 import dev.weft.values.codec.KeyUse;
-import dev.weft.values.graph.Loan;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import dev.weft.wire.Scratch;
@@ -15,17 +19,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * The bytes of requests and replies. A request is an operation's ID, perhaps a mark, then its arguments if it has any. A reply is a
  * kind, then a value if that kind has one. Both travel inside links, which carry the version.
+ *
+ * <p>A request that lends values has the complement of the ID. {@link LentValues} describes its arguments, and the reply that gives them back.
  */
 final class Messages {
     private static final byte NOTHING = 0;
     private static final byte RETURNED = 1;
     private static final byte THREW = 2;
     private static final byte NO_SUCH_OPERATION = 3;
-    private static final byte RETURNED_LOAN = 4;
-    private static final byte THREW_LOAN = 5;
-
-    /** In place of an operation's ID: runs a method of an inner object. */
-    static final long INNER = 0x1234_5678_9abc_def1L;
+    private static final byte RETURNED_AND_GAVE_BACK = 4;
+    private static final byte THREW_AND_GAVE_BACK = 5;
 
     /** Follows a request's ID if the call is made to hash or compare a key. No graph begins so. */
     private static final byte FOR_KEYS = 0;
@@ -45,73 +48,65 @@ final class Messages {
         this.values = values;
     }
 
-    byte[] request(Operation operation, @Nullable Object[] arguments) {
-        return request(operation.id, operation, arguments);
-    }
+    /** {@code lent} is null if all arguments are plain copies. */
+    @SuppressWarnings("ArrayRecordComponent") // never compared
+    record Request(byte[] bytes, @Nullable LentValues lent) {}
 
-    Loan lend(Out out, long id, String what, @Nullable Object[] arguments, long lent) {
-        out.i64(id);
-        if (KeyUse.current() != KeyUse.NONE) {
-            out.u8(KeyUse.current() == KeyUse.PROBE ? PROBE : FOR_KEYS);
-        }
+    /** An {@link OwnCall} lends all its arguments. Any other call lends only what the callbacks among them hold. */
+    Request request(Operation operation, @Nullable Object[] arguments, boolean isOwnCall) {
+        boolean lendsAll = false;
         for (int i = 0; i < arguments.length; i++) {
-            arguments[i] = Borrowed.unwrap(arguments[i]);
+            Object argument = Borrowed.unwrap(arguments[i]);
+            arguments[i] = argument;
+            lendsAll |= isOwnCall && argument != null && !Immutables.isAtom(argument);
         }
-        return values.lend(out, arguments, lent, what);
-    }
-
-    Loan borrow(In request) {
-        if (keyUse(request) != KeyUse.NONE) {
-            request.skip(1);
+        Request lending = lendsAll
+                ? maybeLending(operation, arguments, Arrays.asList(arguments), operation.mayReturnAnObject())
+                : null;
+        if (lending != null) {
+            return lending;
         }
-        Loan loan = values.borrow(request);
-        return loan;
+        Out out = begin(operation.id);
+        List<Object> callbacks =
+                arguments.length == 0 ? List.of() : values.writeArguments(out, arguments, operation.argumentsName);
+        byte[] copying = scratch.finish(out);
+        lending = isOwnCall || callbacks.isEmpty() ? null : maybeLending(operation, arguments, callbacks, false);
+        return lending != null ? lending : new Request(copying, null);
     }
 
-    byte[] giveBack(Loan loan, @Nullable Object outcome, boolean threw, String what) {
-        Out out = new Out().u8(threw ? THREW_LOAN : RETURNED_LOAN);
-        if (threw) {
-            traces.trim((Throwable) outcome);
-        }
-        loan.giveBack(out, Borrowed.unwrap(outcome), what);
-        return out.toBytes();
+    private @Nullable Request maybeLending(
+            Operation operation, @Nullable Object[] arguments, List<? extends @Nullable Object> roots, boolean mayComeBack) {
+        Out out = begin(~operation.id);
+        LentValues lent = values.lend(out, arguments, roots, mayComeBack, operation.argumentsName);
+        byte[] bytes = scratch.finish(out);
+        return lent == null ? null : new Request(bytes, lent);
     }
 
-    static boolean givesBack(byte[] reply) {
-        return reply[0] >= RETURNED_LOAN;
-    }
-
-    @Nullable
-    Object takeBack(Loan loan, byte[] reply, @Nullable Operation operation) throws Throwable {
-        Object outcome =
-                loan.takeBack(new In(reply, 1, reply.length - 1), dev.weft.objects.hooks.BarrierHooks::changing);
-        if (reply[0] == THREW_LOAN) {
-            throw operation == null ? (Throwable) outcome : traces.stitch((Throwable) outcome, operation);
-        }
-        return outcome;
-    }
-
-    private byte[] request(long id, Operation operation, @Nullable Object[] arguments) {
+    private Out begin(long id) {
         Out out = scratch.take().i64(id);
         if (KeyUse.current() != KeyUse.NONE) {
             out.u8(KeyUse.current() == KeyUse.PROBE ? PROBE : FOR_KEYS);
         }
-        if (arguments.length > 0) {
-            for (int i = 0; i < arguments.length; i++) {
-                arguments[i] = Borrowed.unwrap(arguments[i]);
-            }
-            values.write(out, arguments, operation.argumentsName);
-        }
-        return scratch.finish(out);
+        return out;
     }
 
     /** Reads what follows the ID. */
     @Nullable
     Object[] arguments(In request) {
+        skipMark(request);
+        return request.remaining() == 0 ? NO_ARGUMENTS : values.read(request);
+    }
+
+    /** The same, for a request that lends values. */
+    BorrowedValues borrow(In request) {
+        skipMark(request);
+        return values.borrow(request);
+    }
+
+    private static void skipMark(In request) {
         if (keyUse(request) != KeyUse.NONE) {
             request.skip(1);
         }
-        return request.remaining() == 0 ? NO_ARGUMENTS : values.read(request);
     }
 
     /** Looks at what follows the ID. */
@@ -153,6 +148,29 @@ final class Messages {
         }
     }
 
+    /** The reply of a call that has borrowed values and returned. */
+    byte[] returned(@Nullable Object value, Operation operation, BorrowedValues borrowed) {
+        return borrowed.findChanges(operation.name) || (value != null && !Immutables.isAtom(value))
+                ? giveBack(RETURNED_AND_GAVE_BACK, Borrowed.unwrap(value), operation.resultName, borrowed)
+                : returned(value, operation.resultName);
+    }
+
+    /** The reply of one that has thrown. Null if it has changed none of them, so that an ordinary reply will do. */
+    byte @Nullable [] maybeThrew(Throwable thrown, Operation operation, BorrowedValues borrowed) {
+        if (!borrowed.findChanges(operation.name)) {
+            return null;
+        }
+        OutOfMemory.inApplication(thrown);
+        traces.trim(thrown);
+        return giveBack(THREW_AND_GAVE_BACK, thrown, "the exception " + thrown.getClass().getName(), borrowed);
+    }
+
+    private byte[] giveBack(byte kind, @Nullable Object outcome, String what, BorrowedValues borrowed) {
+        Out out = scratch.take().u8(kind);
+        borrowed.giveBack(out, outcome, what + ", with the values that a callback has changed");
+        return scratch.finish(out);
+    }
+
     static byte[] noSuchOperation() {
         return new byte[] {NO_SUCH_OPERATION};
     }
@@ -164,7 +182,7 @@ final class Messages {
     }
 
     static boolean isThrown(byte[] reply) {
-        return reply[0] == THREW;
+        return reply[0] == THREW || reply[0] == THREW_AND_GAVE_BACK;
     }
 
     static boolean isNoSuchOperation(byte[] reply) {
@@ -174,18 +192,20 @@ final class Messages {
     /** What was returned or thrown. */
     @Nullable
     Object value(byte[] reply) {
-        return reply[0] == NOTHING ? null : valueAndParts(reply)[0];
+        return reply[0] == NOTHING ? null : values.read(new In(reply, 1, reply.length - 1))[0];
     }
 
-    /** The value, and then the parts in it if the reply names any. */
+    /** The same for a call that has lent values, whose originals get their changes. */
     @Nullable
-    Object[] valueAndParts(byte[] reply) {
-        return reply[0] == NOTHING ? new Object[1] : values.read(new In(reply, 1, reply.length - 1));
+    Object takeBack(byte[] reply, LentValues lent, LentValues.Lender lender) {
+        return reply[0] == RETURNED_AND_GAVE_BACK || reply[0] == THREW_AND_GAVE_BACK
+                ? lent.takeBack(new In(reply, 1, reply.length - 1), lender)
+                : value(reply);
     }
 
     /** What the calling thread's operation threw, with the caller's frame in its trace. */
-    Throwable thrownBy(Operation operation, byte[] reply) {
-        return traces.stitch(thrown(reply), operation);
+    Throwable thrownBy(Operation operation, Throwable thrown) {
+        return traces.stitch(thrown, operation);
     }
 
     Throwable thrown(byte[] reply) {

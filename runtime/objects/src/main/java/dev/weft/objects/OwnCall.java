@@ -1,69 +1,34 @@
 package dev.weft.objects;
 
 import dev.weft.objects.shared.Identity;
-import dev.weft.objects.shared.Immutables;
-import dev.weft.objects.shared.SharedObject;
-import dev.weft.values.reflect.Fields;
-import dev.weft.values.reflect.JdkAccess;
-import java.lang.invoke.MethodType;
-import java.util.Arrays;
+import dev.weft.objects.shared.Operation;
 import org.jspecify.annotations.Nullable;
 
-/** PROTOTYPE. Tells which arguments of a call are lent: all that a callback gives its own object, and a callback itself. */
+/**
+ * Tells the calls that take a callback to its own object, while another object or a client runs it. The source shows no call from
+ * one object to another there, so the arguments are lent, not just copied.
+ */
 public final class OwnCall {
+    /** The object that the thread is about to call in this way. */
     private static final ThreadLocal<@Nullable Identity> ANNOUNCED = new ThreadLocal<>();
-    private static boolean anyAnnounced;
 
-    /** A lambda or an inner object that was written in a shared class, and holds an object of it. */
-    private static final ClassValue<Boolean> IS_CALLBACK = new ClassValue<>() {
-        @Override
-        protected Boolean computeValue(Class<?> type) {
-            return (type.isHidden() || type.isAnonymousClass() || type.isLocalClass())
-                    && Fields.of(type).stream()
-                            .anyMatch(field -> (field.getName().equals("arg$1")
-                                            || field.getName().startsWith("this$"))
-                                    && SharedObject.class.isAssignableFrom(field.getType())
-                                    && field.getType().isNestmateOf(type));
-        }
-    };
+    /** Only a thread that has set it needs to see that. */
+    private static boolean anyAnnounced;
 
     private OwnCall() {}
 
+    /** A callback that runs outside its object is about to call a method of that. */
     public static void announce(Identity target) {
         anyAnnounced = true;
         ANNOUNCED.set(target);
     }
 
-    static boolean takeAnnouncement(Identity target) {
+    /** Whether the call that begins has been announced, runs a lambda's body, or comes from {@code this::method}. */
+    static boolean begins(Identity target, Operation operation) {
         Identity announced = anyAnnounced ? ANNOUNCED.get() : null;
         if (announced != null) {
             ANNOUNCED.remove();
         }
-        return announced == target;
-    }
-
-    /** A bit for each lent argument. */
-    static long lent(@Nullable Object[] arguments, boolean isOwnCall) {
-        long lent = 0;
-        for (int i = 0; i < arguments.length; i++) {
-            Object argument = arguments[i];
-            if (argument != null && (isOwnCall ? !Immutables.isAtom(argument) : IS_CALLBACK.get(argument.getClass()))) {
-                lent |= 1L << i;
-            }
-        }
-        return lent;
-    }
-
-    /** The values are a class, a method's name and descriptor, an inner object and the arguments. */
-    static @Nullable Object runInner(@Nullable Object[] values) throws Throwable {
-        Class<?> owner = values[3].getClass();
-        for (int up = (Integer) values[0]; up > 0; up--) {
-            owner = owner.getSuperclass();
-        }
-        MethodType type = MethodType.fromMethodDescriptorString((String) values[2], owner.getClassLoader());
-        return JdkAccess.LOOKUP
-                .findSpecial(owner, (String) values[1], type, owner)
-                .asFixedArity()
-                .invokeWithArguments(Arrays.copyOfRange(values, 3, values.length));
+        return announced == target || operation.isLambda || target.isBoundToOwnMethod();
     }
 }

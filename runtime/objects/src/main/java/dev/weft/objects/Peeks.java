@@ -73,8 +73,8 @@ final class Peeks {
         In in = new In(request);
         long id = in.i64();
         Operation operation = type.operation(id);
-        if (operation != null && !rather && state.length > 0 && type.isOwnCall(operation, id)) {
-            return null; // only the real object tells the parts in its result
+        if (operation != null && !rather && state.length > 0 && type.lendsValues(operation, id)) {
+            return null; // only the real object gives back what it has borrowed
         }
         Reads reads = operation == null ? null : Reads.maybeOf(type.type, operation);
         KeyUse use = Messages.keyUse(in);

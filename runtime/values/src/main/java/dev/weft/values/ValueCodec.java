@@ -1,5 +1,8 @@
 package dev.weft.values;
 
+import java.util.List;
+import dev.weft.values.lending.BorrowedValues;
+import dev.weft.values.lending.LentValues;
 import dev.weft.model.Replaced;
 import dev.weft.model.StateDiff;
 import dev.weft.values.constant.NamedConstants;
@@ -20,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class ValueCodec implements Values {
     private final ObjectTables tables;
     private final Scratch scratch = new Scratch();
+    private final CodecRegistry codecs;
     private final FlatCodec flat;
     private final GraphCodec graphs;
     private final StateSaver saver;
@@ -27,7 +31,7 @@ public final class ValueCodec implements Values {
 
     public ValueCodec(ClassLoader loader, References references) {
         AppClasses classes = new AppClasses(loader);
-        CodecRegistry codecs = new CodecRegistry(classes, references);
+        codecs = new CodecRegistry(classes, references);
         NamedConstants constants = new NamedConstants(classes, codecs);
         tables = references;
         flat = new FlatCodec(codecs, constants);
@@ -38,9 +42,12 @@ public final class ValueCodec implements Values {
 
     @Override
     public void write(Out out, @Nullable Object[] values, String what) {
-        if (!flat.write(out, values)) {
-            graphs.writeCall(out, values, what);
-        }
+        var _ = writeArguments(out, values, what);
+    }
+
+    @Override
+    public List<Object> writeArguments(Out out, @Nullable Object[] values, String what) {
+        return flat.write(out, values) ? List.of() : graphs.writeCall(out, values, what);
     }
 
     @Override
@@ -50,13 +57,14 @@ public final class ValueCodec implements Values {
     }
 
     @Override
-    public dev.weft.values.graph.Loan lend(Out out, @Nullable Object[] values, long lent, String what) {
-        return graphs.lend(out, values, lent, what);
+    public @Nullable LentValues lend(
+            Out out, @Nullable Object[] values, List<? extends @Nullable Object> lent, boolean mayComeBack, String what) {
+        return LentValues.maybeWrite(graphs, codecs, out, values, lent, mayComeBack, what);
     }
 
     @Override
-    public dev.weft.values.graph.Loan borrow(In in) {
-        return graphs.borrow(in);
+    public BorrowedValues borrow(In in) {
+        return new BorrowedValues(graphs, codecs, in);
     }
 
     @Override

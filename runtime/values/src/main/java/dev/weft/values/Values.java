@@ -1,5 +1,8 @@
 package dev.weft.values;
 
+import java.util.List;
+import dev.weft.values.lending.BorrowedValues;
+import dev.weft.values.lending.LentValues;
 import dev.weft.model.Replaced;
 import dev.weft.model.StateDiff;
 import dev.weft.values.graph.ObjectTables;
@@ -20,9 +23,19 @@ public interface Values {
     @Nullable
     Object[] read(In in);
 
-    dev.weft.values.graph.Loan lend(Out out, @Nullable Object[] values, long lent, String what);
+    /** As {@link #write}, for a call's arguments. Returns the callbacks in them that may hold something which can change. */
+    List<Object> writeArguments(Out out, @Nullable Object[] values, String what);
 
-    dev.weft.values.graph.Loan borrow(In in);
+    /**
+     * Writes a call's arguments so that changes to whatever {@code lent} leads to can come back. Writes nothing and returns null
+     * if none of that can change, unless the result {@code mayComeBack} with one of those objects.
+     */
+    @Nullable
+    LentValues lend(
+            Out out, @Nullable Object[] values, List<? extends @Nullable Object> lent, boolean mayComeBack, String what);
+
+    /** Reads what {@link #lend} has written, which must be all the rest of the input. */
+    BorrowedValues borrow(In in);
 
     /** The body's state. */
     byte[] save(Object body);

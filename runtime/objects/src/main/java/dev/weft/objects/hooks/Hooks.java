@@ -1,5 +1,6 @@
 package dev.weft.objects.hooks;
 
+import dev.weft.objects.InnerMethods;
 import dev.weft.RefusedError;
 import dev.weft.loop.Attention;
 import dev.weft.model.Ref;
@@ -128,24 +129,10 @@ public final class Hooks {
         if (one instanceof ThreadHandle) {
             return one.equals(other);
         }
-        if (!(one instanceof dev.weft.objects.shared.SharedObject)) {
-            return false;
-        }
-        var slot = IDENTITY.get(one.getClass()).orElse(null); // a mock would record a call
-        return slot != null && slot.get(one) instanceof Identity identity && identity.equals(slot.get(other));
+        return one instanceof SharedObject
+                && IdentityFields.read(one) instanceof Identity identity
+                && identity.equals(IdentityFields.read(other));
     }
-
-    private static final ClassValue<java.util.Optional<dev.weft.values.reflect.FieldSlot>> IDENTITY =
-            new ClassValue<>() {
-                @Override
-                protected java.util.Optional<dev.weft.values.reflect.FieldSlot> computeValue(Class<?> type) {
-                    return java.util.stream.Stream.<Class<?>>iterate(type, Objects::nonNull, Class::getSuperclass)
-                            .flatMap(level -> java.util.stream.Stream.of(level.getDeclaredFields()))
-                            .filter(field -> field.getType() == Identity.class)
-                            .findAny()
-                            .map(dev.weft.values.reflect.FieldSlot::new);
-                }
-            };
 
     public static boolean isHandle(@Nullable Object value) {
         return value instanceof ThreadHandle || Identity.of(value) != null;
@@ -210,6 +197,7 @@ public final class Hooks {
         }
     }
 
+    /** Whether an inner object of this one would have to call it for each of its parts. */
     public static boolean isAway(@Nullable Object outer) {
         Identity identity = Identity.of(outer);
         return identity != null
@@ -217,16 +205,12 @@ public final class Hooks {
                 && ObjectSpace.currentDispatch().isAway(identity);
     }
 
-    public static @Nullable Object atHome(
-            Object outer, Class<?> owner, String name, String type, Object self, @Nullable Object[] arguments)
+    /** Runs a method of an inner object on the owner of its outer one. */
+    public static @Nullable Object callInner(
+            Object outer, Class<?> owner, String signature, Object inner, @Nullable Object[] arguments)
             throws Throwable {
-        int up = 0;
-        for (Class<?> level = self.getClass(); level != owner; level = level.getSuperclass()) {
-            up++;
-        }
-        @Nullable Object[] values = java.util.Arrays.copyOf(new Object[] {up, name, type, self}, 4 + arguments.length);
-        System.arraycopy(arguments, 0, values, 4, arguments.length);
-        return ObjectSpace.currentDispatch().atHome(Identity.require(outer), values);
+        return ObjectSpace.currentDispatch()
+                .callInner(Identity.require(outer), InnerMethods.values(owner, signature, inner, arguments));
     }
 
     /** Whether this is a live body that the calling thread is not in. */

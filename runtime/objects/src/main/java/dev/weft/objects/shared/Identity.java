@@ -42,11 +42,11 @@ public final class Identity {
     public final SharedType type;
     public final Ref ref;
 
-    /** Whether this handle is the receiver of a method reference that its own class has made. */
-    public boolean lends;
+    /** Whether this handle is the receiver in a copy of a reference such as {@code this::method}. */
+    private boolean isBoundToOwnMethod;
 
-    /** For each thread that has lent something from this body, how often it has come back in since. Null for none. */
-    public volatile java.util.@Nullable Map<ThreadId, int[]> lenders;
+    /** Whether a thread has lent values from this body. Only that thread needs to see it. */
+    private boolean hasLent;
 
     /** The instance itself if it was made as a body; null in a handle. */
     private @Nullable Object body;
@@ -136,6 +136,22 @@ public final class Identity {
 
     public void bind(Object instance) {
         body = instance;
+    }
+
+    public boolean isBoundToOwnMethod() {
+        return isBoundToOwnMethod;
+    }
+
+    public void markBoundToOwnMethod() {
+        isBoundToOwnMethod = true;
+    }
+
+    public boolean hasLent() {
+        return hasLent;
+    }
+
+    public void markHasLent() {
+        hasLent = true;
     }
 
     public boolean isConstructing() {

@@ -18,6 +18,11 @@ import org.jspecify.annotations.Nullable;
 public final class Operation {
     private static final MethodType SHAPE = MethodType.methodType(Object.class, Object.class, Object[].class);
 
+    /** The ID of every method of an inner object. The call's values say which one is meant. */
+    public static final long INNER = Fingerprints.hash(Operation.INNER_NAME);
+
+    private static final String INNER_NAME = "(inner)";
+
     /** Names it in requests. A hash of its name and types, so that it outlasts other changes to the class. */
     public final long id;
 
@@ -62,6 +67,11 @@ public final class Operation {
         this.isLambda = isMethod() && Modifier.isPrivate(member.getModifiers()) && isLambda(member.getName());
     }
 
+    /** A method of an inner object. Its arguments are two values that name it, the inner object, and then the method's own. */
+    public static Operation ofInner(Method method) {
+        return new Operation(method.getDeclaringClass(), method, false, INNER_NAME);
+    }
+
     /** How woven code names a method, given its class's internal name, and its own name and descriptor. */
     public static String methodKey(String owner, String signature) {
         return owner + "." + signature;
@@ -98,6 +108,13 @@ public final class Operation {
 
     public boolean isMethod() {
         return member instanceof Method;
+    }
+
+    /** Whether its result may be, or lead to, one of its arguments' objects. */
+    public boolean mayReturnAnObject() {
+        return member instanceof Method declared
+                && !declared.getReturnType().isPrimitive()
+                && !JdkValues.contains(declared.getReturnType().getName());
     }
 
     /** Whether this is a saved field whose value may be mutable. */
@@ -150,6 +167,9 @@ public final class Operation {
         MethodHandle direct = member instanceof Method declared
                 ? link(lookup, declared)
                 : writes ? lookup.unreflectSetter((Field) member) : lookup.unreflectGetter((Field) member);
+        if (id == INNER) {
+            direct = MethodHandles.dropArguments(direct, 0, Object.class, Object.class, Object.class);
+        }
         return direct.asSpreader(Object[].class, direct.type().parameterCount() - 1)
                 .asType(SHAPE);
     }

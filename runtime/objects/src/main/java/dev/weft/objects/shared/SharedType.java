@@ -187,8 +187,8 @@ public final class SharedType {
         return operation != null ? operation : byId.get(~id);
     }
 
-    /** A lambda or an inner object that calls its own object sends the complement of the operation's ID. */
-    public boolean isOwnCall(Operation operation, long id) {
+    /** A call that lends values sends the complement of the operation's ID. */
+    public boolean lendsValues(Operation operation, long id) {
         return id != operation.id && !byId.containsKey(id);
     }
 

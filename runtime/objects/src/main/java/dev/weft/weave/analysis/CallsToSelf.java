@@ -1,5 +1,7 @@
 package dev.weft.weave.analysis;
 
+import dev.weft.objects.shared.Use;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import dev.weft.weave.code.Listing;
 import dev.weft.weave.code.Names;
 import dev.weft.weave.code.Operands;
@@ -32,17 +34,23 @@ public final class CallsToSelf {
                                 || listing.is(listing.next(index), Opcode.POP)));
     }
 
-    /** Whether the code may get a part of its object: as a method's result, or through a lambda that it makes. */
+    /** Whether the code may get a part of its object: as a method's result, from an outer object's field, or through a lambda that it makes. */
     public static boolean mayGetAPart(Hierarchy hierarchy, Listing listing, Operands operands) {
         return IntStream.range(0, listing.size()).anyMatch(i -> switch (listing.at(i)) {
             case InvokeInstruction call ->
                 copiesSomething(hierarchy, listing, operands, i, call)
                         && !hierarchy.isImmutable(call.typeSymbol().returnType())
                         && !listing.is(listing.next(i), Opcode.POP);
-            case java.lang.classfile.instruction.InvokeDynamicInstruction site ->
+            case InvokeDynamicInstruction site ->
                 site.bootstrapMethod().owner().displayName().equals("LambdaMetafactory")
                         && site.typeSymbol().parameterCount() > 0
-                        && operands.input(i, 0).isThis;
+                        && isOnSelf(listing, operands, i);
+            case FieldInstruction read ->
+                read.opcode() == Opcode.GETFIELD
+                        && hierarchy.isShareable(read.owner().asInternalName())
+                        && !hierarchy.isImmutable(read.typeSymbol())
+                        && isOnSelf(listing, operands, i)
+                        && new Uses(listing, operands).of(i) != Use.PEEK;
             case null, default -> false;
         });
     }

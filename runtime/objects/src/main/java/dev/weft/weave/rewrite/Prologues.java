@@ -123,7 +123,7 @@ final class Prologues {
 
     /**
      * For a lambda or an inner object, which any thread may run: {@code if (isOutside(outer)) return inside(outer, this
-     * method, this, arguments);}
+     * method, this, arguments);} An inner object's method that may get a part of an outer object elsewhere is sent there.
      */
     private static void companion(WovenMethod site) {
         CodeBuilder code = site.code;
@@ -144,9 +144,8 @@ final class Prologues {
             code.aload(outer);
             site.hook("isAway");
             code.ifeq(home).aload(outer).loadConstant(site.owner.desc);
-            code.loadConstant(site.method.methodName().stringValue());
-            code.loadConstant(site.method.methodType().stringValue()).aload(0);
-            finish(site, "atHome", home);
+            code.loadConstant(Polls.signature(site.method)).aload(0);
+            finish(site, "callInner", home);
         }
     }
 

@@ -45,6 +45,9 @@ public abstract class TypeCodec {
     /** It gives this process's own constant, whose parts do not have the identity hash codes that were written. */
     public static final int CONSTANT = 256;
 
+    /** It is a lambda or an inner object, and so may be a callback. */
+    public static final int INNER = 1 << 16;
+
     private final TypeLayout layout;
     private final byte[] descriptor;
     private final boolean hasIdentity;

@@ -32,11 +32,13 @@ public final class GraphCodec {
         this.constants = constants;
     }
 
-    /** Writes arguments or a result as one graph. {@code what} names them in errors. */
-    public void writeCall(Out out, @Nullable Object[] values, String what) {
+    /** Writes arguments or a result as one graph. {@code what} names them in errors. Returns the callbacks with data in it. */
+    public List<Object> writeCall(Out out, @Nullable Object[] values, String what) {
         Spare spare = takeWriter();
         spare.writer.writeCall(out, values, what);
+        List<Object> callbacks = spare.writer.callbacks();
         giveBack(spare);
+        return callbacks;
     }
 
     public @Nullable Object[] readValues(In in) {
@@ -46,17 +48,47 @@ public final class GraphCodec {
         return values;
     }
 
-    public Loan lend(Out out, @Nullable Object[] values, long lent, String what) {
-        GraphNumbering numbering = new GraphNumbering();
-        newWriter(numbering, null).writeCall(out, values, what, GraphWriter.Hashes.ALL);
-        out.i64(lent);
-        return new Loan(this, codecs, values, lent, numbering.table().objects());
+    /**
+     * Writes a call's graph whose numbers go on from those of the known objects, which its reader has too. A null only takes up a
+     * number. Each new object goes with its identity hash, since a library's table of copies may be read back with their originals.
+     */
+    public ObjectTable writeAfter(
+            List<? extends @Nullable Object> known, Out out, @Nullable Object[] values, String what) {
+        Spare spare = takeWriter();
+        for (Object object : known) {
+            if (object == null || spare.numbering.numberOfObject(object) >= 0) {
+                spare.numbering.numberOfObject(new Object());
+            }
+        }
+        if (known.isEmpty()) {
+            spare.writer.writeCall(out, values, what, GraphWriter.Hashes.ALL);
+        } else {
+            spare.writer.writeSequel(out, values, what);
+        }
+        ObjectTable table = spare.numbering.table();
+        giveBack(spare);
+        return table;
     }
 
-    public Loan borrow(In in) {
-        GraphReader reader = newReader();
-        @Nullable Object[] values = reader.readValues(in);
-        return new Loan(this, codecs, values, in.i64(), reader.table().objects());
+    /** Reads what {@link #writeAfter} has written. The objects in {@code reuse} are filled in place of new ones. */
+    public @Nullable Object[] readAfter(List<Object> known, @Nullable Reuse reuse, In in) {
+        return newReader().readAfter(known, reuse, in);
+    }
+
+    /** A call's values, and all their objects. */
+    @SuppressWarnings("ArrayRecordComponent") // never compared
+    public record Numbered(@Nullable Object[] values, ObjectTable table) {}
+
+    public Numbered readNumbered(In in) {
+        GraphReader reader = takeReader();
+        Numbered read = new Numbered(reader.readValues(in), reader.table());
+        giveBack(reader);
+        return read;
+    }
+
+    /** A writer of heads that are only compared with each other. */
+    public PartWriter headWriter() {
+        return new PartWriter(newWriter(new GraphNumbering(), null));
     }
 
     /** Writes the fields of a shared object's body. */

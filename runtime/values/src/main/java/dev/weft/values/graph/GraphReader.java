@@ -161,7 +161,7 @@ final class GraphReader implements Settling.Graph {
 
     /** Reads a graph whose numbers go on from these objects, and some of whose objects are in use. */
     @Nullable
-    Object[] readAfter(List<Object> known, Reuse inUse, In from) {
+    Object[] readAfter(List<Object> known, @Nullable Reuse inUse, In from) {
         objects.addAll(known);
         finished.set(0, known.size());
         reuse = inUse;
@@ -312,10 +312,8 @@ final class GraphReader implements Settling.Graph {
                 reachesBody = true;
                 parent.lowest = 0;
             }
-            if (part == 0
-                    && parent.codec() instanceof dev.weft.values.object.ObjectCodec lambda
-                    && lambda.type().isHidden()) {
-                codecs.captured(plain, lambda.layout());
+            if (part == 0 && parent.codec().is(TypeCodec.INNER)) {
+                codecs.capturedFirst(parent.value(), plain);
             }
             parent.parts()[part] = plain;
             return parent;
@@ -402,7 +400,9 @@ final class GraphReader implements Settling.Graph {
         if (!node.leftAlone) {
             node.filledFrom = node.head().position();
             node.codec().fill(node, this);
-            if (node.resolves || node.codec().is(TypeCodec.SETTLES | TypeCodec.ORDERED | TypeCodec.REBUILDS)) {
+            // A lent original keeps the fields that the borrower's version of its class lacks.
+            int rebuilds = reuse != null && live == null && reuse.refills(node.number) ? 0 : TypeCodec.REBUILDS;
+            if (node.resolves || node.codec().is(TypeCodec.SETTLES | TypeCodec.ORDERED | rebuilds)) {
                 leaveToSettle(node);
             }
         }

@@ -86,6 +86,7 @@ final class GraphWriter implements WriteContext {
     private @Nullable List<Object> carried;
     private @Nullable KeyCheck keys;
     private @Nullable List<ObjectCodec> untried;
+    private @Nullable List<Object> callbacks;
 
     /** Null to write each layout as it is. */
     private @Nullable UnaryOperator<TypeLayout> layouts;
@@ -124,6 +125,7 @@ final class GraphWriter implements WriteContext {
         carried = null;
         keys = null;
         untried = null;
+        callbacks = null;
     }
 
     // Whole graphs
@@ -153,6 +155,20 @@ final class GraphWriter implements WriteContext {
             graphs.newReader().readValues(writtenFrom(start));
             untried.forEach(ObjectCodec::markTried);
         }
+    }
+
+    /** For a graph that refers to objects of an earlier one. No trial could read it, so the checks are made on a whole graph. */
+    void writeSequel(Out to, @Nullable Object[] values, String what) {
+        begin(to, Purpose.CALL, Hashes.ALL, values);
+        writeRoots(what);
+        if (keys != null || untried != null) {
+            graphs.newWriter(new GraphNumbering(), null).writeCall(new Out(), values, what);
+        }
+    }
+
+    /** The callbacks with data in the call that has been written. */
+    List<Object> callbacks() {
+        return callbacks == null ? List.of() : callbacks;
     }
 
     private void writeRoots(String what) {
@@ -294,6 +310,10 @@ final class GraphWriter implements WriteContext {
                 listener.repeatedObject(number);
             }
         } else {
+            if (codec.is(TypeCodec.INNER) && purpose == Purpose.CALL && codecs.isCallbackWithData(value)) {
+                callbacks = callbacks == null ? new ArrayList<>() : callbacks;
+                callbacks.add(value);
+            }
             if (codec.hasIdentity() && needsHash(value, codec)) {
                 out.u8(Tag.HASHED).i32(System.identityHashCode(value));
             }

@@ -1,5 +1,6 @@
 package dev.weft.values.naming;
 
+import dev.weft.values.reflect.Classes;
 import dev.weft.values.bytecode.ClassFiles;
 import dev.weft.values.bytecode.Fingerprints;
 import dev.weft.values.bytecode.Jumps;
@@ -183,6 +184,26 @@ public final class AppLambdas {
                         .filter(code.fingerprint == 0 ? code::equals : code::isLike)
                         .count());
         return new TypeLayout(TypeLayout.Form.LAMBDA, host.getName(), site.origin(), "", List.of());
+    }
+
+    /** The class in whose code the lambda was written. Null if the type is no lambda of the application's. */
+    public static @Nullable Class<?> maybeHost(Class<?> type) {
+        if (!type.isHidden() || Classes.isJdk(type)) {
+            return null;
+        }
+        try {
+            return Class.forName(describe(type).getCapturingClass().replace('/', '.'), false, type.getClassLoader());
+        } catch (ClassNotFoundException e) {
+            throw JdkAccess.unchecked(e);
+        }
+    }
+
+    /** Whether the lambda is a reference to an instance method, and so has no body of its own. */
+    public static boolean isInstanceMethodReference(Class<?> type) {
+        SerializedLambda lambda = describe(type);
+        return lambda.getImplMethodKind() != MethodHandleInfo.REF_invokeStatic
+                && lambda.getImplMethodKind() != MethodHandleInfo.REF_newInvokeSpecial
+                && !WholeCode.isNumbered(lambda.getImplMethodName());
     }
 
     private static SerializedLambda describe(Class<?> type) {

@@ -1,5 +1,6 @@
 package dev.weft.values.reflect;
 
+import java.lang.reflect.Modifier;
 import java.util.Arrays;
 
 /** Questions about classes that reflection can answer. */
@@ -43,5 +44,13 @@ public final class Classes {
         } catch (NoSuchMethodException e) {
             throw JdkAccess.unchecked(e);
         }
+    }
+
+    public static boolean isLambdaOrInner(Class<?> type) {
+        return !isJdk(type)
+                && (type.isHidden()
+                        || type.isAnonymousClass()
+                        || type.isLocalClass()
+                        || (type.isMemberClass() && !Modifier.isStatic(type.getModifiers())));
     }
 }

@@ -102,16 +102,14 @@ public final class CodecRegistry {
         }
     }
 
-    /** The value is the first that a lambda with this layout has captured. */
-    public void captured(Object value, TypeLayout lambda) {
-        if (lambda.form() == Form.LAMBDA && references.refOf(value) != null) {
-            String[] words = lambda.origin().split("\n", -1);
-            if (!words[6].equals("6")
-                    && !words[8].startsWith("lambda$")
-                    && classes.classNamed(lambda.name()).isInstance(value)) {
-                references.lendThrough(value);
-            }
-        }
+    /** See {@link SharedReferences#isCallbackWithData}. */
+    public boolean isCallbackWithData(Object inner) {
+        return references.isCallbackWithData(inner);
+    }
+
+    /** See {@link SharedReferences#capturedFirst}. */
+    public void capturedFirst(Object inner, Object value) {
+        references.capturedFirst(inner, value);
     }
 
     /** Whether both stand for one shared object. */
@@ -158,14 +156,7 @@ public final class CodecRegistry {
         if (type.isHidden()) {
             return objectCodec(type, Classes.isJdk(type) ? JdkLambdas.layout(type) : AppLambdas.layout(type, classes));
         }
-        if (type.getSuperclass() != null
-                && type.getSuperclass().getName().equals("groovy.lang.Closure")
-                && type.getEnclosingClass() != null
-                && type.getEnclosingClass().isAnnotationPresent(Shared.class)) {
-            throw new ValueException(
-                    "a Groovy closure of a shared object would change copies of that object's properties."
-                            + " Pass the object itself, and call its methods");
-        }
+        GroovyTypes.requireCopyable(type);
         TypeCodec own = jdkCodecs.maybeOf(type);
         if (own != null) {
             return own;

@@ -26,5 +26,11 @@ public interface SharedReferences {
         return false;
     }
 
-    default void lendThrough(Object handle) {}
+    /** Whether this lambda or inner object was made by a shared class's code, and may hold something that can change. */
+    default boolean isCallbackWithData(Object inner) {
+        return false;
+    }
+
+    /** A lambda or an inner object is being read, and this value, which may be a new handle, is its first part. */
+    default void capturedFirst(Object inner, Object value) {}
 }

@@ -1,0 +1,102 @@
+package dev.weft.objects;
+
+import dev.weft.model.Ref;
+import dev.weft.objects.barrier.Parts;
+import dev.weft.objects.barrier.Stores;
+import dev.weft.objects.shared.Identity;
+import dev.weft.objects.shared.Operation;
+import dev.weft.thread.api.Threads;
+import dev.weft.thread.state.Frame;
+import dev.weft.values.lending.LentValues;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One call that lends values, on the caller's side. The originals may be parts of the object that the thread calls from. If the thread
+ * comes back into that object during the call, it finds them without the changes made to their copies, so those changes are errors.
+ */
+final class LendingCall implements LentValues.Lender {
+    /** A thread that comes back to a member runs on the Java thread that it left. */
+    private static final ThreadLocal<@Nullable LendingCall> INNERMOST = new ThreadLocal<>();
+
+    final LentValues lent;
+    private final Threads threads;
+    private final Operation operation;
+    private final @Nullable Frame frame;
+
+    /** The body that the thread calls from, if any. */
+    private final @Nullable Identity lender;
+
+    private @Nullable LendingCall outer;
+
+    /** Null until the thread comes back into the lender. They are listed before it can take any out of the state. */
+    private @Nullable Set<Object> partsAtReentry;
+
+    LendingCall(Threads threads, Operation operation, LentValues lent) {
+        this.lent = lent;
+        this.threads = threads;
+        this.operation = operation;
+        this.frame = threads.frame();
+        this.lender = frame == null ? null : Identity.of(frame.maybeBody());
+    }
+
+    /** The calling thread begins a call in a body that {@link Identity#hasLent}. */
+    static void entering(Identity body) {
+        for (LendingCall call = INNERMOST.get(); call != null; call = call.outer) {
+            if (call.lender == body && call.partsAtReentry == null) {
+                call.partsAtReentry = Parts.partsNow(body);
+            }
+        }
+    }
+
+    /** Returns the reply. */
+    byte[] perform(Ref target, byte[] request) throws Throwable {
+        if (lender == null || !lender.type.hasParts || !lent.canChange()) {
+            return threads.call(target, request);
+        }
+        lender.markHasLent();
+        outer = INNERMOST.get();
+        INNERMOST.set(this);
+        try {
+            return threads.call(target, request);
+        } finally {
+            INNERMOST.set(outer);
+        }
+    }
+
+    @Override
+    public String callName() {
+        return operation.name;
+    }
+
+    @Override
+    public @Nullable Ref maybeReenteredOwner(Object original) {
+        return lender != null && partsAtReentry != null && partsAtReentry.contains(original) ? lender.ref : null;
+    }
+
+    /** Does what woven code does around a change. A collection calls its keys while it is half filled, and no save may see that. */
+    @Override
+    public void change(List<Object> originals, Runnable action) {
+        originals.forEach(Stores::before);
+        int updates = 0;
+        boolean completed = false;
+        try {
+            for (Object original : originals) {
+                if (frame != null && (original instanceof Collection || original instanceof Map)) {
+                    frame.beginUpdate(original, true, null);
+                    updates++;
+                }
+            }
+            action.run();
+            completed = true;
+        } finally {
+            for (; frame != null && updates > 0; updates--) {
+                frame.endUpdate(completed);
+            }
+        }
+        originals.forEach(Stores::after);
+    }
+}

@@ -1,0 +1,129 @@
+package dev.weft.values.lending;
+
+import dev.weft.RefusedError;
+import dev.weft.values.codec.TypeCodec;
+import dev.weft.values.graph.GraphCodec;
+import dev.weft.values.jdk.JdkTypes;
+import dev.weft.values.lending.Shadow.Entry;
+import dev.weft.values.object.ObjectCodec;
+import dev.weft.values.reflect.IdentityIndex;
+import dev.weft.values.registry.CodecRegistry;
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/** The copies that a call has got of {@link LentValues}, which describes the bytes. For one thread. */
+public final class BorrowedValues {
+    private final GraphCodec graphs;
+    private final @Nullable Object[] values;
+
+    /** All objects of the request, lent or not, by their numbers. */
+    private final List<Object> received;
+
+    private final Shadow shadow;
+    private final IdentityIndex changed = new IdentityIndex();
+
+    public BorrowedValues(GraphCodec graphs, CodecRegistry codecs, In in) {
+        this.graphs = graphs;
+        GraphCodec.Numbered read = graphs.readNumbered(in);
+        values = read.values();
+        received = read.table().objects();
+        List<Object> lent = new ArrayList<>();
+        while (in.remaining() > 0) {
+            lent.add(received.get(in.count()));
+        }
+        shadow = new Shadow(graphs, codecs, lent);
+    }
+
+    public @Nullable Object[] values() {
+        return values;
+    }
+
+    /** Comes once, when the call has ended. Returns whether it has changed any, and refuses a change that cannot go back. */
+    public boolean findChanges(String callName) {
+        IdentityIndex numbered = null;
+        for (Entry entry : shadow.entries()) {
+            if (!shadow.hasChanged(entry)) {
+                continue;
+            }
+            if (numbered == null) {
+                numbered = new IdentityIndex();
+                received.forEach(numbered::numberOrAdd);
+            }
+            boolean hasOriginal = numbered.find(entry.object()) >= 0;
+            String obstacle = hasOriginal ? maybeObstacle(entry) : maybeObstacleInside(entry, numbered);
+            if (obstacle != null) {
+                throw new RefusedError("A callback in " + callName + " changed " + shadow.describe(entry, entry.object())
+                        + ", and that change cannot reach the original: " + obstacle + ". Return the new value, or"
+                        + " keep it in a shared object and change it in a method of that.");
+            }
+            if (hasOriginal) {
+                changed.numberOrAdd(entry.object());
+            }
+        }
+        return changed.size() > 0;
+    }
+
+    private static @Nullable String maybeObstacle(Entry entry) {
+        Class<?> type = entry.object().getClass();
+        // A synchronized wrapper or an atomic array guards the plain collection or array inside it.
+        Class<?> guard = entry.holder() instanceof Entry holder
+                        && holder.codec() instanceof ObjectCodec
+                        && !(holder.object() instanceof AtomicReference)
+                        && JdkTypes.isConcurrent(holder.object().getClass())
+                ? holder.object().getClass()
+                : type;
+        if (JdkTypes.isConcurrent(guard) && !(entry.object() instanceof Iterator)) {
+            return "other threads may be using a " + guard.getTypeName() + " at the same time";
+        }
+        if (entry.codec().is(TypeCodec.REFILLABLE)) {
+            return null;
+        }
+        return entry.codec() instanceof ObjectCodec codec && codec.dropsFields()
+                ? type.getTypeName() + " has transient fields, which would not follow it"
+                : "a " + type.getTypeName() + " cannot be filled again in place";
+    }
+
+    /** For an object that was not in the request. One inside a constant is this process's own, as any static is. */
+    private static @Nullable String maybeObstacleInside(Entry entry, IdentityIndex numbered) {
+        Entry holder = entry.holder();
+        while (holder != null && numbered.find(holder.object()) < 0) {
+            holder = holder.holder();
+        }
+        return holder != null && holder.codec().is(TypeCodec.HOOKED)
+                ? "the readResolve or readObject of " + holder.object().getClass().getTypeName() + " has replaced it"
+                : null;
+    }
+
+    /** Writes the outcome and the objects that {@link #findChanges} found. All other lent objects go by their numbers. */
+    public void giveBack(Out out, @Nullable Object outcome, String what) {
+        @Nullable Object[] roots = new Object[1 + changed.size()];
+        roots[0] = outcome;
+        int[] numbersInRequest = new int[changed.size()];
+        List<@Nullable Object> unchanged = new ArrayList<>(received);
+        for (int i = 0; i < received.size(); i++) {
+            int change = changed.find(received.get(i));
+            if (change >= 0) {
+                roots[1 + change] = received.get(i);
+                numbersInRequest[change] = i;
+            }
+            if (change >= 0 || shadow.maybeEntry(received.get(i)) == null) {
+                unchanged.set(i, null);
+            }
+        }
+        Out graph = new Out();
+        List<Object> written = graphs.writeAfter(unchanged, graph, roots, what).objects();
+        out.varint(written.size()).varint(changed.size());
+        IdentityIndex numbersInReply = new IdentityIndex();
+        written.subList(received.size(), written.size()).forEach(numbersInReply::numberOrAdd);
+        for (int change = 0; change < changed.size(); change++) {
+            out.varint(numbersInRequest[change])
+                    .varint((long) received.size() + numbersInReply.find(received.get(numbersInRequest[change])));
+        }
+        out.raw(graph.array(), 0, graph.size());
+    }
+}

@@ -1,0 +1,156 @@
+package dev.weft.values.lending;
+
+import dev.weft.values.codec.GraphNode;
+import dev.weft.values.codec.TypeCodec;
+import dev.weft.values.graph.GraphCodec;
+import dev.weft.values.graph.Reuse;
+import dev.weft.values.lending.Shadow.Entry;
+import dev.weft.values.registry.CodecRegistry;
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import java.util.ArrayList;
+import java.util.ConcurrentModificationException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The caller's side of a call whose changes to some values come back. {@link BorrowedValues} is the other side.
+ *
+ * <p>The request is a graph, and then the numbers of the objects from which all lent ones are reached. The reply has the count of its
+ * objects, the count of the changed ones, each one's numbers in the request and in the reply, and a graph. That graph's numbers
+ * go on from the request's, and its roots are the outcome and the changed objects.
+ */
+public final class LentValues {
+    /** What the layer that keeps shared objects has to say and do when originals change. */
+    public interface Lender {
+        /** Names the call in errors. */
+        String callName();
+
+        /** The shared object that has the original in its state, if the thread has come back into that during the call. */
+        @Nullable
+        Object maybeReenteredOwner(Object original);
+
+        /** Runs the action, which changes those objects, so that they are saved and undone as after any other write. */
+        void change(List<Object> originals, Runnable action);
+    }
+
+    private final GraphCodec graphs;
+    private final Shadow shadow;
+
+    /** All objects of the request, lent or not, by their numbers. */
+    private final List<Object> sent;
+
+    private LentValues(GraphCodec graphs, Shadow shadow, List<Object> sent) {
+        this.graphs = graphs;
+        this.shadow = shadow;
+        this.sent = sent;
+    }
+
+    /** See {@code Values.lend}. */
+    public static @Nullable LentValues maybeWrite(
+            GraphCodec graphs,
+            CodecRegistry codecs,
+            Out out,
+            @Nullable Object[] values,
+            List<? extends @Nullable Object> lent,
+            boolean mayComeBack,
+            String what) {
+        for (int start = out.size(); ; out.truncate(start), Thread.yield()) {
+            Refill.Moment before = Refill.now();
+            try {
+                // The shadow comes first, so that another thread's change between the two passes shows as one.
+                Shadow shadow = new Shadow(graphs, codecs, lent);
+                if (!shadow.canChange() && (!mayComeBack || shadow.entries().isEmpty())) {
+                    return null;
+                }
+                List<Object> sent = graphs.writeAfter(List.of(), out, values, what).objects();
+                if (!before.overlaps(shadow)) {
+                    for (int i = 0; i < sent.size(); i++) {
+                        if (shadow.maybeEntry(sent.get(i)) instanceof Entry entry && entry.holder() == null) {
+                            out.varint(i);
+                        }
+                    }
+                    return new LentValues(graphs, shadow, sent);
+                }
+            } catch (ConcurrentModificationException e) {
+                if (!before.overlaps(null)) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    /** False if the values are lent only so that the outcome has the originals. */
+    public boolean canChange() {
+        return shadow.canChange();
+    }
+
+    /**
+     * Reads the reply, fills the changed originals again, and returns the outcome.
+     *
+     * @throws IllegalStateException if other code may have used one of those meanwhile. None of them has then been touched.
+     */
+    public @Nullable Object takeBack(In in, Lender lender) {
+        Reuse reuse = new Reuse(in.count());
+        List<Object> changed = new ArrayList<>();
+        for (int left = in.count(); left > 0; left--) {
+            changed.add(sent.get(in.count()));
+            reuse.put(in.count(), changed.getLast(), true);
+        }
+        // Copies are read first, so that a reply which cannot be read leaves no original half filled.
+        int start = in.position();
+        @Nullable Object[] roots = graphs.readAfter(sent, null, in);
+        if (changed.isEmpty()) {
+            return roots[0];
+        }
+        in.rewind(start);
+        try (Refill refill = new Refill(changed)) {
+            for (int i = 0; i < changed.size(); i++) {
+                requireUnused(changed.get(i), roots[i + 1], refill, lender);
+            }
+            lender.change(changed, () -> roots[0] = graphs.readAfter(sent, reuse, in)[0]);
+        }
+        shadow.entries().forEach(entry -> rehashIfNeeded(entry, lender));
+        return roots[0];
+    }
+
+    private void requireUnused(Object original, @Nullable Object copy, Refill refill, Lender lender) {
+        Entry entry = shadow.maybeEntry(original);
+        boolean isAlike = copy != null
+                && (copy.getClass() == original.getClass()
+                        || (entry != null && entry.codec().isJdkObject()));
+        String reason;
+        if (!isAlike) {
+            reason = "that is copied as an object of another class. Return the new value instead";
+        } else if (lender.maybeReenteredOwner(original) instanceof Object owner) {
+            reason = "that is in the state of " + owner + ", which the thread entered again meanwhile. Make the change"
+                    + " in a method of that object";
+        } else if (entry == null || refill.isTaken(original) || shadow.hasChanged(entry)) {
+            reason = "other code changed the original meanwhile. Give each thread a value of its own, or keep it in a"
+                    + " shared object and change it in a method of that";
+        } else {
+            return;
+        }
+        String change = entry != null && copy != null && isAlike
+                ? shadow.describe(entry, copy)
+                : "a " + original.getClass().getTypeName();
+        throw new IllegalStateException("A callback in " + lender.callName() + " changed " + change + ", but " + reason
+                + ". Its arguments and captured values are as they were, and its other writes stay.");
+    }
+
+    /** A callback that takes a key out, changes it and puts it back may leave the collection looking as it did. */
+    private void rehashIfNeeded(Entry entry, Lender lender) {
+        TypeCodec codec = entry.codec();
+        if (!codec.is(TypeCodec.REFILLABLE) || !shadow.mayLoseKeys(entry) || shadow.hasChanged(entry)) {
+            return;
+        }
+        GraphNode node = new GraphNode(codec);
+        node.reset(codec, entry.object(), entry.parts());
+        if (!codec.isIntact(node, true)) {
+            List<Object> table = List.of(entry.object());
+            try (var _ = new Refill(table)) {
+                lender.change(table, () -> codec.settle(node));
+            }
+        }
+    }
+}

@@ -1,0 +1,171 @@
+package dev.weft.values.lending;
+
+import dev.weft.values.codec.TypeCodec;
+import dev.weft.values.format.Scalars;
+import dev.weft.values.format.ValueException;
+import dev.weft.values.graph.GraphCodec;
+import dev.weft.values.graph.PartWriter;
+import dev.weft.values.object.ObjectCodec;
+import dev.weft.values.reflect.FieldSlot;
+import dev.weft.values.reflect.Fields;
+import dev.weft.values.reflect.IdentityIndex;
+import dev.weft.values.registry.CodecRegistry;
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What each object that some roots lead to held at one moment: the bytes of its head, and its parts. A later comparison finds every
+ * change that a copy would show, whatever code has made it. For one thread.
+ */
+final class Shadow {
+    /**
+     * One object.
+     *
+     * @param from where its head begins in the shadow's buffer
+     * @param holder the object through which it was first reached, and null for a root
+     */
+    @SuppressWarnings("ArrayRecordComponent") // never compared
+    record Entry(
+            Object object, TypeCodec codec, int from, int to, @Nullable Object[] parts, @Nullable Entry holder) {}
+
+    private final CodecRegistry codecs;
+    private final PartWriter heads;
+    private final IdentityIndex numbers = new IdentityIndex();
+    private final List<Entry> entries = new ArrayList<>();
+    private boolean canChange;
+
+    Shadow(GraphCodec graphs, CodecRegistry codecs, List<? extends @Nullable Object> roots) {
+        this.codecs = codecs;
+        this.heads = graphs.headWriter();
+        for (Object root : roots) {
+            add(root, null);
+        }
+        for (int i = 0; i < entries.size(); i++) {
+            Entry holder = entries.get(i);
+            for (Object part : holder.parts) {
+                add(part, holder);
+            }
+        }
+    }
+
+    private void add(@Nullable Object object, @Nullable Entry holder) {
+        if (object == null || Scalars.isScalarType(object.getClass())) {
+            return;
+        }
+        try {
+            TypeCodec codec = codecs.of(object.getClass()).forValue(object);
+            if (codec.hasIdentity() && numbers.find(object) < 0) {
+                int from = heads.out().size();
+                @Nullable Object[] parts = heads.writeHead(object, codec);
+                numbers.numberOrAdd(object);
+                entries.add(new Entry(
+                        object, codec, from, heads.out().size(), parts == object ? parts.clone() : parts, holder));
+                canChange |= !codec.is(TypeCodec.IMMUTABLE);
+            }
+        } catch (ValueException _) {
+            // The request's writer refuses the object and says where it lies, unless it is inside a constant that goes by name.
+        }
+    }
+
+    List<Entry> entries() {
+        return entries;
+    }
+
+    boolean canChange() {
+        return canChange;
+    }
+
+    @Nullable
+    Entry maybeEntry(Object object) {
+        int number = numbers.find(object);
+        return number < 0 ? null : entries.get(number);
+    }
+
+    /** Whether the entry is a hash collection's, and a change to one of its parts could change that part's hash. */
+    boolean mayLoseKeys(Entry entry) {
+        return entry.codec.is(TypeCodec.SETTLES) && Arrays.stream(entry.parts).anyMatch(heads::mayChangeHash);
+    }
+
+    /** Whether the object itself has changed, whatever its parts have done. */
+    boolean hasChanged(Entry entry) {
+        if (entry.codec.is(TypeCodec.IMMUTABLE)) {
+            return false;
+        }
+        Out out = heads.out();
+        int end = out.size();
+        @Nullable Object[] parts = heads.writeHead(entry.object, entry.codec);
+        boolean sameHead = Arrays.equals(out.array(), entry.from, entry.to, out.array(), end, out.size());
+        out.truncate(end);
+        return !sameHead || firstOtherPart(entry, parts) >= 0;
+    }
+
+    private static int firstOtherPart(Entry entry, @Nullable Object[] parts) {
+        for (int i = 0; i < parts.length; i++) {
+            if (!isSame(entry.parts[i], parts[i]) && !isCache(entry.codec, i)) {
+                return i;
+            }
+        }
+        return -1;
+    }
+
+    /** A throwable gives a new array for its trace each time. */
+    private static boolean isSame(@Nullable Object then, @Nullable Object now) {
+        return then == now
+                || (then != null && Scalars.isScalarType(then.getClass()) && then.equals(now))
+                || (then instanceof StackTraceElement[] one
+                        && now instanceof StackTraceElement[] other
+                        && Arrays.equals(one, other));
+    }
+
+    /** Error Prone's mark says that the field only keeps a result which any reader may work out. */
+    private static boolean isCache(TypeCodec codec, int part) {
+        return codec instanceof ObjectCodec object
+                && part < object.references().length
+                && Arrays.stream(object.references()[part].field().getAnnotations())
+                        .anyMatch(mark -> mark.annotationType().getSimpleName().equals("LazyInit"));
+    }
+
+    /**
+     * Names a change for an error: the first field in which {@code changed} differs from the entry, or else the object's class
+     * and the field that holds it. {@code changed} is the entry's object, or a copy of it.
+     */
+    String describe(Entry entry, Object changed) {
+        FieldSlot field = hasNamedFields(entry) ? maybeChangedField(entry, changed) : null;
+        if (field != null) {
+            return "the field " + Fields.name(field.field());
+        }
+        String what = "a " + entry.object.getClass().getTypeName();
+        for (Entry part = entry, holder; (holder = part.holder) != null; part = holder) {
+            FieldSlot[] fields = hasNamedFields(holder) ? ((ObjectCodec) holder.codec).references() : new FieldSlot[0];
+            for (int i = 0; i < fields.length; i++) {
+                if (holder.parts[i] == part.object) {
+                    return what + " in the field " + Fields.name(fields[i].field());
+                }
+            }
+        }
+        return what + " among its arguments and captured values";
+    }
+
+    /** The fields of lambdas and of the JDK's classes mean nothing to a user. */
+    private static boolean hasNamedFields(Entry entry) {
+        return entry.codec instanceof ObjectCodec codec && !codec.isJdkObject() && !codec.type().isHidden();
+    }
+
+    private @Nullable FieldSlot maybeChangedField(Entry entry, Object changed) {
+        ObjectCodec codec = (ObjectCodec) entry.codec;
+        In head = new In(heads.out().array(), entry.from, entry.to - entry.from);
+        var _ = head.count(); // the head's length
+        for (FieldSlot slot : codec.primitives()) {
+            if (slot.primitive().read(head) != slot.bits(changed)) {
+                return slot;
+            }
+        }
+        int part = firstOtherPart(
+                entry, Arrays.stream(codec.references()).map(slot -> slot.get(changed)).toArray());
+        return part < 0 ? null : codec.references()[part];
+    }
+}

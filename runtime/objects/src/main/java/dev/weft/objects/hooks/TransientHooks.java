@@ -1,5 +1,6 @@
 package dev.weft.objects.hooks;
 
+import dev.weft.values.object.Births;
 import dev.weft.objects.shared.Caches;
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Identity;
@@ -22,26 +23,33 @@ public final class TransientHooks {
     public static void readingTransient(@Nullable Object target, String field) {
         if (target != null) {
             UnsetFields.requireSet(target, field);
-            readingAtBirth(target, field);
+            Births.using(target, field, false);
             using(target, field, false);
         }
     }
 
-    public static void birthBegins(Object target) {
-        dev.weft.values.object.Births.begin(target);
+    /** Gives what the constructor must keep, and pass to {@link #birthTurnsTo} and {@link #birthEnds}. */
+    public static Object birthBegins(Object target) {
+        return Births.begin(target);
     }
 
+    /** A constructor itself is about to read the field. */
     public static void readingAtBirth(Object target, String field) {
-        dev.weft.values.object.Births.reading(target, field);
+        Births.using(target, field, false);
     }
 
-    public static void birthEnds(Object target) {
-        dev.weft.values.object.Births.end(target);
+    public static void birthTurnsTo(Object target, Object birth, String assigned) {
+        Births.turnTo(target, birth, assigned);
+    }
+
+    public static void birthEnds(Object target, Object birth) {
+        Births.end(target, birth);
     }
 
     public static void assigningTransient(@Nullable Object target, String field) {
         if (target != null) {
             UnsetFields.assigning(target, field);
+            Births.using(target, field, true);
             using(target, field, true);
         }
     }

@@ -192,7 +192,7 @@ final class CallSites {
             site.code.putfield(site.owner.desc, Names.IDENTITY_MEMBER, Names.IDENTITY);
         }
         if (onThis) {
-            FieldSites.noteGivenTransients(site);
+            TransientSites.beginConstructor(site);
         }
     }
 

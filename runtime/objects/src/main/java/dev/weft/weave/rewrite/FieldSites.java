@@ -40,12 +40,7 @@ final class FieldSites {
 
     static void weave(WovenMethod site, int index, FieldInstruction access) {
         long searched = isPut(access) || !site.readsNoted ? note(site, index, access, true) : 0;
-        if (mayBeUnset(site, access) && !(site.isNamed(Names.CONSTRUCTOR) && site.operands.input(index, 0).isThis)) {
-            guardTransient(site, access);
-        } else if (mayBeUnset(site, access) && !isPut(access)) {
-            site.code.dup().loadConstant(access.name().stringValue());
-            site.hook("readingAtBirth");
-        }
+        TransientSites.before(site, index, access);
         if (setsConstant(site, access)) {
             site.code
                     .dup()
@@ -80,65 +75,7 @@ final class FieldSites {
                     mask(site.owner.hierarchy, field),
                     new Uses(site.listing, site.operands).of(index));
         }
-    }
-
-    /** Whether it is a transient field that a load has to rebuild. A class that writes itself has those saved. */
-    private static boolean mayBeUnset(WovenMethod site, FieldInstruction access) {
-        Hierarchy hierarchy = site.owner.hierarchy;
-        String owner = access.owner().asInternalName();
-        if (isStatic(access) || !hierarchy.isWoven(owner)) {
-            return false;
-        }
-        FieldInfo field = hierarchy.field(owner, access.name().stringValue());
-        return field != null
-                && field.is(ClassFile.ACC_TRANSIENT)
-                && hierarchy.wovenChain(owner).stream().noneMatch(ClassInfo::writesItself);
-    }
-
-    /**
-     * Reports the transient fields that a constructor sets from its variables, which no load repeats. It comes where {@code this} can
-     * first be passed to a hook, since some compilers store earlier.
-     */
-    static void birth(WovenMethod site, String hook) {
-        List<ClassInfo> chain = site.owner.hierarchy.wovenChain(site.owner.info.name());
-        if (site.operands.thisIsFixed
-                && chain.stream().noneMatch(ClassInfo::writesItself)
-                && chain.stream()
-                        .flatMap(info -> info.fields().stream())
-                        .anyMatch(field -> field.is(ClassFile.ACC_TRANSIENT)
-                                && !field.type().isPrimitive())) {
-            site.code.aload(0);
-            site.hook(hook);
-        }
-    }
-
-    static void noteGivenTransients(WovenMethod site) {
-        birth(site, "birthBegins");
-        boolean usesVariable = false;
-        for (int i = 0; i < site.listing.size(); i++) {
-            if (site.listing.at(i) instanceof LoadInstruction load) {
-                usesVariable |= load.slot() != 0;
-            } else if (site.listing.at(i) instanceof FieldInstruction access && isPut(access)) {
-                if (usesVariable && mayBeUnset(site, access)) {
-                    site.code.aload(0).loadConstant(access.name().stringValue());
-                    site.hook("assigningTransient");
-                }
-                usesVariable = false;
-            }
-        }
-    }
-
-    private static void guardTransient(WovenMethod site, FieldInstruction access) {
-        TypeKind kind = TypeKind.from(access.typeSymbol());
-        if (isPut(access)) {
-            int value = site.newLocal(kind);
-            site.code.storeLocal(kind, value).dup().loadConstant(access.name().stringValue());
-            site.hook("assigningTransient");
-            site.code.loadLocal(kind, value);
-        } else {
-            site.code.dup().loadConstant(access.name().stringValue());
-            site.hook("readingTransient");
-        }
+        TransientSites.after(site, index, access);
     }
 
     /** Whether the value may be a sentinel. A class file older than Java 5 cannot name its own class. */

@@ -179,7 +179,7 @@ final class MethodWeaver {
             }
             case ReturnInstruction _
             when site.isNamed(Names.CONSTRUCTOR) -> {
-                FieldSites.birth(site, "birthEnds");
+                TransientSites.endConstructor(site);
                 code.with(element);
             }
             case StackMapTableAttribute _ -> {}

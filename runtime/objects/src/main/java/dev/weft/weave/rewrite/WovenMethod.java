@@ -28,6 +28,9 @@ final class WovenMethod {
     /** The local that holds the {@link dev.weft.thread.state.Frame} in which {@code this} is the body, or -1. */
     int frameSlot = -1;
 
+    /** The local in which a constructor keeps what {@code birthBegins} gave it, or -1. */
+    int birthSlot = -1;
+
     /** False in a constructor until it has called another: till then {@code this} cannot be passed to a hook. */
     boolean initialised;
 

@@ -1,5 +1,6 @@
 package dev.weft.values.bytecode;
 
+import dev.weft.values.jdk.Loggers;
 import dev.weft.values.reflect.Fields;
 import dev.weft.values.reflect.JdkValues;
 import java.lang.classfile.ClassModel;
@@ -228,18 +229,13 @@ public final class ConstructorAnalysis {
         if (held.isPrimitive()
                 || held.isEnum()
                 || JdkValues.contains(held.getName())
-                || dev.weft.values.jdk.Loggers.isLogger(held)
+                || Loggers.isLogger(held)
                 || held.getPackageName().equals("java.util.concurrent.locks")) {
             return false;
         }
         return Stream.concat(all(), runAtBirth())
                 .flatMap(method -> code(method).stream())
                 .anyMatch(element -> reads(element, field));
-    }
-
-    public static boolean isScalaContainer(Class<?> type) {
-        return List.of("scala.collection.mutable", "scala.collection.concurrent")
-                .contains(type.getPackageName());
     }
 
     /** The lambdas and method references that the code gives straight to a {@code forEach}, and so runs at once. */

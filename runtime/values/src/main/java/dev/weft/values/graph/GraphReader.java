@@ -312,7 +312,7 @@ final class GraphReader implements Settling.Graph {
                 reachesBody = true;
                 parent.lowest = 0;
             }
-            if (part == 0 && parent.codec().is(TypeCodec.INNER)) {
+            if (part == 0 && parent.value().getClass().isHidden()) {
                 codecs.capturedFirst(parent.value(), plain);
             }
             parent.parts()[part] = plain;

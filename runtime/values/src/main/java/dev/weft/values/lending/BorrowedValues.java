@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** The copies that a call has got of {@link LentValues}, which describes the bytes. For one thread. */
 public final class BorrowedValues {
     private final GraphCodec graphs;
+    private final CodecRegistry codecs;
     private final @Nullable Object[] values;
 
     /** All objects of the request, lent or not, by their numbers. */
@@ -29,6 +30,7 @@ public final class BorrowedValues {
 
     public BorrowedValues(GraphCodec graphs, CodecRegistry codecs, In in) {
         this.graphs = graphs;
+ this.codecs = codecs;
         GraphCodec.Numbered read = graphs.readNumbered(in);
         values = read.values();
         received = read.table().objects();
@@ -68,7 +70,7 @@ public final class BorrowedValues {
         return changed.size() > 0;
     }
 
-    private static @Nullable String maybeObstacle(Entry entry) {
+    private @Nullable String maybeObstacle(Entry entry) {
         Class<?> type = entry.object().getClass();
         // A synchronized wrapper or an atomic array guards the plain collection or array inside it.
         Class<?> guard = entry.holder() instanceof Entry holder
@@ -80,7 +82,8 @@ public final class BorrowedValues {
         if (JdkTypes.isConcurrent(guard) && !(entry.object() instanceof Iterator)) {
             return "other threads may be using a " + guard.getTypeName() + " at the same time";
         }
-        if (entry.codec().is(TypeCodec.REFILLABLE)) {
+        // The entry has another codec than its class if it carries the fields of another version.
+        if (entry.codec().is(TypeCodec.REFILLABLE) || codecs.of(type).is(TypeCodec.REFILLABLE)) {
             return null;
         }
         return entry.codec() instanceof ObjectCodec codec && codec.dropsFields()

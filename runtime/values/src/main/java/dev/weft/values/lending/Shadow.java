@@ -121,12 +121,10 @@ final class Shadow {
                         && Arrays.equals(one, other));
     }
 
-    /** Error Prone's mark says that the field only keeps a result which any reader may work out. */
     private static boolean isCache(TypeCodec codec, int part) {
         return codec instanceof ObjectCodec object
                 && part < object.references().length
-                && Arrays.stream(object.references()[part].field().getAnnotations())
-                        .anyMatch(mark -> mark.annotationType().getSimpleName().equals("LazyInit"));
+                && Fields.isLazyInit(object.references()[part].field());
     }
 
     /**

@@ -1,60 +1,101 @@
 package dev.weft.values.object;
 
-import dev.weft.values.format.ValueException;
+import java.lang.ref.WeakReference;
 import dev.weft.values.reflect.FieldSlot;
+import dev.weft.values.reflect.Fields;
 import dev.weft.values.reflect.WeakIdentityMap;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** PROTOTYPE. Sees, and does not guess, whether a constructor changes what a transient field holds. */
+/**
+ * Sees which transient fields a constructor changes. Woven code reports each use of such a field. Its contents are noted at the first
+ * use in a constructor, and compared at the end, so it does not matter which code makes the change.
+ */
 public final class Births {
-    private static final WeakIdentityMap<Map<String, SavedData>> OPEN = new WeakIdentityMap<>();
-    private static final WeakIdentityMap<String> FILLED = new WeakIdentityMap<>();
-    private static final Map<String, SavedData> ENDED = Map.of();
+    /**
+     * A constructor has changed what the field holds.
+     *
+     * @param assigned the transient field whose value the constructor was working out just then, or else empty
+     */
+    record Change(Field field, String assigned) {}
+
+    private static final class Birth {
+        final Thread thread = Thread.currentThread();
+        final Map<FieldSlot, FieldContents> noted = new HashMap<>();
+        String assigned = "";
+    }
+
+    private static final ClassValue<List<FieldSlot>> SLOTS = new ClassValue<>() {
+        @Override
+        protected List<FieldSlot> computeValue(Class<?> type) {
+            return Fields.of(type).stream()
+                    .filter(field -> Modifier.isTransient(field.getModifiers())
+                            && !field.getType().isPrimitive())
+                    .map(FieldSlot::new)
+                    .toList();
+        }
+    };
+
+    /**
+     * The constructors that are running. Each keeps its own entry alive in a local variable, since the notes may lead to the object,
+     * and a constructor that throws removes nothing.
+     */
+    private static final WeakIdentityMap<WeakReference<Birth>> OPEN = new WeakIdentityMap<>();
+
+    private static final WeakIdentityMap<List<Change>> CHANGES = new WeakIdentityMap<>();
 
     private Births() {}
 
-    public static void begin(Object object) {
-        OPEN.put(object, new HashMap<>());
+    /** A constructor has called its superclass's, or another of its own class. Returns what it must pass to {@link #end}. */
+    public static Object begin(Object object) {
+        Birth birth = new Birth();
+        OPEN.put(object, new WeakReference<>(birth));
+        return birth;
     }
 
-    public static void reading(Object object, String field) {
-        Map<String, SavedData> seen = OPEN.get(object);
-        if (seen != null && seen != ENDED && !seen.containsKey(field)) {
-            FieldSlot slot = FieldSlot.of(object.getClass(), field);
-            if (slot.isReference() && slot.get(object) != null) {
-                List<Object> parts = new ArrayList<>();
-                Reachable.walk(
-                        slot.get(object),
-                        part -> part != object
-                                && !(part instanceof Thread || part instanceof Class)
-                                && parts.add(part));
-                seen.put(field, new SavedData(parts));
+    /** Any code is about to read or assign the field. */
+    public static void using(Object object, String field, boolean assigns) {
+        WeakReference<Birth> open = OPEN.isEmpty() ? null : OPEN.get(object);
+        Birth birth = open == null ? null : open.get();
+        if (birth == null || birth.thread != Thread.currentThread()) {
+            return;
+        }
+        for (FieldSlot slot : SLOTS.get(object.getClass())) {
+            if (slot.field().getName().equals(field) && slot.get(object) instanceof Object value) {
+                FieldContents contents = birth.noted.computeIfAbsent(slot, _ -> new FieldContents(object, value));
+                if (assigns) {
+                    contents.markAssigned();
+                }
             }
         }
     }
 
-    public static void end(Object object) {
-        Map<String, SavedData> seen = OPEN.get(object);
-        OPEN.put(object, ENDED);
-        (seen == null ? ENDED : seen).forEach((field, before) -> {
-            if (before.differs()) {
-                FILLED.put(object, field);
+    /** The constructor begins a statement that assigns this transient field, or with an empty name any other code. */
+    public static void turnTo(Object object, Object begun, String assigned) {
+        Birth birth = (Birth) begun;
+        birth.noted.forEach((slot, contents) -> {
+            if (contents.differFrom(slot.get(object))) {
+                List<Change> all = new ArrayList<>(changesOf(object));
+                all.add(new Change(slot.field(), birth.assigned));
+                CHANGES.put(object, all);
             }
         });
+        birth.noted.clear();
+        birth.assigned = assigned;
     }
 
-    static void requireRepeatable(Object object) {
-        String field = FILLED.isEmpty() ? null : FILLED.get(object);
-        if (field != null
-                && TransientFields.holdsSomething(
-                        FieldSlot.of(object.getClass(), field).get(object), true)) {
-            throw new ValueException(
-                    "a constructor configures, fills or starts the transient field "
-                            + object.getClass().getName() + "." + field
-                            + ", and no load repeats that. Do it in the field's initialiser or at its first use, or remove `transient`");
-        }
+    public static void end(Object object, Object begun) {
+        turnTo(object, begun, "");
+        OPEN.remove(object);
+    }
+
+    static List<Change> changesOf(Object object) {
+        List<Change> changes = CHANGES.isEmpty() ? null : CHANGES.get(object);
+        return changes == null ? List.of() : changes;
     }
 }

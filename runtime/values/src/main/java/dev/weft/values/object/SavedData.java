@@ -1,5 +1,7 @@
 package dev.weft.values.object;
 
+import java.util.Collection;
+import java.util.Map;
 import dev.weft.Shared;
 import dev.weft.values.bytecode.HashUse;
 import dev.weft.values.reflect.Classes;
@@ -141,36 +143,46 @@ public final class SavedData {
         return changed;
     }
 
-    boolean differs() {
+    /** The objects that are no longer as they were, but for caches and the views that the JDK's collections keep. */
+    List<Object> changed() {
+        List<Object> changed = new ArrayList<>();
         int nextReference = 0;
         int nextNumber = 0;
-        boolean differs = false;
         for (Object value : objects) {
-            if (value.getClass().isArray()) {
-                Object then = references.get(nextReference++);
-                differs |= then instanceof Object[] all
-                        ? !Arrays.equals(all, (Object[]) value, (a, b) -> a == b ? 0 : 1)
-                        : !Objects.deepEquals(then, value);
-                continue;
-            }
+            boolean differs = value.getClass().isArray()
+                    && !isSameArray(Objects.requireNonNull(references.get(nextReference++)), value);
             for (Place place : PLANS.get(value.getClass()).saved) {
-                differs |= place.slot.isReference()
-                        ? place.slot.get(value) != references.get(nextReference++)
-                        : place.slot.bits(value) != numbers.getLong(nextNumber++);
+                FieldSlot slot = place.slot;
+                if (slot.isReference()) {
+                    Object then = references.get(nextReference++);
+                    differs |= slot.get(value) != then && !(then == null && keepsAView(slot.field()));
+                } else {
+                    differs |= slot.bits(value) != numbers.getLong(nextNumber++)
+                            && !slot.field().getName().equals(HashUse.of(value.getClass()).cache());
+                }
+            }
+            if (differs) {
+                changed.add(value);
             }
         }
-        return differs;
+        return changed;
+    }
+
+    private static boolean keepsAView(Field field) {
+        return Fields.isLazyInit(field)
+                || (Classes.isJdk(field.getDeclaringClass())
+                        && Classes.isAny(field.getDeclaringClass(), Map.class, Collection.class)
+                        && Classes.isAny(field.getType(), Map.class, Collection.class));
+    }
+
+    private static boolean isSameArray(Object then, Object array) {
+        return then instanceof Object[] elements
+                ? Arrays.equals(elements, (Object[]) array, (one, other) -> one == other ? 0 : 1)
+                : Objects.deepEquals(then, array);
     }
 
     private static boolean restoreArray(Object then, Object array) {
-        boolean same = true;
-        if (then instanceof Object[] elements) {
-            for (int i = 0; same && i < elements.length; i++) {
-                same = elements[i] == ((Object[]) array)[i];
-            }
-        } else {
-            same = Objects.deepEquals(then, array);
-        }
+        boolean same = isSameArray(then, array);
         if (!same) {
             System.arraycopy(then, 0, array, 0, Array.getLength(then));
         }

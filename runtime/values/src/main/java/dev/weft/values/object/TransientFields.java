@@ -1,5 +1,6 @@
 package dev.weft.values.object;
 
+import java.util.HashSet;
 import dev.weft.values.bytecode.ClassFiles;
 import dev.weft.values.bytecode.ConstructorAnalysis;
 import dev.weft.values.bytecode.FieldReads;
@@ -29,7 +30,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class TransientFields {
     private final List<Step> steps = new ArrayList<>();
-    private final List<Lost> lost = new ArrayList<>();
+
+    /** The names of the fields whose initialisers are among the steps. */
+    private final Set<String> initialised = new HashSet<>();
+
+    /** The fields that a constructor assigns in a way that no load repeats. */
+    private final List<FieldSlot> lost = new ArrayList<>();
+
     private final SerialHooks hooks;
     private final List<FieldSlot> slots;
     private final boolean any;
@@ -37,9 +44,8 @@ final class TransientFields {
     /** Threads may race here: the worst is another trial. */
     private boolean areTried;
 
-    private boolean isTrusted;
-
-    private record Lost(FieldSlot slot, boolean byFilling) {}
+    /** Whether its own code answers for its transient fields, so that none of its objects is refused. */
+    private final boolean isTrusted;
 
     private final class Hook implements Step {
         private final Consumer<GraphNode> code;
@@ -68,25 +74,25 @@ final class TransientFields {
         hooks = SerialHooks.of(type);
         slots = fields.stream().map(FieldSlot::new).toList();
         any = !fields.isEmpty();
+        // An exception keeps what cannot travel in transient fields, and refusing it would hide the failure.
+        isTrusted = !any || hooks.reads() || (hooks.mayRebuild() && !isBody) || Throwable.class.isAssignableFrom(type);
         if (!any) {
             return;
         }
         ConstructorAnalysis constructors = new ConstructorAnalysis(type);
-        // An exception keeps what cannot travel in transient fields, and refusing it would hide the failure.
-        boolean trusted = hooks.reads() || (hooks.mayRebuild() && !isBody) || Throwable.class.isAssignableFrom(type);
-        isTrusted = trusted;
         boolean needsArguments = isBody || Classes.isAny(type, Map.class, Collection.class);
         for (Field field : constructors.inOrder(fields)) {
             Step initialiser = Initialisers.maybeOfTransient(constructors, field, isBody);
             if (initialiser != null) {
                 steps.add(initialiser);
+ initialised.add(field.getName());
             }
-            if (trusted) {
+            if (isTrusted) {
                 continue;
             }
             if ((initialiser == null && isOnlySetAtBirth(constructors, field, needsArguments))
                     || (constructors.setUp(field) && !constructors.isLazy(field))) {
-                lost.add(new Lost(new FieldSlot(field), false));
+                lost.add(new FieldSlot(field));
             }
         }
         if (hooks.reads()) {
@@ -195,39 +201,24 @@ final class TransientFields {
 
     /** Refuses an object that has something in them which its copy would need, and lack. */
     void requireRepeatable(Object value) {
-        if (!isTrusted) {
-            Births.requireRepeatable(value);
-        }
         for (int i = 0; i < lost.size(); i++) {
-            FieldSlot slot = lost.get(i).slot;
-            boolean byFilling = lost.get(i).byFilling;
-            if (slot.isReference() ? holdsSomething(slot.get(value), byFilling) : slot.bits(value) != 0) {
-                throw new ValueException("a constructor " + (byFilling ? "configures, fills or starts" : "sets")
-                        + " the transient field "
-                        + Fields.name(slot.field()) + " in a way that cannot be repeated when the object is loaded or"
-                        + " copied. Do all of that in the field's initialiser, which may call a method that takes no"
-                        + " monitor and assigns no saved field; or set the field when it is found null; or remove"
-                        + " `transient`");
+            FieldSlot slot = lost.get(i);
+            if (slot.isReference() ? slot.get(value) != null : slot.bits(value) != 0) {
+                throw refusal("sets", slot.field());
+            }
+        }
+        for (Births.Change change : isTrusted ? List.<Births.Change>of() : Births.changesOf(value)) {
+            // A load repeats what one field's initialiser does to another field.
+            if (!initialised.contains(change.assigned())) {
+                throw refusal("configures, fills or starts", change.field());
             }
         }
     }
 
-    static boolean holdsSomething(@Nullable Object value, boolean byFilling) {
-        return switch (value) {
-            case null -> false;
-            case Collection<?> elements when byFilling -> !elements.isEmpty();
-            case Map<?, ?> map when byFilling -> !map.isEmpty();
-            case CharSequence text when byFilling -> !text.isEmpty();
-            default -> !(byFilling && isEmptyScalaContainer(value));
-        };
-    }
-
-    private static boolean isEmptyScalaContainer(Object value) {
-        try {
-            return ConstructorAnalysis.isScalaContainer(value.getClass())
-                    && (boolean) value.getClass().getMethod("isEmpty").invoke(value);
-        } catch (ReflectiveOperationException _) {
-            return false;
-        }
+    private static ValueException refusal(String does, Field field) {
+        return new ValueException("a constructor " + does + " the transient field " + Fields.name(field)
+                + " in a way that cannot be repeated when the object is loaded or copied. Do all of that in the field's"
+                + " initialiser, which may call a method that takes no monitor and assigns no saved field; or in a"
+                + " shared class's @OnLoad; or set the field when a later call finds it null; or remove `transient`");
     }
 }

@@ -1,5 +1,6 @@
 package dev.weft.values.reflect;
 
+import java.util.Arrays;
 import dev.weft.values.format.ValueException;
 import java.lang.invoke.MethodHandle;
 import java.lang.reflect.Field;
@@ -22,6 +23,12 @@ public final class Fields {
             }
         }
         return fields;
+    }
+
+    /** Whether Error Prone's mark says that the field only keeps a result which any reader may work out. */
+    public static boolean isLazyInit(Field field) {
+        return Arrays.stream(field.getAnnotations())
+                .anyMatch(mark -> mark.annotationType().getSimpleName().equals("LazyInit"));
     }
 
     /** The field of that class which a VarHandle, a field updater or a getter or setter works on, if it can be told. */

@@ -108,8 +108,8 @@ public final class CodecRegistry {
     }
 
     /** See {@link SharedReferences#capturedFirst}. */
-    public void capturedFirst(Object inner, Object value) {
-        references.capturedFirst(inner, value);
+    public void capturedFirst(Object lambda, Object value) {
+        references.capturedFirst(lambda, value);
     }
 
     /** Whether both stand for one shared object. */

@@ -31,6 +31,6 @@ public interface SharedReferences {
         return false;
     }
 
-    /** A lambda or an inner object is being read, and this value, which may be a new handle, is its first part. */
-    default void capturedFirst(Object inner, Object value) {}
+    /** A lambda is being read, and this value, which may be a new handle, is the first that it has captured. */
+    default void capturedFirst(Object lambda, Object value) {}
 }

@@ -1,0 +1,72 @@
+package dev.weft.values.object;
+
+import dev.weft.Shared;
+import dev.weft.values.jdk.Loggers;
+import dev.weft.values.reflect.IdentityIndex;
+import dev.weft.values.reflect.JdkValues;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** All that one transient field led to at some moment in a constructor. */
+final class FieldContents {
+    private final Object owner;
+    private final Object value;
+    private final boolean wasEmpty;
+    private final SavedData data;
+    private boolean isAssigned;
+
+    FieldContents(Object owner, Object value) {
+        this.owner = owner;
+        this.value = value;
+        this.wasEmpty = isEmpty(value);
+        List<Object> parts = new ArrayList<>();
+        Reachable.walk(value, part -> part != owner && holdsData(part) && parts.add(part));
+        this.data = new SavedData(parts);
+    }
+
+    /** The others change only in what they cache, or belong to the process or the cluster. */
+    private static boolean holdsData(Object part) {
+        Class<?> type = part.getClass();
+        return !(part instanceof Thread
+                || part instanceof Enum
+                || JdkValues.contains(type.getName())
+                || Loggers.isLogger(type)
+                || type.isAnnotationPresent(Shared.class));
+    }
+
+    /** A method that the constructor calls is about to give the field another value. */
+    void markAssigned() {
+        isAssigned = true;
+    }
+
+    /** Scratch space that is empty again has not changed. Nor does a saved object count that the field only shows, as a view does. */
+    boolean differFrom(@Nullable Object now) {
+        if (wasEmpty && now != null && now.getClass() == value.getClass() && isEmpty(now)) {
+            return false;
+        }
+        if (isAssigned && now != value) {
+            return !(JdkValues.contains(value.getClass().getName()) && value.equals(now));
+        }
+        List<Object> changed = data.changed();
+        if (changed.isEmpty()) {
+            return false;
+        }
+        IdentityIndex saved = new IdentityIndex();
+        Reachable.walk(owner, part -> saved.numberOrAdd(part) < 0);
+        return changed.stream().anyMatch(part -> saved.find(part) < 0);
+    }
+
+    /** Only the JDK's classes are asked. Another may have more data than its elements. */
+    private static boolean isEmpty(Object value) {
+        return value.getClass().getClassLoader() == null
+                && switch (value) {
+                    case Collection<?> elements -> elements.isEmpty();
+                    case Map<?, ?> map -> map.isEmpty();
+                    case CharSequence text -> text.isEmpty();
+                    default -> false;
+                };
+    }
+}

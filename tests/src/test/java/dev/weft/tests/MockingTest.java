@@ -11,7 +11,6 @@ import org.junit.jupiter.api.io.TempDir;
 /** The agent knows Mockito by its package, so a class with its matcher's name and comparison stands in for it. */
 class MockingTest {
     @Test
-    @KnownBug("connect4/08")
     void sameMatchesAnotherHandleOfOneObject(@TempDir Path classes) throws Exception {
         Programs.compile(classes, "Same", """
                 package org.mockito.internal.matchers;

@@ -43,6 +43,7 @@ public class WovenCodeTest {
                         "Calling",
                         "CallingBack",
                         "Comparing",
+"Constructing",
                         "Glancing",
                         "Locking",
                         "Reading",

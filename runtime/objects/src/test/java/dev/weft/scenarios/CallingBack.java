@@ -19,7 +19,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
-/** Lambdas and inner objects that another object runs, and the copies that they meet. Shows connect4/01 and connect4/02. */
+/** Lambdas and inner objects that another object runs, and the copies that they meet. */
 public final class CallingBack {
     private CallingBack() {}
 
@@ -93,7 +93,6 @@ public final class CallingBack {
         AFTER_A_LAZY_GETTER,
         INNER_CLASS,
         STATIC_BODY,
-        // The rest lose nothing.
         RETURNS_ITS_PARAMETER,
         KEEPS_ITS_PARAMETER,
         LEAVES_ITS_SCRATCH_AS_IT_WAS,
@@ -249,14 +248,29 @@ public final class CallingBack {
         return carrier.show() + ", " + dock.show();
     }
 
-    public static void aChangeThatWouldBeLostWithACopyIsRefused() {
-        assertThat(List.of(Way.values()).subList(0, Way.RETURNS_ITS_PARAMETER.ordinal()))
-                .allSatisfy(way -> assertThatThrownBy(() -> run(way), "%s", way)
-                        .isInstanceOf(RefusedError.class)
-                        .hasMessageContaining("A lambda or an inner object"));
+    public static void aChangeToAnArgumentOrACapturedValueReachesTheOriginal() {
+        assertThat(run(Way.PARAMETER)).isEqualTo("Kestrel [new], Kestrel stamped");
+        assertThat(run(Way.ARGUMENT_OF_A_HELPER)).isEqualTo("Kestrel [new], Kestrel stamped");
+        assertThat(run(Way.AFTER_A_LAZY_GETTER)).isEqualTo("Kestrel [new], Kestrel3 stamped");
+        assertThat(run(Way.CAPTURED_SET)).isEqualTo("Kestreltruefalse [new], new stamped");
     }
 
-    public static void anArgumentMayBeChangedIfNothingIsLost() {
+    public static void soDoesOneBeforeAThrow() {
+        assertThatThrownBy(() -> run(Way.PARAMETER_BEFORE_A_THROW)).isInstanceOf(IllegalStateException.class);
+        assertThat(Weft.get(Dock.class, Way.PARAMETER_BEFORE_A_THROW.name()).show()).isEqualTo("Kestrel");
+    }
+
+    public static void aCallbackThatGetsAPartOfItsObjectRunsThere() {
+        assertThat(List.of(
+                        Way.RESULT_OF_A_HELPER,
+                        Way.PART_INSIDE_A_RESULT,
+                        Way.RESULT_OF_A_NESTED_LAMBDA,
+                        Way.INNER_CLASS,
+                        Way.STATIC_BODY))
+                .allSatisfy(way -> assertThat(run(way)).isEqualTo("Kestrel [paid], new stamped"));
+    }
+
+    public static void anArgumentMayBeReturnedKeptOrUsedUp() {
         assertThat(run(Way.RETURNS_ITS_PARAMETER)).isEqualTo("Kestrel [new], Kestrel stamped");
         assertThat(run(Way.KEEPS_ITS_PARAMETER)).isEqualTo("Kestrel [Kestrel's], new stamped");
         assertThat(run(Way.LEAVES_ITS_SCRATCH_AS_IT_WAS)).isEqualTo("Kestrel[b1][b1] [new], new stamped");

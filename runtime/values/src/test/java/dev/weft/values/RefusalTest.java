@@ -178,66 +178,6 @@ class RefusalTest {
         }
     }
 
-    static final class StoresAnElement {
-        final transient int[] table = new int[2];
-
-        StoresAnElement(int size) {
-            table[size - 1] = Math.abs(size) * 2;
-        }
-    }
-
-    static final class Settings {
-        int limit;
-
-        void setLimit(int limit) {
-            this.limit = limit;
-        }
-    }
-
-    static final class AssignsBelow {
-        final transient Settings settings = new Settings();
-
-        AssignsBelow() {
-            settings.limit = 4;
-        }
-    }
-
-    static final class CallsASetter {
-        final transient Settings settings = new Settings();
-
-        CallsASetter() {
-            settings.setLimit(4);
-        }
-    }
-
-    static final class HandsItOver {
-        final transient List<String> stops = new ArrayList<>();
-
-        HandsItOver() {
-            load(stops);
-        }
-
-        private static void load(List<String> stops) {
-            stops.add("Hull");
-        }
-    }
-
-    static final class FillsInALambda {
-        final transient Map<String, Integer> index = new HashMap<>();
-
-        FillsInALambda(List<String> stops) {
-            stops.forEach(stop -> index.put(stop, 0));
-        }
-    }
-
-    static final class FillsByReference {
-        final transient Set<String> index = new HashSet<>();
-
-        FillsByReference(Stream<String> stops) {
-            stops.forEach(index::add);
-        }
-    }
-
     static final class SetUpByAnother {
         transient List<String> stops;
 
@@ -250,122 +190,6 @@ class RefusalTest {
         made.stops = new ArrayList<>();
     }
 
-    static final class FillsIfAbsent {
-        final transient Map<String, List<String>> rules = new HashMap<>();
-
-        FillsIfAbsent() {
-            rules.computeIfAbsent("night", _ -> new ArrayList<>()).add("no cranes");
-        }
-    }
-
-    static final class ChecksAndFills {
-        final transient Map<String, Integer> fees = new HashMap<>();
-
-        ChecksAndFills() {
-            register("Hull");
-        }
-
-        private void register(String port) {
-            if (fees.containsKey(port)) {
-                throw new IllegalArgumentException(port);
-            }
-            fees.put(port, 2);
-        }
-    }
-
-    /** Scala reads a field by a getter, and Kotlin casts it and may keep it in a variable. */
-    static final class FillsByDetours {
-        final transient List<String> stops = new ArrayList<>();
-
-        FillsByDetours() {
-            Collection<String> same = stops();
-            same.add("Hull");
-        }
-
-        List<String> stops() {
-            return stops;
-        }
-    }
-
-    static final class Appends {
-        final transient StringBuilder heading = new StringBuilder();
-
-        Appends() {
-            heading.append("Hull");
-        }
-    }
-
-    static final class WarmsUp {
-        final transient Map<String, Integer> lengths = new HashMap<>();
-        final transient StringBuilder scratch = new StringBuilder();
-        final String label;
-
-        WarmsUp() {
-            lengths.computeIfAbsent("Hull", String::length);
-            label = label("Leeds");
-        }
-
-        String label(String stop) {
-            scratch.delete(0, scratch.length());
-            return scratch.append(lengths.computeIfAbsent(stop, String::length)).toString();
-        }
-    }
-
-    static final class SetsWithAWarning {
-        final transient StringBuilder warnings = new StringBuilder();
-        int limit;
-
-        SetsWithAWarning() {
-            setLimit(1);
-        }
-
-        void setLimit(int limit) {
-            this.limit = limit;
-            if (limit > 100) {
-                warn();
-            }
-        }
-
-        private void warn() {
-            warnings.append("high");
-        }
-    }
-
-    /** recheck6/02 */
-    @Test
-    void aConstructorMayCallAMethodThatFillsSomethingLater() {
-        SetsWithAWarning original = new SetsWithAWarning();
-        original.setLimit(101);
-        assertThat(codecs.copy(original).limit).isEqualTo(101);
-    }
-
-    @Test
-    void aConstructorMayWarmUpACacheAndUseScratch() {
-        WarmsUp copy = codecs.copy(new WarmsUp());
-        assertThat(copy.label + copy.label("Hull")).isEqualTo("54");
-    }
-
-    /** Its constructor only reads and wraps its transient fields. */
-    static final class OnlyLooks {
-        final transient List<String> cache = new ArrayList<>();
-        final transient List<String> view = Collections.unmodifiableList(cache);
-        final transient int[] scratch = new int[2];
-        final List<String> saved = new ArrayList<>();
-        final int[] sizes = new int[1];
-
-        OnlyLooks() {
-            saved.addAll(cache);
-            sizes[0] = scratch.length;
-        }
-    }
-
-    @Test
-    void aConstructorMayReadItsTransientFields() {
-        OnlyLooks value = new OnlyLooks();
-        value.cache.add("Hull");
-        assertThat(codecs.copy(value).view).isEmpty();
-    }
-
     @Test
     void aTransientFieldThatNoCopyWouldGetBackIsRefusedBeforeItIsSaved() {
         for (Object value : List.of(
@@ -373,16 +197,6 @@ class RefusalTest {
                 new Derived("Hull"),
                 new SetUp(),
                 new ReadsMore(),
-                new StoresAnElement(2),
-                new AssignsBelow(),
-                new CallsASetter(),
-                new HandsItOver(),
-                new FillsInALambda(List.of("Hull")),
-                new FillsByReference(Stream.of("Hull")),
-                new FillsIfAbsent(),
-                new ChecksAndFills(),
-                new FillsByDetours(),
-                new Appends(),
                 new SetUpByAnother())) {
             String name = value.getClass().getName();
             assertThatThrownBy(() -> codecs.saveHolding(value))

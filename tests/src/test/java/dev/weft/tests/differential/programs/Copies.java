@@ -233,7 +233,7 @@ public final class Copies {
         return run.get(Quote.class).price();
     }
 
-    // Lambdas of one shared object that another one runs: connect4/01
+    // Lambdas of one shared object that another one runs
 
     static final class Booking {
         String note = "new";
@@ -341,39 +341,26 @@ public final class Copies {
         }
     }
 
-    private static Object orRefusal(Supplier<Object> program) {
-        try {
-            return program.get();
-        } catch (RefusedError e) {
-            return "refused: " + e.getMessage();
-        }
+    public static Object aLambdaThatUsesAFieldChangesItsParameter(Run run) {
+        return run.get(Carrier.class).claim(run.get(Dock.class));
     }
 
-    @Differs({"refused: ", "got copies of its arguments"})
-    public static Object aLambdaThatUsesAFieldMayNotChangeItsParameter(Run run) {
-        return orRefusal(() -> run.get(Carrier.class).claim(run.get(Dock.class)));
-    }
-
-    @Differs({"refused: ", "Carrier.first gives a copy of the state"})
-    public static Object aLambdaMayNotChangeAPartThatItsOwnObjectReturns(Run run) {
-        return orRefusal(() -> run.get(Carrier.class).settle(run.get(Dock.class)));
+    public static Object aLambdaChangesAPartThatItsOwnObjectReturns(Run run) {
+        return run.get(Carrier.class).settle(run.get(Dock.class));
     }
 
     public static Object aLambdaMayChangeWhatItHasTakenOut(Run run) {
         return run.fresh(Carrier.class, 0).giveUp(run.fresh(Dock.class, 1));
     }
 
-    @KnownBug("connect4/01")
     public static Object aLambdaChangesAndKeepsItsParameter(Run run) {
         return run.fresh(Carrier.class, 0).claimAndKeep(run.fresh(Dock.class, 1));
     }
 
-    @KnownBug("connect4/01")
     public static Object aLambdaThatUsesAFieldPicksFromItsParameter(Run run) {
         return run.fresh(Carrier.class, 0).pick(run.fresh(Dock.class, 1));
     }
 
-    @KnownBug("connect5/09")
     public static Object aReferenceToAnOwnMethodChangesItsParameter(Run run) {
         return run.fresh(Carrier.class, 0).claimByReference(run.fresh(Dock.class, 1));
     }
@@ -382,7 +369,6 @@ public final class Copies {
         return run.fresh(Carrier.class, 0).listen(run.fresh(Dock.class, 1));
     }
 
-    @KnownBug("connect5/10")
     public static Object aLambdaUsesAGetterThatFillsAList(Run run) {
         return run.fresh(Carrier.class, 0).read(run.fresh(Dock.class, 1));
     }

@@ -1,5 +1,8 @@
 package dev.weft.tests.differential.programs;
 
+import dev.weft.tests.differential.Differs;
+import groovy.lang.MetaClass;
+import groovy.lang.Closure;
 import dev.weft.Shared;
 import dev.weft.tests.differential.Run;
 import dev.weft.tests.harness.KnownBug;
@@ -12,37 +15,37 @@ public final class GroovyCallers {
     private GroovyCallers() {}
 
     /** Groovy's own is full of references, locks and caches that belong to one process. */
-    static final class MetaClass {
+    static final class MetaClassImpl implements MetaClass {
         private final SoftReference<Class<?>> type = new SoftReference<>(Tally.class);
 
-        Object invokeMethod(Object target, String name) throws ReflectiveOperationException {
+        @Override
+        public Object invokeMethod(Object target, String name) throws ReflectiveOperationException {
             return type.get().getMethod(name).invoke(target);
-        }
-    }
-
-    /** Groovy's own keeps its owner in a plain field, and finds properties and methods by their names. */
-    static final class Closure {
-        private final Object owner;
-
-        Closure(Object owner) {
-            this.owner = owner;
-        }
-
-        void doCall() throws ReflectiveOperationException {
-            Object names = owner.getClass().getMethod("getNames").invoke(owner);
-            List.class.getMethod("add", Object.class).invoke(names, "b");
         }
     }
 
     @Shared
     static class Dock {
         void call(Closure closure) throws ReflectiveOperationException {
-            closure.doCall();
+            closure.call();
         }
     }
 
     @Shared
     public static class Roster {
+        /** Groovy compiles a closure to a nested class, which finds its owner's properties by their names. */
+        static final class FillClosure extends Closure {
+            FillClosure(Object owner) {
+                super(owner);
+            }
+
+            @Override
+            public void call() throws ReflectiveOperationException {
+                Object names = owner.getClass().getMethod("getNames").invoke(owner);
+                List.class.getMethod("add", Object.class).invoke(names, "b");
+            }
+        }
+
         private final List<String> names = new ArrayList<>();
 
         public List<String> getNames() {
@@ -50,7 +53,7 @@ public final class GroovyCallers {
         }
 
         synchronized List<String> fill(Dock dock) throws ReflectiveOperationException {
-            dock.call(new Closure(this));
+            dock.call(new FillClosure(this));
             return names;
         }
     }
@@ -62,7 +65,7 @@ public final class GroovyCallers {
 
         MetaClass getMetaClass() {
             if (metaClass == null) {
-                metaClass = new MetaClass();
+                metaClass = new MetaClassImpl();
             }
             return metaClass;
         }
@@ -72,13 +75,13 @@ public final class GroovyCallers {
         }
     }
 
-    @KnownBug("dynamic-groovy")
+    @Differs({"RefusedError", "Tally.getMetaClass", "dynamic Groovy", "Write the shared class in Java"})
     public static Object aCallGoesThroughTheMetaclass(Run run) throws ReflectiveOperationException {
         Tally tally = run.get(Tally.class);
         return tally.getMetaClass().invokeMethod(tally, "add");
     }
 
-    @KnownBug("groovy-closure")
+    @Differs({"RefusedError", "Groovy closure", "Roster", "Pass that object, and call its methods"})
     public static Object aClosureChangesItsOwnersList(Run run) throws ReflectiveOperationException {
         return run.get(Roster.class).fill(run.get(Dock.class, 1));
     }

@@ -110,7 +110,6 @@ public final class KotlinLambdas {
         return run.get(Plan.class).namesByHelper(run.get(Carrier.class, 1));
     }
 
-    @KnownBug("kotlin-callback")
     public static Object oneWithAMutableArgumentChangesItsObjectsListByAHelper(Run run) {
         return run.get(Plan.class).byHelper(run.get(Carrier.class, 1));
     }

@@ -1,0 +1,177 @@
+package dev.weft.tests;
+
+import static dev.weft.tests.harness.Promises.joinAll;
+import static dev.weft.tests.harness.Promises.retrying;
+import static dev.weft.tests.harness.Promises.startMany;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weft.LogicalThread;
+import dev.weft.RefusedError;
+import dev.weft.Shared;
+import dev.weft.ThreadFailedError;
+import dev.weft.Weft;
+import dev.weft.tests.harness.Box;
+import dev.weft.tests.harness.Faults;
+import dev.weft.tests.harness.OnCluster;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A callback's changes to the values that it has borrowed, beside other threads and under faults. */
+@OnCluster
+class CallbacksTest {
+    private static final int FIRST_ITEMS = 2000;
+
+    @Shared
+    static class Dock {
+        private final List<Integer> items = new ArrayList<>();
+        private Object unsaveable;
+
+        static Dock on(String node) {
+            return Stream.generate(() -> Weft.get(Dock.class, UUID.randomUUID().toString()))
+                    .filter(dock -> dock.node().equals(node))
+                    .findFirst()
+                    .orElseThrow();
+        }
+
+        String node() {
+            return Weft.nodeName();
+        }
+
+        synchronized List<Integer> items() {
+            return items;
+        }
+
+        synchronized void addAll(List<Integer> more) {
+            items.addAll(more);
+        }
+
+        /** False if another thread's change has come first. */
+        boolean offer(Consumer<List<Integer>> action) {
+            try {
+                action.accept(items);
+                return true;
+            } catch (IllegalStateException e) {
+                assertThat(e).hasMessageContainingAll("java.util.ArrayList", "changed the original meanwhile");
+                return false;
+            }
+        }
+
+        synchronized long offerInParallel(int times, Consumer<List<Integer>> action) {
+            return IntStream.range(0, times).parallel().filter(_ -> offer(action)).count();
+        }
+
+        synchronized void offerAndThen(Consumer<List<Integer>> action, Box.Code<?> next) throws Exception {
+            action.accept(items);
+            assertThat(items).isNotEmpty();
+            next.run();
+        }
+
+        synchronized void offerAndSpoil(Consumer<List<Integer>> action) {
+            action.accept(items);
+            unsaveable = new Socket();
+        }
+
+        /** A callback that runs in this dock, and adds to a list the size that it has seen. */
+        Consumer<List<Integer>> counter(Box.Code<?> next) {
+            return list -> {
+                assertThat(unsaveable).isNull();
+                list.add(list.size());
+                try {
+                    next.run();
+                } catch (Exception e) {
+                    throw new AssertionError(e);
+                }
+            };
+        }
+    }
+
+    /** A dock that lends its list, one whose callback changes that, and a box for signals, each on another node. */
+    private record Scene(Dock lender, Dock borrower, Box signals) {
+        static Scene create() {
+            List<Box> boxes = Box.apart(3);
+            return new Scene(Dock.on(boxes.get(0).node()), Dock.on(boxes.get(1).node()), boxes.get(2));
+        }
+
+        Consumer<List<Integer>> counter() {
+            return borrower.counter(() -> null);
+        }
+
+        /** Raises the count to 1, and goes on when it is 2. */
+        Box.Code<?> pause() {
+            return () -> signals.call(() -> {
+                signals.add(1);
+                return signals.awaitCount(2);
+            });
+        }
+    }
+
+    private static List<Integer> upTo(long count) {
+        return IntStream.range(0, (int) count).boxed().toList();
+    }
+
+    @Test
+    void ofTwoCallbacksThatChangeOneValueAtOnceTheLaterFails() throws Exception {
+        Scene scene = Scene.create();
+        LogicalThread<Boolean> slow = Weft.start(() -> scene.lender.offer(scene.borrower.counter(scene.pause())));
+        scene.signals.awaitCount(1);
+        assertThat(scene.lender.offer(scene.counter())).isTrue();
+        assertThat(scene.lender.offer(scene.counter())).isTrue();
+        scene.signals.add(1);
+        assertThat(slow.join()).isFalse();
+        assertThat(scene.lender.items()).containsExactly(0, 1);
+    }
+
+    @Test
+    void eachChangeOfManyThreadsIsKeptOrFailsAndThoseKeptOutlastTheirNode() throws Exception {
+        Scene scene = Scene.create();
+        scene.lender.addAll(upTo(FIRST_ITEMS));
+        Consumer<List<Integer>> counter = scene.counter();
+        long byStream = scene.lender.offerInParallel(1000, counter);
+        long byThreads = joinAll(startMany(8, () -> IntStream.range(0, 50)
+                        .filter(_ -> scene.lender.offer(counter))
+                        .count()))
+                .stream()
+                .mapToLong(Long::longValue)
+                .sum();
+        assertThat(List.of(byStream, byThreads)).allMatch(kept -> kept > 0);
+        Faults.kill(scene.lender.node());
+        assertThat(retrying(scene.lender::items)).isEqualTo(upTo(FIRST_ITEMS + byStream + byThreads));
+    }
+
+    @Test
+    void aCallbackWhoseNodeDiesChangesNothing() throws Exception {
+        Scene scene = Scene.create();
+        LogicalThread<Boolean> thread = Weft.start(() -> scene.lender.offer(scene.borrower.counter(scene.pause())));
+        scene.signals.awaitCount(1);
+        Faults.kill(scene.borrower.node());
+        assertThatThrownBy(thread::join).hasCauseInstanceOf(ThreadFailedError.class);
+        assertThat(retrying(scene.lender::items)).isEmpty();
+    }
+
+    @Test
+    void aChangeThatHasComeBackIsUndoneWithAFailedHold() throws Exception {
+        Scene scene = Scene.create();
+        LogicalThread<?> thread = Weft.start(() -> {
+            scene.lender.offerAndThen(scene.counter(), scene.pause());
+            return null;
+        });
+        scene.signals.awaitCount(1);
+        Faults.kill(scene.signals.node());
+        assertThatThrownBy(thread::join).hasCauseInstanceOf(ThreadFailedError.class);
+        assertThat(retrying(scene.lender::items)).isEmpty();
+    }
+
+    @Test
+    void orWithARefusedOne() {
+        Scene scene = Scene.create();
+        assertThatThrownBy(() -> scene.lender.offerAndSpoil(scene.counter())).isInstanceOf(RefusedError.class);
+        assertThat(scene.lender.items()).isEmpty();
+    }
+}

@@ -64,7 +64,10 @@ class CallbacksTest {
         }
 
         synchronized long offerInParallel(int times, Consumer<List<Integer>> action) {
-            return IntStream.range(0, times).parallel().filter(_ -> offer(action)).count();
+            return IntStream.range(0, times)
+                    .parallel()
+                    .filter(_ -> offer(action))
+                    .count();
         }
 
         synchronized void offerAndThen(Consumer<List<Integer>> action, Box.Code<?> next) throws Exception {
@@ -134,12 +137,15 @@ class CallbacksTest {
         scene.lender.addAll(upTo(FIRST_ITEMS));
         Consumer<List<Integer>> counter = scene.counter();
         long byStream = scene.lender.offerInParallel(1000, counter);
-        long byThreads = joinAll(startMany(8, () -> IntStream.range(0, 50)
-                        .filter(_ -> scene.lender.offer(counter))
-                        .count()))
-                .stream()
-                .mapToLong(Long::longValue)
-                .sum();
+        long byThreads =
+                joinAll(startMany(
+                                8,
+                                () -> IntStream.range(0, 50)
+                                        .filter(_ -> scene.lender.offer(counter))
+                                        .count()))
+                        .stream()
+                        .mapToLong(Long::longValue)
+                        .sum();
         assertThat(List.of(byStream, byThreads)).allMatch(kept -> kept > 0);
         Faults.kill(scene.lender.node());
         assertThat(retrying(scene.lender::items)).isEqualTo(upTo(FIRST_ITEMS + byStream + byThreads));

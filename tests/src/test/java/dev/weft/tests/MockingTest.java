@@ -2,7 +2,6 @@ package dev.weft.tests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.Programs;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;

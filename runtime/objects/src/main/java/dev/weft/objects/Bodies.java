@@ -26,8 +26,8 @@ import dev.weft.thread.base.Stay;
 import dev.weft.thread.jvm.ClassInits;
 import dev.weft.thread.state.Frame;
 import dev.weft.values.Values;
-import dev.weft.values.lending.BorrowedValues;
 import dev.weft.values.jdk.JdkTypes;
+import dev.weft.values.lending.BorrowedValues;
 import dev.weft.values.reflect.JdkLocks;
 import dev.weft.wire.In;
 import java.lang.reflect.Field;
@@ -164,7 +164,12 @@ final class Bodies implements Application {
             frame.setMethod(operation.method);
             awaitRoomForResult(frame, operation);
             BorrowedValues borrowed = identity.type.lendsValues(operation, id) ? messages.borrow(in) : null;
-            return run(frame, identity, operation, borrowed != null ? borrowed.values() : messages.arguments(in), borrowed);
+            return run(
+                    frame,
+                    identity,
+                    operation,
+                    borrowed != null ? borrowed.values() : messages.arguments(in),
+                    borrowed);
         } catch (Throwable thrown) {
             return failureIn(frame, thrown);
         } finally {
@@ -227,7 +232,8 @@ final class Bodies implements Application {
         }
     }
 
-    private byte @Nullable [] maybeGiveBack(Frame frame, Throwable thrown, Operation operation, BorrowedValues borrowed) {
+    private byte @Nullable [] maybeGiveBack(
+            Frame frame, Throwable thrown, Operation operation, BorrowedValues borrowed) {
         try {
             return messages.maybeThrew(ClassInits.refusalBehind(thrown), operation, borrowed);
         } catch (RuntimeException | Error e) {

@@ -1,11 +1,10 @@
 package dev.weft.objects;
 
-import dev.weft.values.reflect.JdkValues;
-import dev.weft.objects.shared.Immutables;
 import dev.weft.objects.shared.SharedInterfaces;
 import dev.weft.objects.shared.SharedObject;
 import dev.weft.values.naming.AppLambdas;
 import dev.weft.values.reflect.Fields;
+import dev.weft.values.reflect.JdkValues;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +45,9 @@ final class CallbackTypes {
             return isSharedCode(AppLambdas.maybeHost(type));
         }
         boolean isInner = type.isMemberClass()
-                ? Fields.of(type).stream().anyMatch(field -> field.isSynthetic() && field.getName().startsWith("this$"))
+                ? Fields.of(type).stream()
+                        .anyMatch(
+                                field -> field.isSynthetic() && field.getName().startsWith("this$"))
                 : !type.isRecord();
         return isInner && !Throwable.class.isAssignableFrom(type) && isSharedCode(type.getEnclosingClass());
     }

@@ -126,7 +126,9 @@ final class Catalog implements Values.References {
     @Override
     public void capturedFirst(Object lambda, Object value) {
         Identity identity = Identity.of(value);
-        if (identity != null && identity.body() == null && CallbackTypes.isOwnMethodReference(lambda.getClass(), value)) {
+        if (identity != null
+                && identity.body() == null
+                && CallbackTypes.isOwnMethodReference(lambda.getClass(), value)) {
             identity.markBoundToOwnMethod();
         }
     }

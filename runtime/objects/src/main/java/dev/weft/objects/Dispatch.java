@@ -1,7 +1,5 @@
 package dev.weft.objects;
 
-import java.util.Objects;
-import dev.weft.values.lending.LentValues;
 import dev.weft.RefusedError;
 import dev.weft.model.Ref;
 import dev.weft.objects.barrier.Parts;
@@ -12,7 +10,9 @@ import dev.weft.objects.task.BodyFrames;
 import dev.weft.thread.api.Threads;
 import dev.weft.thread.jvm.ClassInits;
 import dev.weft.thread.state.Frame;
+import dev.weft.values.lending.LentValues;
 import java.lang.invoke.MethodHandle;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The caller's side of an operation on a shared object whose body the thread is not already in. */

@@ -1,18 +1,18 @@
 package dev.weft.objects;
 
-import dev.weft.objects.shared.Immutables;
-import java.util.Arrays;
-import java.util.List;
-import dev.weft.values.lending.BorrowedValues;
-import dev.weft.values.lending.LentValues;
 import dev.weft.RefusedError;
+import dev.weft.objects.shared.Immutables;
 import dev.weft.objects.shared.Operation;
 import dev.weft.thread.jvm.OutOfMemory;
 import dev.weft.values.Values;
 import dev.weft.values.codec.KeyUse;
+import dev.weft.values.lending.BorrowedValues;
+import dev.weft.values.lending.LentValues;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import dev.weft.wire.Scratch;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -75,7 +75,10 @@ final class Messages {
     }
 
     private @Nullable Request maybeLending(
-            Operation operation, @Nullable Object[] arguments, List<? extends @Nullable Object> roots, boolean mayComeBack) {
+            Operation operation,
+            @Nullable Object[] arguments,
+            List<? extends @Nullable Object> roots,
+            boolean mayComeBack) {
         Out out = begin(~operation.id);
         LentValues lent = values.lend(out, arguments, roots, mayComeBack, operation.argumentsName);
         byte[] bytes = scratch.finish(out);
@@ -162,7 +165,11 @@ final class Messages {
         }
         OutOfMemory.inApplication(thrown);
         traces.trim(thrown);
-        return giveBack(THREW_AND_GAVE_BACK, thrown, "the exception " + thrown.getClass().getName(), borrowed);
+        return giveBack(
+                THREW_AND_GAVE_BACK,
+                thrown,
+                "the exception " + thrown.getClass().getName(),
+                borrowed);
     }
 
     private byte[] giveBack(byte kind, @Nullable Object outcome, String what, BorrowedValues borrowed) {

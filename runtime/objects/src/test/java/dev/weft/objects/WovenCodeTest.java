@@ -43,7 +43,7 @@ public class WovenCodeTest {
                         "Calling",
                         "CallingBack",
                         "Comparing",
-"Constructing",
+                        "Constructing",
                         "Glancing",
                         "Locking",
                         "Reading",

@@ -3,7 +3,6 @@ package dev.weft.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.weft.RefusedError;
 import dev.weft.Shared;
 import dev.weft.Weft;
 import java.util.ArrayList;
@@ -257,7 +256,8 @@ public final class CallingBack {
 
     public static void soDoesOneBeforeAThrow() {
         assertThatThrownBy(() -> run(Way.PARAMETER_BEFORE_A_THROW)).isInstanceOf(IllegalStateException.class);
-        assertThat(Weft.get(Dock.class, Way.PARAMETER_BEFORE_A_THROW.name()).show()).isEqualTo("Kestrel");
+        assertThat(Weft.get(Dock.class, Way.PARAMETER_BEFORE_A_THROW.name()).show())
+                .isEqualTo("Kestrel");
     }
 
     public static void aCallbackThatGetsAPartOfItsObjectRunsThere() {

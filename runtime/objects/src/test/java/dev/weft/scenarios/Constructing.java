@@ -40,6 +40,14 @@ public final class Constructing {
         }
     }
 
+    static final class Indexed {
+        final transient Map<String, Integer> index = new HashMap<>();
+
+        Indexed(String stop) {
+            index.put(stop, 0);
+        }
+    }
+
     static final class StoresAnElement {
         final transient int[] table = new int[2];
 
@@ -359,6 +367,7 @@ public final class Constructing {
     }
 
     public static void anObjectWhoseConstructorHasChangedATransientFieldIsRefused() {
+        assertRefused(new Indexed("Hull"), "Indexed.index");
         assertRefused(new StoresAnElement(2), "StoresAnElement.table");
         assertRefused(new AssignsBelow(), "AssignsBelow.settings");
         assertRefused(new CallsASetter(), "CallsASetter.settings");

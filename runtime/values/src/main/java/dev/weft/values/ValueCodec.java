@@ -1,8 +1,5 @@
 package dev.weft.values;
 
-import java.util.List;
-import dev.weft.values.lending.BorrowedValues;
-import dev.weft.values.lending.LentValues;
 import dev.weft.model.Replaced;
 import dev.weft.model.StateDiff;
 import dev.weft.values.constant.NamedConstants;
@@ -10,6 +7,8 @@ import dev.weft.values.flat.FlatCodec;
 import dev.weft.values.graph.GraphCodec;
 import dev.weft.values.graph.ObjectTable;
 import dev.weft.values.graph.ObjectTables;
+import dev.weft.values.lending.BorrowedValues;
+import dev.weft.values.lending.LentValues;
 import dev.weft.values.naming.AppClasses;
 import dev.weft.values.registry.CodecRegistry;
 import dev.weft.values.revision.StateSaver;
@@ -17,6 +16,7 @@ import dev.weft.values.undo.BodyFields;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import dev.weft.wire.Scratch;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Puts the parts of this package together for one application, and picks the cheapest that can do each job. */
@@ -58,7 +58,11 @@ public final class ValueCodec implements Values {
 
     @Override
     public @Nullable LentValues lend(
-            Out out, @Nullable Object[] values, List<? extends @Nullable Object> lent, boolean mayComeBack, String what) {
+            Out out,
+            @Nullable Object[] values,
+            List<? extends @Nullable Object> lent,
+            boolean mayComeBack,
+            String what) {
         return LentValues.maybeWrite(graphs, codecs, out, values, lent, mayComeBack, what);
     }
 

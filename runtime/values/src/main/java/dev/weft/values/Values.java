@@ -1,15 +1,15 @@
 package dev.weft.values;
 
-import java.util.List;
-import dev.weft.values.lending.BorrowedValues;
-import dev.weft.values.lending.LentValues;
 import dev.weft.model.Replaced;
 import dev.weft.model.StateDiff;
 import dev.weft.values.graph.ObjectTables;
+import dev.weft.values.lending.BorrowedValues;
+import dev.weft.values.lending.LentValues;
 import dev.weft.values.registry.SharedReferences;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.lang.reflect.Field;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +32,11 @@ public interface Values {
      */
     @Nullable
     LentValues lend(
-            Out out, @Nullable Object[] values, List<? extends @Nullable Object> lent, boolean mayComeBack, String what);
+            Out out,
+            @Nullable Object[] values,
+            List<? extends @Nullable Object> lent,
+            boolean mayComeBack,
+            String what);
 
     /** Reads what {@link #lend} has written, which must be all the rest of the input. */
     BorrowedValues borrow(In in);

@@ -16,7 +16,6 @@ import java.lang.annotation.ElementType;
 import java.nio.charset.StandardCharsets;
 import java.util.AbstractMap;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -141,14 +140,6 @@ class RefusalTest {
         assertThatThrownBy(() -> codecs.copy(new ByHash(Thread.class))).hasMessageContaining("may hash differently");
     }
 
-    static final class Indexed {
-        final transient Map<String, Integer> index = new HashMap<>();
-
-        Indexed(String stop) {
-            index.put(stop, 0);
-        }
-    }
-
     static final class Derived {
         final transient int length;
 
@@ -192,12 +183,7 @@ class RefusalTest {
 
     @Test
     void aTransientFieldThatNoCopyWouldGetBackIsRefusedBeforeItIsSaved() {
-        for (Object value : List.of(
-                new Indexed("Hull"),
-                new Derived("Hull"),
-                new SetUp(),
-                new ReadsMore(),
-                new SetUpByAnother())) {
+        for (Object value : List.of(new Derived("Hull"), new SetUp(), new ReadsMore(), new SetUpByAnother())) {
             String name = value.getClass().getName();
             assertThatThrownBy(() -> codecs.saveHolding(value))
                     .isInstanceOf(RefusedError.class)

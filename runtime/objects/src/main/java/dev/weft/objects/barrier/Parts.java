@@ -93,7 +93,7 @@ public final class Parts {
     };
 
     /** Names the owner of a copy whose changes would be lost. */
-    private record Copy(Predicate<Object> beforeChange) {}
+    private record Copy(Supplier<RefusedError> refusal) {}
 
     /** One body between two undoings, one constant of a shared class, or one such copy. */
     static final class Owner implements Identity.PartOwner {
@@ -327,15 +327,7 @@ public final class Parts {
 
     /** Nobody may change this copy of another object's field. */
     public static void freezeCopy(Object copy, Supplier<RefusedError> refusal) {
-        var _ = guardCopy(copy, _ -> {
-            throw refusal.get();
-        });
-    }
-
-    /** The test comes before each change to an object of the copy, until it has said yes for that. It may refuse. Returns what ends the guard. */
-    public static Runnable guardCopy(Object copy, Predicate<Object> beforeChange) {
-        Owner owner = new Owner(new Copy(beforeChange), null);
-        Walk walk = new Walk(owner, 0);
+        Walk walk = new Walk(new Owner(new Copy(refusal), null), 0);
         Reachable.walk(copy, value -> {
             // What has a claim already is no part of the copy, but this process's one instance of something.
             boolean isNew = !Immutables.isAtom(value) && CLAIMS.get(value) == null;
@@ -344,16 +336,6 @@ public final class Parts {
             }
             return isNew;
         });
-        return () -> owner.oldestWalk = Long.MAX_VALUE;
-    }
-
-    /** Tells the body's parts by their claims, which takes no pass over the state after the first. */
-    public static Predicate<Object> claimedBy(Identity identity) {
-        watch(identity);
-        return value -> {
-            Claim claim = CLAIMS.get(value);
-            return claim != null && claim.owner == ownerOf(identity) && isCurrent(claim);
-        };
     }
 
     /** Comes before the value is stored in the target, which may be a body, a part or a view of one. */
@@ -619,10 +601,7 @@ public final class Parts {
             return true;
         }
         if (owner.name instanceof Copy copy) {
-            if (copy.beforeChange.test(part)) {
-                claim.walk = -1; // the claim is over
-            }
-            return false;
+            throw copy.refusal.get();
         }
         throw new RefusedError(refusal(part, owner, rival, identity, claim.fields));
     }

@@ -1,9 +1,9 @@
 package dev.weft.objects.hooks;
 
-import dev.weft.objects.InnerMethods;
 import dev.weft.RefusedError;
 import dev.weft.loop.Attention;
 import dev.weft.model.Ref;
+import dev.weft.objects.InnerMethods;
 import dev.weft.objects.ObjectSpace;
 import dev.weft.objects.OwnCall;
 import dev.weft.objects.ThreadHandle;

@@ -1,10 +1,10 @@
 package dev.weft.objects.hooks;
 
-import dev.weft.values.object.Births;
 import dev.weft.objects.shared.Caches;
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Identity;
 import dev.weft.thread.state.Frame;
+import dev.weft.values.object.Births;
 import dev.weft.values.object.UnsetFields;
 import dev.weft.values.reflect.Fields;
 import dev.weft.values.reflect.WeakIdentityMap;

@@ -1,13 +1,13 @@
 package dev.weft.weave.analysis;
 
 import dev.weft.objects.shared.Use;
-import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import dev.weft.weave.code.Listing;
 import dev.weft.weave.code.Names;
 import dev.weft.weave.code.Operands;
 import dev.weft.weave.hierarchy.Hierarchy;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LoadInstruction;
 import java.lang.classfile.instruction.LocalVariable;

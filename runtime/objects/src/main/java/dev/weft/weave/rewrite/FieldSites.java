@@ -6,7 +6,6 @@ import dev.weft.weave.analysis.Uses;
 import dev.weft.weave.code.Boxing;
 import dev.weft.weave.code.Names;
 import dev.weft.weave.code.Operands;
-import dev.weft.weave.hierarchy.ClassInfo;
 import dev.weft.weave.hierarchy.ClassInfo.FieldInfo;
 import dev.weft.weave.hierarchy.Hierarchy;
 import java.lang.classfile.ClassFile;
@@ -18,8 +17,6 @@ import java.lang.classfile.TypeKind;
 import java.lang.classfile.instruction.ArrayLoadInstruction;
 import java.lang.classfile.instruction.ArrayStoreInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
-import java.lang.classfile.instruction.LoadInstruction;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

@@ -75,7 +75,8 @@ final class TransientSites {
                 && chain.stream().noneMatch(ClassInfo::writesItself)
                 && chain.stream()
                         .flatMap(info -> info.fields().stream())
-                        .anyMatch(field -> field.is(ClassFile.ACC_TRANSIENT) && !field.type().isPrimitive())
+                        .anyMatch(field -> field.is(ClassFile.ACC_TRANSIENT)
+                                && !field.type().isPrimitive())
                 && IntStream.range(0, site.listing.size()).anyMatch(index -> mayReachATransient(site, index));
     }
 
@@ -87,12 +88,13 @@ final class TransientSites {
         Operands.Value self = site.operands.output(index);
         return self == null
                 || self.isLost()
-                || self.consumers.stream().anyMatch(consumer -> site.operands.producer(consumer, 0) != index
-                        || switch (site.listing.at(consumer)) {
-                            case FieldInstruction access -> !isPut(access) && mayBeUnset(site, access);
-                            case InvokeInstruction call -> !call.name().equalsString(Names.CONSTRUCTOR);
-                            case null, default -> true;
-                        });
+                || self.consumers.stream()
+                        .anyMatch(consumer -> site.operands.producer(consumer, 0) != index
+                                || switch (site.listing.at(consumer)) {
+                                    case FieldInstruction access -> !isPut(access) && mayBeUnset(site, access);
+                                    case InvokeInstruction call -> !call.name().equalsString(Names.CONSTRUCTOR);
+                                    case null, default -> true;
+                                });
     }
 
     /** Reports the transient fields that a constructor sets from its variables, which no load repeats. Some compilers store earlier. */

@@ -1,8 +1,6 @@
 package dev.weft.values.bytecode;
 
-import dev.weft.values.jdk.Loggers;
 import dev.weft.values.reflect.Fields;
-import dev.weft.values.reflect.JdkValues;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.Instruction;
@@ -224,15 +222,7 @@ public final class ConstructorAnalysis {
     }
 
     /** Whether a constructor, or code that it leads to, reads the field, and so may change what that holds. */
-    public boolean fill(Field field) {
-        Class<?> held = field.getType();
-        if (held.isPrimitive()
-                || held.isEnum()
-                || JdkValues.contains(held.getName())
-                || Loggers.isLogger(held)
-                || held.getPackageName().equals("java.util.concurrent.locks")) {
-            return false;
-        }
+    public boolean read(Field field) {
         return Stream.concat(all(), runAtBirth())
                 .flatMap(method -> code(method).stream())
                 .anyMatch(element -> reads(element, field));

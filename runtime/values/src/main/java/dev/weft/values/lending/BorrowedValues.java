@@ -30,7 +30,7 @@ public final class BorrowedValues {
 
     public BorrowedValues(GraphCodec graphs, CodecRegistry codecs, In in) {
         this.graphs = graphs;
- this.codecs = codecs;
+        this.codecs = codecs;
         GraphCodec.Numbered read = graphs.readNumbered(in);
         values = read.values();
         received = read.table().objects();
@@ -59,7 +59,8 @@ public final class BorrowedValues {
             boolean hasOriginal = numbered.find(entry.object()) >= 0;
             String obstacle = hasOriginal ? maybeObstacle(entry) : maybeObstacleInside(entry, numbered);
             if (obstacle != null) {
-                throw new RefusedError("A callback in " + callName + " changed " + shadow.describe(entry, entry.object())
+                throw new RefusedError("A callback in " + callName + " changed "
+                        + shadow.describe(entry, entry.object())
                         + ", and that change cannot reach the original: " + obstacle + ". Return the new value, or"
                         + " keep it in a shared object and change it in a method of that.");
             }
@@ -98,7 +99,8 @@ public final class BorrowedValues {
             holder = holder.holder();
         }
         return holder != null && holder.codec().is(TypeCodec.HOOKED)
-                ? "the readResolve or readObject of " + holder.object().getClass().getTypeName() + " has replaced it"
+                ? "the readResolve or readObject of "
+                        + holder.object().getClass().getTypeName() + " has replaced it"
                 : null;
     }
 

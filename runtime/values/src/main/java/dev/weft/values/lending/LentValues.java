@@ -63,7 +63,8 @@ public final class LentValues {
                 if (!shadow.canChange() && (!mayComeBack || shadow.entries().isEmpty())) {
                     return null;
                 }
-                List<Object> sent = graphs.writeAfter(List.of(), out, values, what).objects();
+                List<Object> sent =
+                        graphs.writeAfter(List.of(), out, values, what).objects();
                 if (!before.overlaps(shadow)) {
                     for (int i = 0; i < sent.size(); i++) {
                         if (shadow.maybeEntry(sent.get(i)) instanceof Entry entry && entry.holder() == null) {

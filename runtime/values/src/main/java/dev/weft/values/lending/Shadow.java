@@ -30,7 +30,12 @@ final class Shadow {
      */
     @SuppressWarnings("ArrayRecordComponent") // never compared
     record Entry(
-            Object object, TypeCodec codec, int from, int to, @Nullable Object[] parts, @Nullable Entry holder) {}
+            Object object,
+            TypeCodec codec,
+            int from,
+            int to,
+            @Nullable Object[] parts,
+            @Nullable Entry holder) {}
 
     private final CodecRegistry codecs;
     private final PartWriter heads;
@@ -67,7 +72,8 @@ final class Shadow {
                 canChange |= !codec.is(TypeCodec.IMMUTABLE);
             }
         } catch (ValueException _) {
-            // The request's writer refuses the object and says where it lies, unless it is inside a constant that goes by name.
+            // The request's writer refuses the object and says where it lies, unless it is inside a constant that goes
+            // by name.
         }
     }
 
@@ -150,7 +156,9 @@ final class Shadow {
 
     /** The fields of lambdas and of the JDK's classes mean nothing to a user. */
     private static boolean hasNamedFields(Entry entry) {
-        return entry.codec instanceof ObjectCodec codec && !codec.isJdkObject() && !codec.type().isHidden();
+        return entry.codec instanceof ObjectCodec codec
+                && !codec.isJdkObject()
+                && !codec.type().isHidden();
     }
 
     private @Nullable FieldSlot maybeChangedField(Entry entry, Object changed) {
@@ -163,7 +171,8 @@ final class Shadow {
             }
         }
         int part = firstOtherPart(
-                entry, Arrays.stream(codec.references()).map(slot -> slot.get(changed)).toArray());
+                entry,
+                Arrays.stream(codec.references()).map(slot -> slot.get(changed)).toArray());
         return part < 0 ? null : codec.references()[part];
     }
 }

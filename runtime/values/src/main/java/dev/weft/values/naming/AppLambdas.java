@@ -1,12 +1,12 @@
 package dev.weft.values.naming;
 
-import dev.weft.values.reflect.Classes;
 import dev.weft.values.bytecode.ClassFiles;
 import dev.weft.values.bytecode.Fingerprints;
 import dev.weft.values.bytecode.Jumps;
 import dev.weft.values.bytecode.WholeCode;
 import dev.weft.values.format.TypeLayout;
 import dev.weft.values.format.ValueException;
+import dev.weft.values.reflect.Classes;
 import dev.weft.values.reflect.Fields;
 import dev.weft.values.reflect.JdkAccess;
 import dev.weft.values.reflect.RawMemory;

@@ -1,16 +1,15 @@
 package dev.weft.values.object;
 
-import java.lang.ref.WeakReference;
 import dev.weft.values.reflect.FieldSlot;
 import dev.weft.values.reflect.Fields;
 import dev.weft.values.reflect.WeakIdentityMap;
+import java.lang.ref.WeakReference;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Sees which transient fields a constructor changes. Woven code reports each use of such a field. Its contents are noted at the first

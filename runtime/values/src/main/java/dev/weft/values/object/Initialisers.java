@@ -1,5 +1,6 @@
 package dev.weft.values.object;
 
+import dev.weft.Shared;
 import dev.weft.values.bytecode.ClassFiles;
 import dev.weft.values.bytecode.ConstructorAnalysis;
 import dev.weft.values.bytecode.DefaultArguments;
@@ -9,9 +10,11 @@ import dev.weft.values.bytecode.Weaving;
 import dev.weft.values.codec.GraphNode;
 import dev.weft.values.codec.Step;
 import dev.weft.values.format.ValueException;
+import dev.weft.values.jdk.Loggers;
 import dev.weft.values.reflect.FieldSlot;
 import dev.weft.values.reflect.Fields;
 import dev.weft.values.reflect.JdkAccess;
+import dev.weft.values.reflect.JdkValues;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassHierarchyResolver;
 import java.lang.classfile.CodeBuilder;
@@ -87,17 +90,32 @@ final class Initialisers {
                 && (constructors.assigning(field).isEmpty() || (!isBody && constructors.mayLeaveUnset(field)))) {
             return null;
         }
-        if (statement == null || constructors.assignElsewhere(field) || constructors.fill(field)) {
+        if (statement == null || constructors.assignElsewhere(field)) {
             throw new ValueException(
                     "the new field " + Fields.name(field) + " gets its value from a constructor, and none"
                             + " runs for a saved object. Give it an initialiser that does all the work, or a constructor"
                             + " without arguments that assigns its default");
+        }
+        if (canChange(field.getType()) && constructors.read(field)) {
+            throw new ValueException("the new field " + Fields.name(field) + " is read by a constructor, which may fill"
+                    + " it, and none runs for a saved object. Give it an initialiser that does all the work, and move the"
+                    + " read out of the constructor");
         }
         if (makesLambda(statement) || (isBody && constructors.callsItself(statement))) {
             throw cannotRunAlone(field, null);
         }
         return assignment(
                 Step.Kind.ADDED_FIELD, field, define(statement, field, constructors), statement, constructors);
+    }
+
+    /** Whether code that has a value of this type could change what is saved of it. */
+    private static boolean canChange(Class<?> type) {
+        return !(type.isPrimitive()
+                || type.isEnum()
+                || type.isAnnotationPresent(Shared.class)
+                || JdkValues.contains(type.getName())
+                || Loggers.isLogger(type)
+                || type.getPackageName().equals("java.util.concurrent.locks"));
     }
 
     /** Null if the field has no initialiser that can run again. */

@@ -1,7 +1,5 @@
 package dev.weft.values.object;
 
-import java.util.Collection;
-import java.util.Map;
 import dev.weft.Shared;
 import dev.weft.values.bytecode.HashUse;
 import dev.weft.values.reflect.Classes;
@@ -14,9 +12,11 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Currency;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiPredicate;
@@ -158,7 +158,9 @@ public final class SavedData {
                     differs |= slot.get(value) != then && !(then == null && keepsAView(slot.field()));
                 } else {
                     differs |= slot.bits(value) != numbers.getLong(nextNumber++)
-                            && !slot.field().getName().equals(HashUse.of(value.getClass()).cache());
+                            && !slot.field()
+                                    .getName()
+                                    .equals(HashUse.of(value.getClass()).cache());
                 }
             }
             if (differs) {

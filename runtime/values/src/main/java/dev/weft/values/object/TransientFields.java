@@ -1,6 +1,5 @@
 package dev.weft.values.object;
 
-import java.util.HashSet;
 import dev.weft.values.bytecode.ClassFiles;
 import dev.weft.values.bytecode.ConstructorAnalysis;
 import dev.weft.values.bytecode.FieldReads;
@@ -15,6 +14,7 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -85,7 +85,7 @@ final class TransientFields {
             Step initialiser = Initialisers.maybeOfTransient(constructors, field, isBody);
             if (initialiser != null) {
                 steps.add(initialiser);
- initialised.add(field.getName());
+                initialised.add(field.getName());
             }
             if (isTrusted) {
                 continue;

@@ -1,11 +1,11 @@
 package dev.weft.values.reflect;
 
-import java.util.Arrays;
 import dev.weft.values.format.ValueException;
 import java.lang.invoke.MethodHandle;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;

@@ -19,7 +19,8 @@ final class GroovyTypes {
                 outer = outer.getEnclosingClass()) {
             if (outer.isAnnotationPresent(Shared.class)) {
                 throw new ValueException("the Groovy closure " + type.getName() + " would change copies of the"
-                        + " properties of its owner, a " + outer.getName() + ". Pass that object, and call its methods");
+                        + " properties of its owner, a " + outer.getName()
+                        + ". Pass that object, and call its methods");
             }
         }
     }

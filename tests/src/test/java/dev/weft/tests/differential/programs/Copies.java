@@ -1,10 +1,8 @@
 package dev.weft.tests.differential.programs;
 
-import dev.weft.RefusedError;
 import dev.weft.Shared;
 import dev.weft.tests.differential.Differs;
 import dev.weft.tests.differential.Run;
-import dev.weft.tests.harness.KnownBug;
 import java.io.IOException;
 import java.io.ObjectInputStream;
 import java.io.Serializable;

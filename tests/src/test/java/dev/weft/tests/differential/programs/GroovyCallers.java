@@ -1,11 +1,10 @@
 package dev.weft.tests.differential.programs;
 
-import dev.weft.tests.differential.Differs;
-import groovy.lang.MetaClass;
-import groovy.lang.Closure;
 import dev.weft.Shared;
+import dev.weft.tests.differential.Differs;
 import dev.weft.tests.differential.Run;
-import dev.weft.tests.harness.KnownBug;
+import groovy.lang.Closure;
+import groovy.lang.MetaClass;
 import java.lang.ref.SoftReference;
 import java.util.ArrayList;
 import java.util.List;

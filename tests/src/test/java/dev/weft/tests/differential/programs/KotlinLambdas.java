@@ -2,7 +2,6 @@ package dev.weft.tests.differential.programs;
 
 import dev.weft.Shared;
 import dev.weft.tests.differential.Run;
-import dev.weft.tests.harness.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -11,7 +11,6 @@ import dev.weft.Shared;
 import dev.weft.ThreadFailedError;
 import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
-import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -83,8 +82,10 @@ class FailedLockUsersTest {
     }
 
     @Shared
+    @SuppressWarnings("UnusedVariable")
     static class Cranes {
         private final Semaphore cranes = new Semaphore(2);
+        private @Nullable Object unsavable;
 
         int free() {
             return cranes.availablePermits();
@@ -117,8 +118,8 @@ class FailedLockUsersTest {
                 case VIRTUAL_THREAD -> Thread.ofVirtual().unstarted(() -> work(gate, true));
                 case FUTURE -> new FutureTask<>(() -> work(gate, true), 0);
                 case THREAD_OF_A_FACTORY -> Executors.defaultThreadFactory().newThread(() -> work(gate, true));
-                case ONE_OBJECT -> new Job(() -> work(gate, false));
-                case FOR_AN_OWN_EXECUTOR -> () -> work(gate, false);
+                case ONE_OBJECT -> new Job(() -> work(gate, true));
+                case FOR_AN_OWN_EXECUTOR -> () -> work(gate, true);
             };
             Executor executor = kind == Ready.FOR_AN_OWN_EXECUTOR ? task -> POOL.execute(new Job(task)) : POOL;
             Runnable first = make.get();
@@ -163,6 +164,16 @@ class FailedLockUsersTest {
             cranes.release();
         }
 
+        synchronized void giveBackAndSpoil() {
+            cranes.release();
+            unsavable = Thread.currentThread();
+        }
+
+        long borrow(Box gate) throws InterruptedException {
+            cranes.acquire();
+            return gate.awaitCount(gate.add(1) + 1);
+        }
+
         private void submit(Box gate) throws InterruptedException {
             cranes.acquire();
             try {
@@ -189,14 +200,29 @@ class FailedLockUsersTest {
     /** core4/01 */
     @Test
     void aFailedCallersPermitsComeBackOnceAndOnlyAfterItsTasks() throws Exception {
-        for (Handover way : Handover.values()) {
+        for (Handover way : EnumSet.complementOf(EnumSet.of(Handover.NOT_AT_ALL))) {
             Cranes cranes = fresh(Cranes.class);
             Box gate = Box.fresh();
             assertBothComeBackOnce(way, cranes, gate, Victim.start(() -> cranes.lift(way, gate)));
         }
     }
 
+    @Test
+    void aPermitThatNoCodeReleasesStaysTakenAsInJava() throws Exception {
+        Cranes cranes = fresh(Cranes.class);
+        Box gate = Box.fresh();
+        Victim caller = Victim.start(() -> cranes.lift(Handover.NOT_AT_ALL, gate));
+        assertFreeAfterTheTasks(0, Handover.NOT_AT_ALL, cranes, gate, caller);
+        cranes.giveBack();
+        assertThat(cranes.free()).isOne();
+    }
+
     private static void assertBothComeBackOnce(Enum<?> way, Cranes cranes, Box gate, Victim caller)
+            throws InterruptedException {
+        assertFreeAfterTheTasks(2, way, cranes, gate, caller);
+    }
+
+    private static void assertFreeAfterTheTasks(int free, Enum<?> way, Cranes cranes, Box gate, Victim caller)
             throws InterruptedException {
         until(cranes::hasWaiter);
         caller.kill();
@@ -208,9 +234,9 @@ class FailedLockUsersTest {
         gate.add(1);
         gate.awaitCount(3);
         long deadline = System.nanoTime() + FAILURE_LIMIT.toNanos();
-        until(() -> cranes.free() >= 2 || System.nanoTime() - deadline > 0);
+        until(() -> cranes.free() >= free || System.nanoTime() - deadline > 0);
         for (int i = 0; i < 5; i++, Thread.sleep(20)) {
-            assertThat(cranes.free()).as("%s", way).isEqualTo(2);
+            assertThat(cranes.free()).as("%s", way).isEqualTo(free);
         }
     }
 
@@ -229,7 +255,6 @@ class FailedLockUsersTest {
     }
 
     @Test
-    @KnownBug(value = "core4/01", racy = true)
     void alsoIfAFactoryOfTheJdksMadeTheirThreads() throws Exception {
         assertBothComeBackOnce(Ready.THREAD_OF_A_FACTORY);
     }
@@ -256,13 +281,11 @@ class FailedLockUsersTest {
     }
 
     @Test
-    @KnownBug(value = "core4/04", racy = true)
     void alsoIfItGaveThemToAnExecutorOfItsOwn() throws Exception {
         assertBothComeBackOnce(Ready.FOR_AN_OWN_EXECUTOR);
     }
 
     @Test
-    @KnownBug(value = "core4/01", racy = true)
     void alsoIfItHasHandedThemOnWithNoTask() throws Exception {
         Cranes cranes = fresh(Cranes.class);
         Box boxes = Box.fresh();
@@ -317,7 +340,6 @@ class FailedLockUsersTest {
     }
 
     @Test
-    @KnownBug(value = "core4/01", racy = true)
     void alsoIfItFailsInTheSaveAfterItsReturn() throws Exception {
         Quay quay = fresh(Quay.class);
         Box sorting = Box.fresh();
@@ -415,6 +437,27 @@ class FailedLockUsersTest {
             return true;
         }
 
+        void leave() {
+            plain.release();
+        }
+
+        void reserve() throws InterruptedException {
+            plain.acquire();
+        }
+
+        /** Its wait saves the object while it has the permit. */
+        synchronized boolean waitInside(Box gate) throws InterruptedException {
+            patient.acquire();
+            try {
+                gate.add(1);
+                while (true) {
+                    wait();
+                }
+            } finally {
+                patient.release();
+            }
+        }
+
         /** The undoing loads the object afresh, as a failover would. */
         synchronized void reload() {
             unsavable = Thread.currentThread();
@@ -430,9 +473,13 @@ class FailedLockUsersTest {
         Box gate = Box.fresh();
         LogicalThread<Boolean> visitor = Weft.start(() -> hall.visit(way, gate));
         gate.awaitCount(1);
-        assertThatThrownBy(hall::reload).isInstanceOf(RefusedError.class);
-        assertThatThrownBy(() -> visitor.join(EVENTUALLY)).hasCauseInstanceOf(ThreadFailedError.class);
+        failOver(hall, visitor);
         return hall.free();
+    }
+
+    private static void failOver(Hall hall, LogicalThread<?> inside) {
+        assertThatThrownBy(hall::reload).isInstanceOf(RefusedError.class);
+        assertThatThrownBy(() -> inside.join(EVENTUALLY)).hasCauseInstanceOf(ThreadFailedError.class);
     }
 
     @Test
@@ -445,9 +492,60 @@ class FailedLockUsersTest {
     }
 
     @Test
-    @KnownBug("super-permits")
     void alsoIfItIsTakenOnSuperBesideAnOverride() throws Exception {
         assertThat(savedDuring(Passage.BY_SUPER_BESIDE_AN_OVERRIDE)).containsOnly(2);
+    }
+
+    @Test
+    void alsoIfAHolderTakesItThroughAnOverrideAndHasAFinally() throws Exception {
+        Hall hall = fresh(Hall.class);
+        Box gate = Box.fresh();
+        LogicalThread<Boolean> waiter = Weft.start(() -> hall.waitInside(gate));
+        gate.awaitCount(1);
+        failOver(hall, waiter);
+        assertThat(hall.free()).containsOnly(2);
+    }
+
+    @Test
+    void anUndoneHoldsReleaseOfARunningCallsPermitIsUndoneToo() throws Exception {
+        Cranes cranes = fresh(Cranes.class);
+        Box gate = Box.fresh();
+        LogicalThread<Long> borrower = Weft.start(() -> cranes.borrow(gate));
+        gate.awaitCount(1);
+        assertThatThrownBy(cranes::giveBackAndSpoil).isInstanceOf(RefusedError.class);
+        assertThat(cranes.free()).isOne();
+        gate.add(1);
+        borrower.join(EVENTUALLY);
+        cranes.giveBack();
+        assertThat(cranes.free()).isEqualTo(2);
+    }
+
+    /** This pins a limit; see "Permits that a running call hands on" in {@code docs/limits.md}. */
+    @Test
+    void aFailoverFreesAPermitThatARunningCallHasHandedOn() throws Exception {
+        Hall hall = fresh(Hall.class);
+        Box receiver = Box.fresh();
+        LogicalThread<Boolean> giver = Weft.start(() -> hall.visit(Passage.BY_SUPER, receiver));
+        receiver.awaitCount(1);
+        failOver(hall, giver);
+        hall.leave();
+        assertThat(hall.free().getFirst()).isEqualTo(3);
+    }
+
+    @Test
+    void butNotOneThatItsCallHasReturnedWith() throws Exception {
+        Hall hall = fresh(Hall.class);
+        hall.reserve();
+        assertThatThrownBy(hall::reload).isInstanceOf(RefusedError.class);
+        assertThat(hall.free().getFirst()).isOne();
+
+        // The state still says that a permit is kept, so the release ends no loan.
+        Box gate = Box.fresh();
+        LogicalThread<Boolean> borrower = Weft.start(() -> hall.visit(Passage.BY_SUPER, gate));
+        gate.awaitCount(1);
+        hall.leave();
+        failOver(hall, borrower);
+        assertThat(hall.free()).containsOnly(2);
     }
 
     enum Stamp {
@@ -536,7 +634,6 @@ class FailedLockUsersTest {
     }
 
     @Test
-    @KnownBug("core4/04")
     void alsoIfAHelperWouldHaveDoneThat() throws Exception {
         assertThat(isFreeAfterAFailure(Stamp.THROUGH_A_HELPER)).isTrue();
     }

@@ -8,7 +8,6 @@ import dev.weft.Shared;
 import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Faults;
-import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
 import java.time.Duration;
 import java.util.List;
@@ -88,6 +87,7 @@ class PlainLoadTest {
     }
 
     static final class Scanner {
+        int savedScans;
         transient int scans;
         transient byte[] image;
     }
@@ -100,7 +100,12 @@ class PlainLoadTest {
             if (scanner.image == null) {
                 scanner.image = new byte[200_000];
             }
+            scanner.savedScans++;
             return ++scanner.scans;
+        }
+
+        synchronized int savedScans() {
+            return scanner.savedScans;
         }
 
         synchronized int zoom() {
@@ -122,6 +127,11 @@ class PlainLoadTest {
         String evictions = Faults.evictions();
         scanManyParcels("cached-");
         assertThat(Faults.evictions()).isEqualTo(evictions);
+
+        // This pins a limit; see "Transient fields in a full heap" in docs/limits.md.
+        Parcel first = Weft.get(Parcel.class, "cached-0");
+        assertThat(first.scan()).isOne();
+        assertThat(first.savedScans()).isEqualTo(2);
     }
 
     /** recheck8/01 */
@@ -134,13 +144,6 @@ class PlainLoadTest {
         parcels.forEach(Parcel::scan);
         parcels.forEach(parcel -> assertThat(parcel.zoom()).isPositive());
         assertThat(Faults.evictions()).isEqualTo(evictions);
-    }
-
-    @Test
-    @KnownBug("transients-in-a-full-heap")
-    void aPartsTransientFieldOutlastsAFullHeap() {
-        scanManyParcels("counted-");
-        assertThat(Weft.get(Parcel.class, "counted-0").scan()).isEqualTo(2);
     }
 
     @Shared

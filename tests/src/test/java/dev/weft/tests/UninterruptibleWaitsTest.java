@@ -10,7 +10,6 @@ import dev.weft.RefusedError;
 import dev.weft.Shared;
 import dev.weft.ThreadFailedError;
 import dev.weft.Weft;
-import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
 import java.util.List;
 import java.util.UUID;
@@ -180,7 +179,6 @@ class UninterruptibleWaitsTest {
     }
 
     @Test
-    @KnownBug("core5/05")
     void norDoesOneInAnOverride() throws Exception {
         Desk desk = fresh();
         desk.useAnOverride();

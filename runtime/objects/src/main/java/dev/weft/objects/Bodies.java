@@ -202,8 +202,8 @@ final class Bodies implements Application {
             throws Throwable {
         Dispatch.exposeFor(operation);
         Contexts contexts = space.contexts;
-        if (frame.group() != null || (frame.resident != null && frame.resident.hasDeadFrames)) {
-            frame.exact = true;
+        if (frame.group() != null || frame.isBesideFailedCall()) {
+            frame.setExact(true);
             Parts.watch(identity); // so that the barrier tells what a task changes from what it only reads
         }
         Object result;

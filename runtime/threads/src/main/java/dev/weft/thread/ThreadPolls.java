@@ -3,6 +3,7 @@ package dev.weft.thread;
 import dev.weft.ThreadFailedError;
 import dev.weft.thread.jvm.ClassInits;
 import dev.weft.thread.state.Death;
+import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
 import java.util.Objects;
@@ -133,14 +134,14 @@ public final class ThreadPolls {
 
     /** Clean-up that is skipped leaves the object in doubt, unless the undoing of a hold stands in for it. */
     private static Error cutShort(ThreadSegment segment, Death death) {
-        var frame = segment.frame();
+        Frame frame = segment.frame();
         if (frame != null) {
-            frame.cutShort = true;
+            frame.markCutShort();
             try (var _ = segment.loop().lock()) {
-                if (frame.mayUsePrivateLocks() || (frame.touched() != 0 && segment.holdingMember(frame.ref()) == 0)) {
-                    CallParts.of(segment)
-                            .residents()
-                            .discard(frame.resident, "a failed call could not clean up in " + frame.ref());
+                // A thread that has died in wait() is still inside the monitor, though it is not the holder.
+                boolean isOutside = frame.savesForItself() && segment.holdingMember(frame.ref()) == 0;
+                if (frame.mayHavePermitsOrStamps() || (isOutside && frame.touched() != 0)) {
+                    CallParts.of(segment).residents().failOver(frame.resident, "a failed call could not clean up");
                 }
             }
         }

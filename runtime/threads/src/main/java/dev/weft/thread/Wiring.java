@@ -152,10 +152,9 @@ final class Wiring implements Upcalls {
         QueueReports queueReports = new QueueReports(loop, (to, report) -> local.send(to, Links.Lane.URGENT, report));
         Meters meters = new Meters(local, segments, residents, queueReports, this::timers);
 
-        watcher = new ChangeWatcher(loop, app);
         updates = new ContainerUpdates(local, app, residents);
-        watcher.abandon = residents::discard;
         Restorer restorer = new Restorer(local, app, residents, this::signal);
+        watcher = new ChangeWatcher(loop, app, restorer.lateChanges);
         saves = new Saves(local, app, causality, writer, loans, restorer);
         KeptWrites kept = new KeptWrites(local, app, saves, restorer);
         UnlockedWrites unlocked = new UnlockedWrites(local, app, saves, restorer, kept, meters);

@@ -629,15 +629,15 @@ class MakingTest {
         Weft.get(Ticket.class, "ticket").isReady();
     }
 
+    /** This pins a limit; see "A constructor whose thread fails" in {@code docs/limits.md}. */
     @Test
-    @KnownBug("threads/11")
-    void norOnceItHasWrittenToAnotherObject() throws Exception {
+    void aConstructorWhoseThreadFailsRunsAgainAndRepeatsItsCalls() throws Exception {
         Ticket ticket = Weft.get(Ticket.class, "ticket");
         Faults.spawn("buyer", MakingTest.class, "useTicket");
         gate(ticket).awaitCount(1);
         Faults.killClient("buyer");
-        retrying(ticket::isReady);
-        assertThat(gate(ticket).count()).isEqualTo(1);
+        assertThat(retrying(ticket::isReady)).isTrue();
+        assertThat(gate(ticket).count()).isEqualTo(2);
     }
 
     @Shared

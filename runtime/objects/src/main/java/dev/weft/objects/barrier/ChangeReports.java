@@ -12,9 +12,33 @@ public final class ChangeReports {
     private ChangeReports() {}
 
     static void changing(@Nullable Object target) {
+        report(target, false);
+    }
+
+    static void changed(@Nullable Object target) {
+        report(target, true);
+    }
+
+    private static void report(@Nullable Object target, boolean done) {
         Frame frame = target == null || !WriteBarrier.isArmed() ? null : CurrentThreads.frame();
         if (frame != null && target != null) {
-            report(frame, target);
+            report(frame, target, done);
+        }
+    }
+
+    /** Follows a store before which the thread was not armed. It may have died in between. */
+    static void changedAdmitted() {
+        Frame frame = WriteBarrier.isArmed() ? CurrentThreads.frame() : null;
+        if (frame != null) {
+            frame.assigned(frame.changed());
+        }
+    }
+
+    /** The calling code may change a part that no hook names. That matters only beside a failed call, whose thread is armed. */
+    public static void changingUnseen() {
+        Frame frame = WriteBarrier.armed != 0 ? CurrentThreads.frame() : null;
+        if (frame != null) {
+            frame.setExact(false);
         }
     }
 
@@ -34,20 +58,27 @@ public final class ChangeReports {
     }
 
     /** A view, an iterator or a wrapper changes what lies behind it. A body's own fields are reported by name. */
-    private static void report(Frame frame, Object target) {
+    @SuppressWarnings("ReferenceEquality") // a handle may equal the body
+    private static void report(Frame frame, Object target, boolean done) {
         if (Identity.of(target) != null) {
+            if (done && target == frame.maybeBody()) {
+                frame.assigned(frame.written); // as by reflection
+            }
             frame.assigning(0);
             return;
         }
         PartType type = PartType.of(target);
         if (!type.isReadOnly) {
-            frame.changing(target);
+            if (done) {
+                frame.changed(target);
+            }
             for (var getter : type.backings) {
                 Object backing = getter.apply(target);
                 if (backing != null && backing != target) {
-                    report(frame, backing);
+                    report(frame, backing, done);
                 }
             }
+            frame.changing(target); // the thread may stop here, so what lies behind the target has been judged first
         }
     }
 

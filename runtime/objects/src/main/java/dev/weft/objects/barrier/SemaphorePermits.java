@@ -5,8 +5,11 @@ import dev.weft.thread.state.Frame;
 import dev.weft.values.jdk.BorrowedPermits;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Method;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Collectors;
@@ -45,50 +48,97 @@ public final class SemaphorePermits {
         return METHODS.contains(name + descriptor);
     }
 
-    /** Permits are counted only where the JDK's own method runs. */
-    public static boolean overrides(Class<?> type, String signature) {
-        return OVERRIDES.get(type).contains(signature);
+    /**
+     * Comes before a call of that class's method, and returns how many permits to count for it. They are counted only where
+     * the JDK's own method runs, so an override counts through the calls that it makes.
+     */
+    public static int moving(Semaphore semaphore, Class<?> type, String method, int count, boolean handlerReleases) {
+        if (type == Semaphore.class || !OVERRIDES.get(type).contains(method)) {
+            return count;
+        }
+        Frame frame = handlerReleases ? CurrentThreads.frame() : null;
+        if (frame != null) {
+            permitsOf(frame).put(semaphore, true); // the override cannot see its caller's handler
+        }
+        return 0;
     }
 
-    /**
-     * Unless a handler will give it back, a holder's permit is saved by its release, and a task's by its next signal, as
-     * their other writes are.
-     */
-    public static void acquired(Semaphore semaphore, int count, int handlers) {
-        Frame frame = count <= 0 ? null : CurrentThreads.frame();
-        if (frame != null && (handlers != 0 || !(frame.isVisiting() || frame.isInHold()))) {
-            IdentityHashMap<Semaphore, Integer> borrowed = frame.permits();
-            if (borrowed == null) {
-                borrowed = new IdentityHashMap<>(2);
-                frame.setPermits(borrowed);
-            }
-            borrowed.merge(semaphore, handlers, Math::max);
-            BorrowedPermits.borrow(semaphore, frame, count);
-        } else if (count > 0) {
-            BorrowedPermits.keep(semaphore, count);
+    /** Unless a handler will give it back, a holder's or a task's permit is saved as their other writes are. */
+    public static void acquired(Semaphore semaphore, int count, boolean handlerReleases) {
+        if (count <= 0 || CurrentThreads.maybe() == null) {
+            return;
         }
+        Frame frame = CurrentThreads.frame();
+        if (frame != null && (handlerReleases || borrows(frame, semaphore))) {
+            permitsOf(frame).merge(semaphore, handlerReleases, Boolean::logicalOr);
+            BorrowedPermits.of(semaphore).borrow(frame, count);
+        } else {
+            BorrowedPermits.of(semaphore).keep(count);
+        }
+    }
+
+    private static boolean borrows(Frame frame, Semaphore semaphore) {
+        IdentityHashMap<Semaphore, Boolean> known = frame.permits();
+        return !(frame.isVisiting() || frame.isInHold())
+                || (semaphore.getClass() != Semaphore.class && known != null && known.getOrDefault(semaphore, false));
+    }
+
+    private static IdentityHashMap<Semaphore, Boolean> permitsOf(Frame frame) {
+        IdentityHashMap<Semaphore, Boolean> known = frame.permits();
+        if (known == null) {
+            known = new IdentityHashMap<>(2);
+            frame.setPermits(known);
+        }
+        return known;
     }
 
     public static void releasing(Semaphore semaphore, int count) {
-        if (count > 0 && CurrentThreads.maybe() != null) {
-            Frame frame = CurrentThreads.frame();
-            BorrowedPermits.release(
-                    semaphore, count, borrower -> frame != null && ((Frame) borrower).segment == frame.segment);
+        if (count <= 0 || CurrentThreads.maybe() == null) {
+            return;
+        }
+        Frame frame = CurrentThreads.frame();
+        List<Frame> own = new ArrayList<>();
+        for (Frame each = frame; each != null; each = each.outer) {
+            if (each.permits() != null) {
+                own.add(each);
+            }
+        }
+        BorrowedPermits permits = BorrowedPermits.of(semaphore);
+        Map<Object, Integer> repaid = permits.release(count, own);
+        if (!repaid.isEmpty() && frame != null && frame.isInHold()) {
+            try (var _ = frame.segment.loop().lock()) {
+                frame.resident.whenUndone(
+                        () -> repaid.forEach((borrower, some) -> lendAgain(permits, (Frame) borrower, some)));
+            }
         }
     }
 
-    /** What the frame still has is an ordinary write, also if it has failed. Only a skipped handler is made up for. */
-    public static void settle(Frame frame) {
-        IdentityHashMap<Semaphore, Integer> borrowed = frame.permits();
-        if (borrowed != null) {
-            frame.setPermits(null);
-            borrowed.forEach((semaphore, handlers) -> {
-                if (frame.cutShort && handlers != 0) {
-                    BorrowedPermits.giveBack(semaphore, frame); // it may be a static's, which no load puts right
-                } else if (BorrowedPermits.settle(semaphore, frame) > 0) {
-                    ChangeReports.changing(semaphore);
-                }
-            });
+    /** The release that ended the loan is undone. With the loan the count differs from the saved one, so it is put back. */
+    private static void lendAgain(BorrowedPermits permits, Frame borrower, int count) {
+        permits.borrow(borrower, count);
+        if (borrower.permits() == null) {
+            permits.settle(borrower); // it has returned meanwhile
         }
+    }
+
+    /**
+     * Comes before the frame's last save. What it still has is an ordinary write, also if it has failed. Only a skipped
+     * handler is made up for, since the semaphore may be a static's, which the object's failover does not put right.
+     */
+    public static void settle(Frame frame) {
+        IdentityHashMap<Semaphore, Boolean> borrowed = frame.permits();
+        if (borrowed == null) {
+            return;
+        }
+        frame.setPermits(null);
+        List<Semaphore> kept = new ArrayList<>();
+        borrowed.forEach((semaphore, handlerReleases) -> {
+            if (frame.wasCutShort() && handlerReleases) {
+                BorrowedPermits.giveBack(semaphore, frame);
+            } else if (BorrowedPermits.of(semaphore).settle(frame) > 0) {
+                kept.add(semaphore);
+            }
+        });
+        kept.forEach(ChangeReports::changing); // a report may throw, and no loan may outlast its frame
     }
 }

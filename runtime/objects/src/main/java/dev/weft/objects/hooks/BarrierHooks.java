@@ -82,6 +82,13 @@ public final class BarrierHooks {
         }
     }
 
+    /** After a store into this field of the frame's body. */
+    public static void assigned(Frame frame, long mask) {
+        if (WriteBarrier.isOnNow()) {
+            frame.assigned(mask);
+        }
+    }
+
     /** Before a store into the target. Gives what to pass to {@link #changed}. */
     public static @Nullable Object changing(@Nullable Object target) {
         return WriteBarrier.isOn() ? Stores.before(target) : target;
@@ -105,12 +112,14 @@ public final class BarrierHooks {
     public static void changingUnseen() {
         if (WriteBarrier.isOn()) {
             Parts.changingUnseen();
+            ChangeReports.changingUnseen();
         }
     }
 
     /** Before and after a call that may change any array. */
     public static void changingUnknown() {
         if (WriteBarrier.isOnNow()) {
+            ChangeReports.changingUnseen();
             ChangeReports.changingUnknown();
         }
     }

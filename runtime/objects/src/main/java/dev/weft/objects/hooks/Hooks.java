@@ -8,7 +8,6 @@ import dev.weft.objects.ObjectSpace;
 import dev.weft.objects.OwnCall;
 import dev.weft.objects.ThreadHandle;
 import dev.weft.objects.barrier.Parts;
-import dev.weft.objects.barrier.SemaphorePermits;
 import dev.weft.objects.barrier.Statics;
 import dev.weft.objects.shared.Constructions;
 import dev.weft.objects.shared.CurrentThreads;
@@ -39,7 +38,6 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.StampedLock;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -375,9 +373,7 @@ public final class Hooks {
             }
             locking();
             ThreadSegments.entering(lock);
-            if (CurrentThreads.frame() instanceof Frame frame) {
-                frame.enteredPlainMonitor = true;
-            }
+            LockHooks.countPlainMonitors(1);
             return lock;
         }
         if (identity.isScratch()) {
@@ -405,6 +401,8 @@ public final class Hooks {
     public static void exited(Object locked) {
         if (locked instanceof Hold hold) {
             hold.threads().exit(hold.ref());
+        } else if (Identity.of(locked) == null) {
+            LockHooks.countPlainMonitors(-1);
         }
     }
 
@@ -451,20 +449,6 @@ public final class Hooks {
         if (frame != null) {
             frame.beginPrivateWait();
         }
-    }
-
-    // Semaphores
-
-    public static void acquiredPermits(Semaphore semaphore, int count, int handlers) {
-        SemaphorePermits.acquired(semaphore, count, handlers);
-    }
-
-    public static int permitsOfCall(Semaphore semaphore, @Nullable Class<?> onSuper, String method, int count) {
-        return SemaphorePermits.overrides(onSuper != null ? onSuper : semaphore.getClass(), method) ? 0 : count;
-    }
-
-    public static void releasingPermits(Semaphore semaphore, int count) {
-        SemaphorePermits.releasing(semaphore, count);
     }
 
     // The thread

@@ -1,5 +1,8 @@
 package dev.weft.objects.hooks;
 
+import dev.weft.objects.barrier.SemaphorePermits;
+import dev.weft.objects.shared.CurrentThreads;
+import dev.weft.thread.state.Frame;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
@@ -11,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a {@link Lock}'s methods to their {@link Substitutes} also when they are called by reflection, by a handle, or on {@code super},
- * and a semaphore's to {@link WaitSubstitutes}.
+ * and a semaphore's to {@link WaitSubstitutes}. Also counts the permits and the plain monitors that a frame has.
  */
 public final class LockHooks {
     private LockHooks() {}
@@ -27,6 +30,29 @@ public final class LockHooks {
 
     public static void awaitPermits(Semaphore semaphore, int permits) {
         WaitSubstitutes.acquireUninterruptibly(semaphore, permits);
+    }
+
+    /** See {@link SemaphorePermits#moving}. The class is null unless the call is on {@code super}. */
+    public static int movingPermits(
+            Semaphore semaphore, @Nullable Class<?> onSuper, String method, int count, boolean handlerReleases) {
+        return SemaphorePermits.moving(
+                semaphore, onSuper != null ? onSuper : semaphore.getClass(), method, count, handlerReleases);
+    }
+
+    public static void acquiredPermits(Semaphore semaphore, int count, boolean handlerReleases) {
+        SemaphorePermits.acquired(semaphore, count, handlerReleases);
+    }
+
+    public static void releasingPermits(Semaphore semaphore, int count) {
+        SemaphorePermits.releasing(semaphore, count);
+    }
+
+    /** The code enters the monitor of an object that is not shared, or leaves one. */
+    public static void countPlainMonitors(int change) {
+        Frame frame = CurrentThreads.frame();
+        if (frame != null) {
+            frame.countPlainMonitors(change);
+        }
     }
 
     /** The method to invoke in this one's place. */

@@ -136,6 +136,9 @@ public final class Operation {
             FieldMarks.met(frame);
         } else {
             target = prepare(frame, arguments);
+            if (mask != 0) {
+                return assign(frame, target, arguments);
+            }
         }
         return target.invoke(frame.body(), arguments);
     }
@@ -159,6 +162,12 @@ public final class Operation {
         }
         frame.reach(reaches);
         return target;
+    }
+
+    private @Nullable Object assign(Frame frame, MethodHandle setter, @Nullable Object[] arguments) throws Throwable {
+        Object result = setter.invoke(frame.body(), arguments);
+        frame.assigned(mask);
+        return result;
     }
 
     private MethodHandle link() throws IllegalAccessException {

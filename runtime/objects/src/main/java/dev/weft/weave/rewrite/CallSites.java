@@ -82,7 +82,7 @@ final class CallSites {
             construct(site, index, call);
         } else if (owner.equals("java/lang/reflect/Method") && name.equals("invoke")) {
             invoke(site, call);
-        } else if (PermitSites.applies(site, index, call)) {
+        } else if (PermitSites.applies(site, call)) {
             PermitSites.weave(site, call);
         } else if (IdentitySites.comparesByVarHandle(site, call)) {
             IdentitySites.compare(site, call);

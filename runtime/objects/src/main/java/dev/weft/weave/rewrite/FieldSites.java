@@ -55,9 +55,10 @@ final class FieldSites {
         FieldInfo field = shareableField(site, index, access);
         if (field == null || isOwn(site, index)) {
             if (field != null && isPut(access) && field.isState()) {
-                assign(site, field, site.frameSlot);
+                assign(site, access, field, site.frameSlot);
+            } else {
+                site.code.with(access);
             }
-            site.code.with(access);
             if (searched != 0) {
                 site.code.dup().aload(site.frameSlot).loadConstant(searched);
                 site.hook("searched");
@@ -138,8 +139,8 @@ final class FieldSites {
         return field.isState() && !field.is(ClassFile.ACC_FINAL);
     }
 
-    /** With the field's new value on the stack. The barrier comes first, since the thread may stop there. */
-    private static void assign(WovenMethod site, FieldInfo field, int frameSlot) {
+    /** Writes the store, with the field's new value on the stack. The barrier comes first, since the thread may stop there. */
+    private static void assign(WovenMethod site, FieldInstruction store, FieldInfo field, int frameSlot) {
         CodeBuilder code = site.code;
         long mask = site.owner.hierarchy.mask(field);
         Label unarmed = code.newLabel();
@@ -162,6 +163,12 @@ final class FieldSites {
         }
         code.aload(frameSlot).loadConstant(mask);
         site.hook("written");
+        code.with(store);
+        // A dead holder's stores are undone, so a synchronized method needs no second look at its own.
+        if (frameSlot != site.frameSlot || !MonitorSites.locksShareable(site.owner, site.method)) {
+            code.aload(frameSlot).loadConstant(mask);
+            site.hook("assigned");
+        }
     }
 
     /** Whether the value is an array that goes straight to loads and stores of primitives, and nowhere else. */
@@ -255,9 +262,11 @@ final class FieldSites {
         site.hook("frameOf");
         code.dup().astore(frame).ifnull(elsewhere).loadLocal(kind, value);
         if (field.isState()) {
-            assign(site, field, frame);
+            assign(site, access, field, frame);
+        } else {
+            code.with(access);
         }
-        code.with(access).goto_(done).labelBinding(elsewhere);
+        code.goto_(done).labelBinding(elsewhere);
         code.loadConstant(Operation.setterKey(field.owner(), field.name())).loadLocal(kind, value);
         Boxing.box(code, field.type());
         site.hook("write");

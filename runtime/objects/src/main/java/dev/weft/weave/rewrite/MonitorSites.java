@@ -106,7 +106,14 @@ final class MonitorSites {
                 code.astore(holdSlot);
             }
             code.labelBinding(start);
+        } else if (site.is(ClassFile.ACC_SYNCHRONIZED)) {
+            countPlainMonitors(1);
         }
+    }
+
+    private void countPlainMonitors(int change) {
+        code.loadConstant(change);
+        site.hook("countPlainMonitors");
     }
 
     /** Writes the element if it is this class's to write, and returns whether it was. */
@@ -138,6 +145,7 @@ final class MonitorSites {
                 code.aload(0);
                 site.hook("releasing");
             }
+            countPlainMonitors(-1);
         }
         return false;
     }

@@ -14,11 +14,7 @@ final class PermitSites {
 
     private PermitSites() {}
 
-    static boolean applies(WovenMethod site, int index, InvokeInstruction call) {
-        return movesPermits(site, call);
-    }
-
-    private static boolean movesPermits(WovenMethod site, InvokeInstruction call) {
+    static boolean applies(WovenMethod site, InvokeInstruction call) {
         return (call.opcode() == Opcode.INVOKEVIRTUAL || call.opcode() == Opcode.INVOKESPECIAL)
                 && SemaphorePermits.movesPermits(
                         call.name().stringValue(), call.type().stringValue())
@@ -38,6 +34,8 @@ final class PermitSites {
             site.code.iconst_1();
         }
         site.code.istore(count);
+        boolean releases = call.name().equalsString("release");
+        int handlerReleases = !releases && handlerReleases(site) ? 1 : 0;
         boolean onSuper = call.opcode() == Opcode.INVOKESPECIAL;
         site.code.aload(semaphore);
         if (onSuper) {
@@ -47,10 +45,10 @@ final class PermitSites {
         }
         site.code
                 .loadConstant(call.name().stringValue() + type.descriptorString())
-                .iload(count);
-        site.hook("permitsOfCall");
+                .iload(count)
+                .loadConstant(handlerReleases);
+        site.hook("movingPermits");
         site.code.istore(count);
-        boolean releases = call.name().equalsString("release");
         if (releases) {
             site.code.aload(semaphore).iload(count);
             site.hook("releasingPermits");
@@ -66,7 +64,7 @@ final class PermitSites {
             if (TypeKind.from(type.returnType()).asLoadable() == TypeKind.INT) {
                 site.code.dup().iload(count).imul().istore(count);
             }
-            site.code.aload(semaphore).iload(count).loadConstant(handlerReleases(site) ? 1 : 0);
+            site.code.aload(semaphore).iload(count).loadConstant(handlerReleases);
             site.hook("acquiredPermits");
         }
     }
@@ -78,7 +76,7 @@ final class PermitSites {
                     i++) {
                 if (site.listing.at(i) instanceof InvokeInstruction call
                         && call.name().equalsString("release")
-                        && movesPermits(site, call)) {
+                        && applies(site, call)) {
                     return true;
                 }
             }

@@ -48,6 +48,7 @@ public final class Frames {
             return;
         }
         if (saves) {
+            frame.resident.refuseAgain(segment);
             unlocked.calling(segment);
         }
         try {
@@ -95,15 +96,15 @@ public final class Frames {
                     if (frame.isExposed()) {
                         resident.exposeHold();
                     }
-                } else if (segment.death() != null && frame.touched() != 0) {
+                } else if (segment.death() != null && frame.leftUnsaved() != 0 && !resident.isDiscarded()) {
                     rollbacks.leftDirty(frame);
                 }
             }
-            // Others may read what a dead thread has written until it is undone.
+            // Others may read what a dead thread has written.
             if (segment.death() == null ? !Causality.isIndependent(frame) : frame.touched() != 0) {
                 Causality.exchangeDepsOnExit(segment, resident);
             }
-            if (frame.isDead()) {
+            if (resident.laterChanges() != null) {
                 rollbacks.left(frame);
             }
             resident.pop(frame);

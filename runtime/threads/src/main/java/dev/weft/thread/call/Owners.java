@@ -88,9 +88,7 @@ public final class Owners {
                 return holder;
             }
             ResidentObject found = residents.get(shard, ref);
-            if (found != null && found.isDiscarded() && found.mayBeLeftBehind(local.loop.nanoTime())) {
-                residents.leaveForGood(found);
-            } else if (found != null) {
+            if (found != null && !(found.isDiscarded() && residents.leaveBehind(found))) {
                 return found.isDiscarded() || (holder == 0 && givesWay(route, found)) ? 0 : use(route, found);
             }
         }

@@ -129,7 +129,7 @@ public final class Causality {
 
     /** A step: done once the segment may run in the object, each having taken on the other's dependencies. */
     public boolean exchangeDeps(ThreadSegment segment, ResidentObject resident) {
-        if (resident.isDiscarded() && resident.refused != segment) {
+        if (resident.isDiscarded() && !resident.wasDiscardedBy(segment)) {
             segment.kill(resident.whyDiscarded());
             segment.checkAlive();
         }

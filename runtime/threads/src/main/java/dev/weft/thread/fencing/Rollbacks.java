@@ -19,8 +19,8 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
- * Clears up after dead threads: undoes what they had not saved, and then frees their monitors. {@link Fencing} says
- * when.
+ * Clears up after dead threads: undoes their holds, frees their monitors, and saves what they wrote without one.
+ * {@link Fencing} says when.
  *
  * <p>Restoring runs application code, such as hashCode, so it takes a thread of the runtime's own, an undoer. The
  * undoer takes over the dead thread's hold, so nobody gets the monitor before the state is back.
@@ -59,10 +59,10 @@ public final class Rollbacks {
         residents.use(frame.resident);
         restorer.deadWrites.leftDirty(frame);
         dirty.computeIfAbsent(frame.segment, _ -> new ArrayList<>())
-                .add(new DirtyFields(frame.resident, frame.touched()));
+                .add(new DirtyFields(frame.resident, frame.leftUnsaved()));
     }
 
-    /** A dead frame leaves its object, dirty or not. */
+    /** A frame leaves an object in which a call has failed, or may have. */
     public void left(Frame frame) {
         restorer.deadWrites.left(frame);
     }
@@ -105,7 +105,7 @@ public final class Rollbacks {
             }
         };
         if (needsUndoing(resident, fields)) {
-            startUndoer(resident, undoer -> kept.undoOrSave(undoer, resident, fields), _ -> forget.run());
+            startUndoer(resident, undoer -> kept.saveOrUndo(undoer, resident, fields), _ -> forget.run());
         } else {
             forget.run();
         }

@@ -214,7 +214,7 @@ public final class Monitors {
             segment.monitors.setReleased(null);
             residents.use(resident);
             withdraw(segment, resident);
-            resident.deadWaiters++;
+            resident.countDeadWaiters(1);
             deadWaiters.put(segment, new DeadWaiter(resident, new ArrayList<>(1)));
         }
     }
@@ -247,7 +247,7 @@ public final class Monitors {
         DeadWaiter waiter = deadWaiters.remove(segment);
         if (waiter != null) {
             segment.leaveLine();
-            waiter.resident.deadWaiters--;
+            waiter.resident.countDeadWaiters(-1);
             residents.leave(waiter.resident);
         }
     }

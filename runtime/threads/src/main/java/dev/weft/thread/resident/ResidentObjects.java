@@ -1,5 +1,6 @@
 package dev.weft.thread.resident;
 
+import dev.weft.loop.log.LoopLog;
 import dev.weft.model.Ref;
 import dev.weft.thread.api.Application;
 import dev.weft.thread.base.HashedTable;
@@ -20,12 +21,15 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
 
 /**
  * This node's objects that are in the heap. A small idle object is dropped, since loading it again costs less than
  * having the collector keep it; one that is hot or costly to load, or that code may still refer to, stays for a while.
  */
 public final class ResidentObjects {
+    private static final Logger LOG = LoopLog.of(ResidentObjects.class);
+
     private static final int COSTLY_BYTES = 1024;
 
     /** What an idle object is taken to cost besides its state. */
@@ -155,7 +159,16 @@ public final class ResidentObjects {
         }
     }
 
-    public void leaveForGood(ResidentObject resident) {
+    /** Lets a discarded object be opened afresh if only stuck threads without its locks are left. Returns whether it did. */
+    public boolean leaveBehind(ResidentObject resident) {
+        boolean may = resident.mayBeLeftBehind(local.loop.nanoTime());
+        if (may) {
+            leaveForGood(resident);
+        }
+        return may;
+    }
+
+    private void leaveForGood(ResidentObject resident) {
         boolean keptOthersOut = resident.isDiscarded();
         if (drop(resident) && resident.isBorrowed()) {
             giveBack.accept(resident);
@@ -222,7 +235,7 @@ public final class ResidentObjects {
 
     /**
      * Gives up an object that can no longer be trusted, and fails whoever is in it. It keeps newcomers out until its
-     * last user is fenced.
+     * last user is fenced, or is {@linkplain #leaveBehind left behind}.
      */
     public void discard(ResidentObject resident, String reason) {
         if (!resident.isDiscarded()) {
@@ -231,6 +244,14 @@ public final class ResidentObjects {
                 leaveForGood(resident);
             }
             resident.occupants().forEach(segment -> segment.kill(reason));
+        }
+    }
+
+    /** Discards an object in which a failed call cannot end as it would in Java. */
+    public void failOver(ResidentObject resident, String why) {
+        if (!resident.isDiscarded()) {
+            LOG.warn("{} is loaded afresh, since {}", resident.ref, why);
+            discard(resident, "it was inside " + resident.ref + ", which is loaded afresh, since " + why);
         }
     }
 

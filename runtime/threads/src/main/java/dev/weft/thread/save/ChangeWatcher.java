@@ -32,10 +32,12 @@ public final class ChangeWatcher implements Frame.Observer {
 
     private final Loop loop;
     private final Application app;
+    private final LateChanges late;
 
-    public ChangeWatcher(Loop loop, Application app) {
+    public ChangeWatcher(Loop loop, Application app, LateChanges late) {
         this.loop = loop;
         this.app = app;
+        this.late = late;
     }
 
     /** For the thread of a call that has no marks yet. */
@@ -80,9 +82,6 @@ public final class ChangeWatcher implements Frame.Observer {
         if (frame.segment.snapshots() > 0) {
             return; // the code runs for a save or an undoing
         }
-        if (frame.isDead()) {
-            changingLate(frame, 0, target);
-        }
         ChangeLog log = logOf(frame);
         if (target != null && log != null && log == frame.log() && !log.has(target)) {
             beforeFirstChange(frame, log, target);
@@ -92,6 +91,9 @@ public final class ChangeWatcher implements Frame.Observer {
         }
         // A snapshot empties the log, so the report must come after the last one that precedes the change.
         do {
+            if (frame.isDead()) {
+                late.changing(frame, target);
+            }
             log = logOf(frame);
             if (log != null) {
                 log.add(target);
@@ -120,9 +122,6 @@ public final class ChangeWatcher implements Frame.Observer {
         if (frame.segment.snapshots() > 0) {
             return;
         }
-        if (frame.isDead() && fields != 0) {
-            changingLate(frame, fields, null);
-        }
         ChangeLog log = logOf(frame);
         if (log != null
                 && log == frame.log()
@@ -130,6 +129,9 @@ public final class ChangeWatcher implements Frame.Observer {
             watchHolder(frame, frame.touched() | fields);
         }
         do {
+            if (frame.isDead()) {
+                late.assigning(frame, fields);
+            }
             log = logOf(frame);
             SharedHold hold =
                     frame.isInHold() ? null : log == null ? frame.resident.sharedHold() : holdOf(frame.resident);
@@ -147,46 +149,18 @@ public final class ChangeWatcher implements Frame.Observer {
         }
     }
 
-    public BiConsumer<ResidentObject, String> abandon = (_, _) -> {};
-
-    /** A dead call may not change what another thread has changed since. The body is abandoned, and the store goes there. */
-    private void changingLate(Frame dead, long assigned, @Nullable Object target) {
-        ResidentObject resident = dead.resident;
-        byte[] state = resident.state();
-        if (dead.isInHold() || dead.isUndone() || resident.isDiscarded() || state == null || isLock(target)) {
-            return;
-        }
-        long living;
-        try (var _ = loop.lock()) {
-            living = resident.sinceDeath.get()
-                    | (resident.holder() != null && resident.holder().death() == null ? resident.unreleased() : 0);
-            for (Frame other : resident.frames.unsettled()) {
-                living |= other.isDead() ? 0 : other.changesBesideDead();
-            }
-        }
-        if (living == 0) {
-            return;
-        }
-        long fields = assigned != 0 ? assigned : dead.touched();
-        if (target != null) {
-            try {
-                fields = app.compare(dead.body(), state).fieldsWith(List.of(target), 0, 0);
-            } catch (RuntimeException e) {
-                fields = Frame.ALL_FIELDS;
-            }
-        }
-        if ((fields & living) != 0) {
-            try (var _ = loop.lock()) {
-                abandon.accept(resident, "a failed call changed " + resident.ref + " after another thread had");
-            }
+    @Override
+    public void assignedLate(Frame frame, long fields) {
+        if (frame.segment.snapshots() == 0) {
+            late.assigning(frame, fields);
         }
     }
 
-    /** To give back a permit or a lock overwrites nothing. */
-    private static boolean isLock(@Nullable Object target) {
-        return target instanceof java.util.concurrent.Semaphore
-                || target instanceof java.util.concurrent.locks.AbstractOwnableSynchronizer
-                || (target != null && target.getClass().getPackageName().equals("java.util.concurrent.locks"));
+    @Override
+    public void changedLate(Frame frame, Object target) {
+        if (frame.segment.snapshots() == 0) {
+            late.changing(frame, target);
+        }
     }
 
     /** Where the frame's changes go, if anywhere. A watch that is no longer needed ends here. */

@@ -1,6 +1,5 @@
 package dev.weft.thread.save;
 
-import dev.weft.thread.jvm.WriteBarrier;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.ThreadSegment;
@@ -10,9 +9,9 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * What dead calls may have written without the monitor, from their deaths until that is undone. They cannot save, yet their
- * private locks pass on at once. So a write that a living frame may have seen that way is saved; see {@link KeptWrites}. With
- * no such lock, a reader was never sure that a write was saved. Guarded by the loop lock.
+ * What dead calls may have written without the monitor, from their deaths until that is saved. They cannot save, yet their
+ * writes stay, and their private locks pass on at once. So others save for them; see {@link KeptWrites}. Guarded by the
+ * loop lock.
  */
 public final class DeadWrites {
     /**
@@ -25,9 +24,9 @@ public final class DeadWrites {
 
         /** A hold's writes go with that hold. */
         Marks with(Frame dead) {
-            return dead.isInHold() || dead.isUndone() || dead.isInDeletedBody()
-                    ? this
-                    : new Marks(fields | dead.touched() | dead.saving(), unread | (dead.written & ~dead.read));
+            return dead.savesForItself()
+                    ? new Marks(fields | dead.leftUnsaved(), unread | (dead.written & ~dead.read))
+                    : this;
         }
     }
 
@@ -35,7 +34,7 @@ public final class DeadWrites {
         /** The dead frames that are still there. */
         final Set<Frame> frames = new HashSet<>();
 
-        /** How many have left with marks that are yet to be undone. */
+        /** How many have left with marks that are yet to be saved. */
         int pending;
 
         /** The marks of those that have left. */
@@ -44,20 +43,22 @@ public final class DeadWrites {
 
     private final Map<ResidentObject, InObject> byObject = new ConcurrentHashMap<>();
 
+    private final LateChanges late;
+
+    DeadWrites(LateChanges late) {
+        this.late = late;
+    }
+
     /** Needs no lock. */
     boolean mayBeIn(ResidentObject resident) {
         return !byObject.isEmpty() && byObject.containsKey(resident);
     }
 
     public void died(ThreadSegment segment) {
+        late.suspect(segment);
         for (Frame frame = segment.frame(); frame != null; frame = frame.outer) {
-            InObject known = in(frame.resident);
-            known.frames.add(frame);
-            if (segment.thread() != null) {
-                frame.armed = segment.thread();
-                WriteBarrier.arm(frame.armed);
-            }
-            frame.resident.hasDeadFrames = true;
+            in(frame.resident).frames.add(frame);
+            frame.died();
         }
     }
 
@@ -68,27 +69,23 @@ public final class DeadWrites {
         known.left = known.left.with(frame);
     }
 
-    /** The dead frame leaves its object. */
+    /** A frame leaves an object in which a call has failed, or may have. */
     public void left(Frame frame) {
-        InObject known = in(frame.resident);
-        known.frames.remove(frame);
-        if (frame.armed != null) {
-            WriteBarrier.disarm(frame.armed);
-        }
-        if (known.frames.isEmpty()) {
-            frame.resident.hasDeadFrames = false;
-            frame.resident.sinceDeath.set(0);
+        late.forget(frame);
+        InObject known = byObject.get(frame.resident);
+        if (known != null) {
+            known.frames.remove(frame);
         }
         forgetIfOver(frame.resident);
     }
 
-    /** One frame's marks are undone, or saved. */
+    /** One frame's marks are saved, or undone if they cannot be. */
     public void settled(ResidentObject resident) {
         in(resident).pending--;
         forgetIfOver(resident);
     }
 
-    /** The marks of all dead calls in the frame's object, if it may have seen one of those fields by way of a private lock. */
+    /** The marks of all dead calls in the frame's object, if it may have seen one of those fields. */
     Marks seenBy(Frame reader) {
         Marks marks = passedOn(reader.resident);
         return (looks(reader) & marks.fields) != 0 ? marks : Marks.NONE;

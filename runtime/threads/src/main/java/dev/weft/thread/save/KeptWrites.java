@@ -18,7 +18,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Saves the {@link DeadWrites} that a living frame may tell of. They become nobody else's changes. A field that the holder has
+ * Saves the {@link DeadWrites}, before a living frame may tell of them or else once their threads are fenced.
+ * They become nobody else's changes. A field that the holder has
  * changed is left to its hold, and one that cannot be saved is left to the undoing.
  */
 public final class KeptWrites {
@@ -68,8 +69,8 @@ public final class KeptWrites {
         }
     }
 
-    /** For an undoer: takes back these fields of fenced calls, or saves them if a living frame may have seen them. */
-    public void undoOrSave(ThreadSegment undoer, ResidentObject resident, long fields) {
+    /** For an undoer: saves these fields of fenced calls, and takes back those that cannot be saved. */
+    public void saveOrUndo(ThreadSegment undoer, ResidentObject resident, long fields) {
         ForDead save = new ForDead();
         try (var _ = local.loop.lock()) {
             save.marks = restorer.deadWrites.passedOn(resident);

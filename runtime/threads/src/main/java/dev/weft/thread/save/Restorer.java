@@ -34,7 +34,8 @@ public final class Restorer {
     /** The undone holds that had a fencing token, by which a task's call may yet name them. Under the lock. */
     private final LinkedHashSet<Hold> voided = new LinkedHashSet<>();
 
-    public final DeadWrites deadWrites = new DeadWrites();
+    public final DeadWrites deadWrites;
+    public final LateChanges lateChanges;
 
     private final LocalMember local;
     private final Application app;
@@ -51,6 +52,8 @@ public final class Restorer {
         this.app = app;
         this.residents = residents;
         this.notifier = notifier;
+        lateChanges = new LateChanges(local.loop, app, residents);
+        deadWrites = new DeadWrites(lateChanges);
     }
 
     /**
@@ -124,24 +127,6 @@ public final class Restorer {
                 && voided.add(new Hold(resident.ref, resident.token()))
                 && voided.size() > MOST_REMEMBERED) {
             voided.removeFirst();
-        }
-    }
-
-    /** A dead call that is inside the JDK, as in {@code compute}, will store with no barrier. */
-    void saveBesideDead(ThreadSegment saver, ResidentObject resident) {
-        try (var _ = local.loop.lock()) {
-            long fields = resident.sinceDeath.get()
-                    | framesIn(saver, resident).stream()
-                            .mapToLong(Frame::changesBesideDead)
-                            .reduce(0, (a, b) -> a | b);
-            if (resident.frames.unsettled().stream()
-                    .anyMatch(it -> it.isDead()
-                            && !it.isInHold()
-                            && it.update() != null
-                            && it.update().awake() == null
-                            && (it.touched() & fields) != 0)) {
-                residents.discard(resident, "a failed call was still changing " + resident.ref);
-            }
         }
     }
 
@@ -336,10 +321,10 @@ public final class Restorer {
     /** The object is loaded afresh, as after a failover. The saver has an error of its own to throw. */
     private void giveUp(ResidentObject resident, ThreadSegment saver, String detail) {
         try (var _ = local.loop.lock()) {
-            resident.discard();
-            resident.refused = saver;
+            resident.discardBy(saver);
+            // A saver that swallows its error and stays would keep the object out of service.
             local.loop.schedule(Limits.STUCK_NANOS, () -> {
-                if (!framesIn(saver, resident).isEmpty()) {
+                if (resident.occupants().contains(saver)) {
                     saver.kill(resident.whyDiscarded());
                 }
             });

@@ -197,9 +197,7 @@ public final class Saves {
 
     void save(ThreadSegment segment, ResidentObject resident, Kind kind) {
         resident.refuseAgain(segment);
-        if (resident.hasDeadFrames) {
-            restorer.saveBesideDead(segment, resident);
-        }
+        restorer.lateChanges.saving(resident);
         while (true) {
             try {
                 saveOnce(segment, resident, kind);

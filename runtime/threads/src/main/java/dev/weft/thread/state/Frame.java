@@ -5,6 +5,7 @@ import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.change.ChangeLog;
 import dev.weft.thread.change.ContainerUpdate;
+import dev.weft.thread.change.LaterChanges;
 import dev.weft.thread.jvm.WriteBarrier;
 import java.util.IdentityHashMap;
 import java.util.Objects;
@@ -56,6 +57,11 @@ public final class Frame {
         void assigning(Frame frame, long field, @Nullable Object value);
 
         void assigningUnseen(Frame frame, long fields);
+
+        /** The frame has just assigned these fields, and its caller may have its error. */
+        void assignedLate(Frame frame, long fields);
+
+        void changedLate(Frame frame, Object target);
     }
 
     /** How far the save is that a frame's thread has asked for. Another thread's snapshot may do in its place. */
@@ -174,20 +180,19 @@ public final class Frame {
     /** Its result could not be sent. */
     private boolean resultRefused;
 
+    // Failed calls
+
+    /** Its caller may have its error: its thread is dead, or its origin no longer vouches for it. */
+    volatile boolean suspected;
+
     /** A handler of its dead thread was skipped or broken off. */
-    public boolean cutShort;
+    private boolean cutShort;
 
-    public boolean enteredPlainMonitor;
+    /** The body's parts were claimed before it ran, and the barrier has seen all that it did, so {@link #changed} is exact. */
+    private boolean exact;
 
-    /** The body's parts were claimed before it ran, so the barrier tells what it changes from what it reads. */
-    public boolean exact;
-
-    public long changesBesideDead() {
-        return exact ? changed() : touched();
-    }
-
-    /** Set once it is dead. */
-    public @Nullable Thread armed;
+    /** It had nothing unsaved when its thread died, and the barrier has seen no change since. */
+    private volatile boolean diedClean;
 
     // Private locks
 
@@ -199,6 +204,9 @@ public final class Frame {
 
     private boolean usesStamps;
 
+    /** How many monitors of plain objects its code has entered, or is entering. It may be too high, never too low. */
+    private int plainMonitors;
+
     // What it counts, and where it is
 
     /**
@@ -206,8 +214,8 @@ public final class Frame {
      */
     int savesElsewhere;
 
-    /** The permits that it has borrowed. Only the application's side looks into it. */
-    private @Nullable IdentityHashMap<Semaphore, Integer> permits;
+    /** The semaphores that it may have borrowed from, and whether a handler releases to each. Only its own thread looks into it. */
+    private @Nullable IdentityHashMap<Semaphore, Boolean> permits;
 
     /** What it runs, if it is a call. {@code Meters} counts its times under that name. */
     private @Nullable MethodName method;
@@ -267,7 +275,7 @@ public final class Frame {
         method = running;
     }
 
-    public void setPermits(@Nullable IdentityHashMap<Semaphore, Integer> borrowed) {
+    public void setPermits(@Nullable IdentityHashMap<Semaphore, Boolean> borrowed) {
         permits = borrowed;
     }
 
@@ -366,6 +374,45 @@ public final class Frame {
         return written | filled | admitted;
     }
 
+    /** Whether a failed call may be running in its object. If this frame only reads, it should not count as a writer then. */
+    public boolean isBesideFailedCall() {
+        LaterChanges changes = resident == null ? null : resident.laterChanges();
+        return changes != null && changes.anyWasRunning();
+    }
+
+    /** True once the body's parts are claimed, before its code runs. False once that code may change a part unseen. */
+    public void setExact(boolean exact) {
+        this.exact = exact;
+    }
+
+    /** The fields that it may have changed: its marks, unless the barrier knows better. */
+    public long mayHaveChanged() {
+        return exact ? changed() | owed : touched();
+    }
+
+    /** Under the lock: its thread has just died, and is armed in the write barrier. */
+    public void died() {
+        diedClean = paused && !unsaved && (segment.frame != this || segment.isBlocked());
+    }
+
+    /** For a dead frame: the fields in which it may leave a change that nobody has saved. */
+    public long leftUnsaved() {
+        return (diedClean ? fresh() | owed : touched()) | saving;
+    }
+
+    /** Whether it is a call without the monitor, whose writes go neither with a hold nor with a deleted body. */
+    public boolean savesForItself() {
+        return !isInHold() && !isUndone() && !isInDeletedBody();
+    }
+
+    public void markCutShort() {
+        cutShort = true;
+    }
+
+    public boolean wasCutShort() {
+        return cutShort;
+    }
+
     /** It runs a task, which is about to store into a volatile field or a concurrent part of the state. */
     public void publish() {
         if (!published) {
@@ -422,6 +469,9 @@ public final class Frame {
     /** The frame's code changes the object, which may be a part of the state. Null stands for one that is not known. */
     public void changing(@Nullable Object target) {
         if (segment != null) {
+            if (diedClean) {
+                diedClean = false;
+            }
             segment.upcalls.observer().changing(this, target);
         }
     }
@@ -449,6 +499,20 @@ public final class Frame {
             segment.upcalls.observer().assigningUnseen(this, fields);
         }
         written |= fields;
+    }
+
+    /** Its code has just assigned these fields. Its thread may have died since the look that came before the store. */
+    public void assigned(long fields) {
+        if (suspected) {
+            segment.upcalls.observer().assignedLate(this, fields);
+        }
+    }
+
+    /** The same, after a change to the target. */
+    public void changed(Object target) {
+        if (suspected) {
+            segment.upcalls.observer().changedLate(this, target);
+        }
     }
 
     /**
@@ -508,9 +572,18 @@ public final class Frame {
         return hasReadAField || keepsPart || (touched() | aliased | glanced | read) != 0;
     }
 
-    /** A lock shows only once some frame has left it. A semaphore may serve as one. */
-    public boolean mayUsePrivateLocks() {
+    /** Whether it may have a permit or a stamp. Neither has an owner, so only its own code can give one back. */
+    public boolean mayHavePermitsOrStamps() {
         return permits != null || usesStamps;
+    }
+
+    /** Under the lock, for a frame whose thread has long been stuck. */
+    boolean mayHoldPrivateLock() {
+        return plainMonitors > 0 || usesStamps || segment.locks.held() > 0;
+    }
+
+    public void countPlainMonitors(int change) {
+        plainMonitors += change;
     }
 
     public void useStamps() {
@@ -621,8 +694,8 @@ public final class Frame {
 
     /** For the frame's own thread. */
     public void markSaved() {
-        if (resident != null && resident.hasDeadFrames) {
-            resident.sinceDeath.accumulateAndGet(changesBesideDead(), (a, b) -> a | b);
+        if (resident != null) {
+            resident.noteChanges(this);
         }
         aliased |= reached;
         written = 0;
@@ -726,7 +799,7 @@ public final class Frame {
         return method;
     }
 
-    public @Nullable IdentityHashMap<Semaphore, Integer> permits() {
+    public @Nullable IdentityHashMap<Semaphore, Boolean> permits() {
         return permits;
     }
 

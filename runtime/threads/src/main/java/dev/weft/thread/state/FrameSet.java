@@ -255,6 +255,7 @@ public final class FrameSet {
                     && !frame.isVisiting()
                     && !frame.isInHold()) {
                 frame.unwatch();
+                frame.resident.noteChanges(frame);
                 setUnsaved(frame, false);
                 suspend(segment);
             }

@@ -1,8 +1,11 @@
 package dev.weft.thread.state;
 
+import dev.weft.RefusedError;
 import dev.weft.model.Ref;
+import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.Stay;
 import dev.weft.thread.change.History;
+import dev.weft.thread.change.LaterChanges;
 import dev.weft.thread.jvm.WriteBarrier;
 import dev.weft.thread.message.Deps;
 import java.util.ArrayList;
@@ -10,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -163,35 +167,14 @@ public final class ResidentObject extends Monitor {
     /** Segments to wake when the maker, the saver or the holder is done. */
     private @Nullable List<ThreadSegment> sleepers;
 
-    public volatile boolean hasDeadFrames;
-
-    /** The marks that living threads have saved since a frame died that is still here. */
-    public final java.util.concurrent.atomic.AtomicLong sinceDeath = new java.util.concurrent.atomic.AtomicLong();
+    /** Null unless a call that has failed, or may have, is in the object. It may be read without the lock. */
+    private volatile @Nullable LaterChanges laterChanges;
 
     /** The thread whose refusal has discarded the object. It lives on, and is refused again until it has left. */
-    public volatile @Nullable ThreadSegment refused;
+    private @Nullable ThreadSegment refused;
 
-    public int deadWaiters;
-
-    public void refuseAgain(ThreadSegment segment) {
-        if (refused == segment) {
-            throw new dev.weft.RefusedError(refusal == null ? whyDiscarded() : refusal.getMessage());
-        }
-    }
-
-    /** Whether all that is left of a discarded object is stuck threads that have none of its locks. */
-    public boolean mayBeLeftBehind(long nowNanos) {
-        if (holder != null || maker != null || saver != null || deadWaiters > 0 || !pinners.isEmpty() || hasWaiters()) {
-            return false;
-        }
-        return frames.first != null
-                && frames.all().stream()
-                        .allMatch(frame -> frame.segment.death != null
-                                && nowNanos - frame.segment.death.atNanos > dev.weft.thread.base.Limits.STUCK_NANOS
-                                && frame.segment.holdingMember(ref) == 0
-                                && frame.segment.locks.held() <= 0
-                                && !frame.enteredPlainMonitor);
-    }
+    /** How many threads have died in {@code wait}, and may yet take the monitor back for their handlers. */
+    private int deadWaiters;
 
     public final FrameSet frames = new FrameSet();
 
@@ -261,6 +244,38 @@ public final class ResidentObject extends Monitor {
 
     public void discard() {
         status = Status.DISCARDED;
+    }
+
+    /** The saver's undoing has left the body in doubt. The saver has an error of its own to throw. */
+    public void discardBy(ThreadSegment saver) {
+        discard();
+        refused = saver;
+    }
+
+    public boolean wasDiscardedBy(ThreadSegment segment) {
+        return refused == segment;
+    }
+
+    /** For the segment's own thread, before a save or a call. Nothing may come of what it does in a discarded body. */
+    public void refuseAgain(ThreadSegment segment) {
+        if (refused == segment) {
+            throw new RefusedError(refusal == null ? whyDiscarded() : String.valueOf(refusal.getMessage()));
+        }
+    }
+
+    /** Whether all that is left of a discarded object is stuck threads that have none of its locks. */
+    public boolean mayBeLeftBehind(long nowNanos) {
+        boolean hasLocks = holder != null || hasWaiters() || deadWaiters > 0 || !pinners.isEmpty();
+        if (hasLocks || maker != null || saver != null || unstamped != null) {
+            return false;
+        }
+        for (Frame frame = frames.first; frame != null; frame = frame.next) {
+            Death death = frame.segment.death;
+            if (death == null || nowNanos - death.atNanos <= Limits.STUCK_NANOS || frame.mayHoldPrivateLock()) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** A save has thrown this, and its writes have been undone. */
@@ -363,6 +378,10 @@ public final class ResidentObject extends Monitor {
         to.monitors.add(this);
         holder = to;
         holdIsVoid = true;
+    }
+
+    public void countDeadWaiters(int change) {
+        deadWaiters += change;
     }
 
     // Its body
@@ -477,11 +496,34 @@ public final class ResidentObject extends Monitor {
 
     public void pop(Frame frame) {
         frame.unwatch();
-        if (hasDeadFrames && !frame.isDead()) {
-            sinceDeath.accumulateAndGet(frame.changesBesideDead(), (a, b) -> a | b);
-        }
+        noteChanges(frame);
         frames.remove(frame);
         frame.segment.setFrame(frame.outer);
+    }
+
+    /** The frame's caller may have its error from now on. Returns what to give {@link LaterChanges#since}. */
+    public long addFailure(Frame frame) {
+        LaterChanges changes = Objects.requireNonNullElseGet(laterChanges, LaterChanges::new);
+        laterChanges = changes;
+        frame.suspected = true;
+        return changes.addFailure(!frame.paused && frame.savesForItself());
+    }
+
+    public void removeFailure(Frame frame) {
+        frame.suspected = false;
+        if (Objects.requireNonNull(laterChanges).removeFailure()) {
+            laterChanges = null;
+        }
+    }
+
+    /** Comes before the frame's marks are cleared, or it drops out of {@link FrameSet#unsettled}. Needs no lock. */
+    void noteChanges(Frame frame) {
+        LaterChanges changes = laterChanges;
+        if (changes != null && !frame.isDead()) {
+            try (var _ = frame.segment.loop().lock()) {
+                changes.add(frame.mayHaveChanged());
+            }
+        }
     }
 
     /** The segment may run code in this object from now on. */
@@ -601,6 +643,10 @@ public final class ResidentObject extends Monitor {
 
     public int users() {
         return users;
+    }
+
+    public @Nullable LaterChanges laterChanges() {
+        return laterChanges;
     }
 
     public boolean isBorrowed() {

@@ -1,121 +1,134 @@
 package dev.weft.values.jdk;
 
+import dev.weft.loop.SpinLock;
 import dev.weft.values.reflect.FieldSlot;
 import dev.weft.values.reflect.WeakIdentityMap;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.AbstractQueuedSynchronizer;
-import java.util.function.IntUnaryOperator;
-import java.util.function.Predicate;
+import java.util.function.IntConsumer;
 
-/** How many of each semaphore's permits running calls have borrowed. They are saved as free. */
+/**
+ * Who has one semaphore's permits. Those that running calls have <em>borrowed</em> are saved as free. Those that calls
+ * have <em>kept</em> beyond their return are saved as taken, and their number with them.
+ */
 public final class BorrowedPermits {
+    /** What a semaphore's state has. */
+    record Saved(int free, int kept) {}
+
     private static final FieldSlot SYNC = FieldSlot.of(Semaphore.class, "sync");
 
-    /** One semaphore's borrowers, the oldest first. Used only inside the map's {@code compute}. */
-    private static final class Loans {
-        final SequencedMap<Object, Integer> counts = new LinkedHashMap<>();
-        int total;
+    /** By the semaphore's sync, which a subclass shares with the plain copy that is written for it. */
+    private static final WeakIdentityMap<BorrowedPermits> ALL = new WeakIdentityMap<>();
 
-        /** Returns how many of them the borrower had. */
-        int end(Object borrower, int most) {
-            int had = counts.getOrDefault(borrower, 0);
-            int ended = Math.min(had, most);
-            if (ended == had) {
-                counts.remove(borrower);
-            } else {
-                counts.put(borrower, had - ended);
-            }
-            total -= ended;
-            return ended;
-        }
-    }
+    private final SpinLock lock = new SpinLock();
 
-    /** By the semaphore's sync, which a subclass shares with the plain copy that is written for it. No total is 0. */
-    private static final Map<Object, Loans> LOANS = new ConcurrentHashMap<>();
+    /** Each borrower's count, which is above 0. The oldest comes first. */
+    private final SequencedMap<Object, Integer> loans = new LinkedHashMap<>();
+
+    private int borrowed;
+    private int kept;
 
     private BorrowedPermits() {}
 
-    public static void borrow(Semaphore semaphore, Object borrower, int count) {
-        LOANS.compute(SYNC.require(semaphore), (_, known) -> {
-            Loans loans = known == null ? new Loans() : known;
-            loans.counts.merge(borrower, count, Integer::sum);
-            loans.total += count;
-            return loans;
-        });
+    public static BorrowedPermits of(Semaphore semaphore) {
+        Object sync = SYNC.require(semaphore);
+        BorrowedPermits known = ALL.get(sync);
+        return known != null ? known : ALL.putIfAbsent(sync, new BorrowedPermits());
     }
 
-    /** How many permits calls have returned with, by the semaphore's sync. It is saved with the count. */
-    private static final WeakIdentityMap<Integer> KEPT = new WeakIdentityMap<>();
-
-    static int kept(Semaphore semaphore) {
-        Integer kept = KEPT.get(SYNC.require(semaphore));
-        return kept == null ? 0 : kept;
+    public void borrow(Object borrower, int count) {
+        try (var _ = lock.lock()) {
+            loans.merge(borrower, count, Integer::sum);
+            borrowed += count;
+        }
     }
 
-    static void setKept(Semaphore semaphore, int count) {
-        KEPT.put(SYNC.require(semaphore), Math.max(count, 0));
+    public void keep(int count) {
+        try (var _ = lock.lock()) {
+            addKept(count);
+        }
     }
 
-    public static void keep(Semaphore semaphore, int count) {
-        withTotal(semaphore, _ -> {
-            setKept(semaphore, kept(semaphore) + count);
-            return 0;
-        });
-    }
-
-    /** A release is for the thread's own permit; else for one that a call has returned with; else for the oldest loan. */
-    public static void release(Semaphore semaphore, int count, Predicate<Object> isOwn) {
-        LOANS.compute(SYNC.require(semaphore), (_, known) -> {
-            Loans loans = known == null ? new Loans() : known;
+    /**
+     * A release is for the thread's own permit, else for one that is kept, else for the oldest loan.
+     *
+     * @param own the borrowers that are the releasing thread
+     * @return how many it has taken off each other borrower
+     */
+    public Map<Object, Integer> release(int count, List<?> own) {
+        try (var _ = lock.lock()) {
             int left = count;
-            List<Object> borrowers = new ArrayList<>(loans.counts.keySet());
-            for (Object borrower : borrowers.reversed()) {
-                left -= isOwn.test(borrower) ? loans.end(borrower, left) : 0;
+            for (Object borrower : own) {
+                left -= end(borrower, left);
             }
-            int kept = kept(semaphore);
-            if (left > 0 && kept > 0) {
-                setKept(semaphore, kept - left);
-                left = Math.max(left - kept, 0);
+            int ofKept = Math.min(kept, left);
+            kept -= ofKept;
+            left -= ofKept;
+            Map<Object, Integer> repaid = new HashMap<>();
+            while (left > 0 && !loans.isEmpty()) {
+                Object oldest = loans.sequencedKeySet().getFirst();
+                int ended = end(oldest, left);
+                repaid.put(oldest, ended);
+                left -= ended;
             }
-            for (Object borrower : borrowers) {
-                left -= loans.end(borrower, left);
-            }
-            return loans.total == 0 ? null : loans;
-        });
+            return repaid;
+        }
     }
 
-    /** Returns how many the borrower still had, which are no longer counted. */
-    public static int settle(Semaphore semaphore, Object borrower) {
-        int[] had = {0};
-        LOANS.computeIfPresent(SYNC.require(semaphore), (_, loans) -> {
-            had[0] = loans.end(borrower, Integer.MAX_VALUE);
-            setKept(semaphore, kept(semaphore) + had[0]);
-            return loans.total == 0 ? null : loans;
-        });
-        return had[0];
+    /** The borrower keeps what it still has. Returns how many those are. */
+    public int settle(Object borrower) {
+        try (var _ = lock.lock()) {
+            int had = end(borrower, Integer.MAX_VALUE);
+            addKept(had);
+            return had;
+        }
     }
 
-    /** Frees what the borrower still has. That is one step to a saver, so the calling thread needs no frame. */
+    /** Frees what the borrower still has, and runs no override for that. */
     public static void giveBack(Semaphore semaphore, Object borrower) {
-        LOANS.computeIfPresent(SYNC.require(semaphore), (sync, loans) -> {
-            ((AbstractQueuedSynchronizer) sync).releaseShared(loans.end(borrower, Integer.MAX_VALUE));
-            return loans.total == 0 ? null : loans;
-        });
+        BorrowedPermits permits = of(semaphore);
+        int had;
+        try (var _ = permits.lock.lock()) {
+            had = permits.end(borrower, Integer.MAX_VALUE);
+        }
+        ((AbstractQueuedSynchronizer) SYNC.require(semaphore)).releaseShared(had);
     }
 
-    /** Applies the function to the number of borrowed permits, which stays as it is meanwhile. */
-    static int withTotal(Semaphore semaphore, IntUnaryOperator function) {
-        int[] result = {0};
-        LOANS.compute(SYNC.require(semaphore), (_, loans) -> {
-            result[0] = function.applyAsInt(loans == null ? 0 : loans.total);
-            return loans;
-        });
-        return result[0];
+    /** The semaphore must be of the JDK's own class. */
+    static Saved save(Semaphore semaphore) {
+        BorrowedPermits permits = of(semaphore);
+        try (var _ = permits.lock.lock()) {
+            return new Saved(semaphore.availablePermits() + permits.borrowed, permits.kept);
+        }
+    }
+
+    /** Has the semaphore's count set to what was saved, less what running calls still have. */
+    void restore(Saved saved, IntConsumer setCount) {
+        try (var _ = lock.lock()) {
+            kept = saved.kept;
+            setCount.accept(saved.free - borrowed);
+        }
+    }
+
+    private void addKept(int count) {
+        kept = Math.clamp((long) kept + count, 0, Integer.MAX_VALUE);
+    }
+
+    /** Takes at most that many off the borrower, and returns how many. */
+    private int end(Object borrower, int most) {
+        int had = loans.getOrDefault(borrower, 0);
+        int ended = Math.min(had, most);
+        if (ended == had) {
+            loans.remove(borrower);
+        } else {
+            loans.put(borrower, had - ended);
+        }
+        borrowed -= ended;
+        return ended;
     }
 }

@@ -76,22 +76,25 @@ final class JdkSynchronizers {
         return mutable(name, fresh, (v, w) -> {}, (v, in) -> {});
     }
 
+    /** The head ends with the number of kept permits, unless that is 0. Formats 1 and 2 never have it. */
     private static TypeCodec semaphores(String name) {
         return FunctionCodec.<Semaphore>object(
                 name,
                 TypeCodec.REFILLABLE,
-                headOnly((v, w) -> w.out()
-                        .bool(v.isFair())
-                        .i32(BorrowedPermits.withTotal(v, borrowed -> v.availablePermits() + borrowed))
-                        .i32(BorrowedPermits.kept(v))), // PROTOTYPE: old states lack this number
+                headOnly((v, w) -> {
+                    BorrowedPermits.Saved saved = BorrowedPermits.save(v);
+                    w.out().bool(v.isFair()).i32(saved.free());
+                    if (saved.kept() != 0) {
+                        w.out().i32(saved.kept());
+                    }
+                }),
                 (head, parts, r) -> new Semaphore(0, head.bool()),
                 (v, node) -> {
-                    int saved = node.head().i32();
-                    BorrowedPermits.setKept(v, node.head().i32());
-                    BorrowedPermits.withTotal(v, borrowed -> {
-                        Counts.STATE.setBits(Counts.SEMAPHORE.require(v), saved - borrowed);
-                        return borrowed;
-                    });
+                    int free = node.head().i32();
+                    int kept = node.head().remaining() == 0 ? 0 : node.head().i32();
+                    Object sync = Counts.SEMAPHORE.require(v);
+                    BorrowedPermits.of(v)
+                            .restore(new BorrowedPermits.Saved(free, kept), count -> Counts.STATE.setBits(sync, count));
                     // Wakes whoever can go on now.
                     v.release(0);
                 });

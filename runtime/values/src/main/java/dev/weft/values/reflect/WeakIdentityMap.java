@@ -12,10 +12,20 @@ public final class WeakIdentityMap<V> {
     private final ReferenceQueue<Object> collected = new ReferenceQueue<>();
 
     public void put(Object owner, V value) {
+        entries.put(newKey(owner), value);
+    }
+
+    /** Returns the owner's value, which is this one unless it had one. */
+    public V putIfAbsent(Object owner, V value) {
+        V known = entries.putIfAbsent(newKey(owner), value);
+        return known != null ? known : value;
+    }
+
+    private Key newKey(Object owner) {
         for (Object key = collected.poll(); key != null; key = collected.poll()) {
             entries.remove((Key) key);
         }
-        entries.put(new Key(owner, collected), value);
+        return new Key(owner, collected);
     }
 
     public @Nullable V get(Object owner) {

@@ -7,7 +7,6 @@ import dev.weft.Weft;
 import dev.weft.tests.differential.Differs;
 import dev.weft.tests.differential.Run;
 import dev.weft.tests.harness.Box;
-import dev.weft.tests.harness.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -161,7 +160,6 @@ public final class Rollbacks {
         return errorOf(run.fresh(Counter.class, 0), true);
     }
 
-    @KnownBug("refusal-as-failure")
     @Differs("RefusedError: ")
     public static Object aRefusedBlockBesideACacheFailsNoThread(Run run) {
         return errorOf(run.fresh(Counter.class, 0), false);

@@ -1,0 +1,151 @@
+package dev.weft.thread.save;
+
+import dev.weft.loop.Loop;
+import dev.weft.thread.api.Application;
+import dev.weft.thread.change.ContainerUpdate;
+import dev.weft.thread.jvm.WriteBarrier;
+import dev.weft.thread.resident.ResidentObjects;
+import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.ResidentObject;
+import dev.weft.thread.state.ThreadSegment;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.AbstractOwnableSynchronizer;
+import java.util.concurrent.locks.Lock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a failed call from overwriting a write that followed from its error. Such a call runs on until it is out of
+ * library code and of its handlers, and an error at one of its stores would cut those short. So if it changes a field that
+ * another thread has changed since, the object is discarded. The store then goes into a body that is never saved again.
+ *
+ * <p>Invariant: from when a caller may have its error until the frame has left, the frame's thread is armed in the
+ * {@link WriteBarrier}, and its object notes what living frames change. Guarded by the loop lock.
+ */
+public final class LateChanges {
+    /** The thread that was armed for a frame, and the number of its failure in its object. */
+    private record Failure(@Nullable Thread armed, long number) {}
+
+    private final Loop loop;
+    private final Application app;
+    private final ResidentObjects residents;
+    private final Map<Frame, Failure> failures = new HashMap<>();
+
+    LateChanges(Loop loop, Application app, ResidentObjects residents) {
+        this.loop = loop;
+        this.app = app;
+        this.residents = residents;
+    }
+
+    /** The thread's caller may have its error from now on. If this is called again, the first call counts. */
+    public void suspect(ThreadSegment segment) {
+        Thread thread = segment.thread();
+        for (Frame frame = segment.frame(); frame != null; frame = frame.outer) {
+            if (!failures.containsKey(frame)) {
+                failures.put(frame, new Failure(thread, frame.resident.addFailure(frame)));
+                if (thread != null) {
+                    WriteBarrier.arm(thread);
+                }
+            }
+        }
+    }
+
+    /** The thread has not failed after all. */
+    public void acquit(ThreadSegment segment) {
+        for (Frame frame = segment.frame(); frame != null && !frame.isDead(); frame = frame.outer) {
+            forget(frame);
+        }
+    }
+
+    /** Does nothing unless the frame is suspected. */
+    void forget(Frame frame) {
+        Failure failure = failures.remove(frame);
+        if (failure != null) {
+            frame.resident.removeFailure(frame);
+            if (failure.armed != null) {
+                WriteBarrier.disarm(failure.armed);
+            }
+        }
+    }
+
+    /** Comes before a dead frame assigns these fields, and after any suspected one has. A living one is held back before. */
+    void assigning(Frame frame, long fields) {
+        if ((fields & changedSince(frame)) != 0) {
+            failOver(frame.resident);
+        }
+    }
+
+    /** The same for a change to the target, or to an object that is not known. */
+    void changing(Frame frame, @Nullable Object target) {
+        long changed = isLock(target) ? 0 : changedSince(frame);
+        if (changed != 0 && (changed & fieldsWith(frame, target)) != 0) {
+            failOver(frame.resident);
+        }
+    }
+
+    /** Comes before a save. A dead call that is in an update, such as a sort, may store and block again with no barrier. */
+    void saving(ResidentObject resident) {
+        if (resident.laterChanges() == null) {
+            return;
+        }
+        try (var _ = loop.lock()) {
+            for (Frame frame : resident.frames.unsettled()) {
+                ContainerUpdate update = frame.update();
+                if (update != null && update.awake() == null) {
+                    assigning(frame, frame.touched());
+                }
+            }
+        }
+    }
+
+    /** What living threads may have changed since the call failed. A hold is undone, so its stores overwrite nothing. */
+    private long changedSince(Frame dead) {
+        ResidentObject resident = dead.resident;
+        try (var _ = loop.lock()) {
+            Failure failure = failures.get(dead);
+            if (failure == null || !dead.savesForItself() || resident.isDiscarded()) {
+                return 0;
+            }
+            long fields = Objects.requireNonNull(resident.laterChanges()).since(failure.number);
+            List<Frame> others = resident.frames.unsettled();
+            ThreadSegment holder = resident.holder();
+            for (Frame frame = holder == null ? null : holder.frame(); frame != null; frame = frame.outer) {
+                others.add(frame);
+            }
+            for (Frame other : others) {
+                fields |= other.resident == resident && other.segment != dead.segment && !other.isDead()
+                        ? other.mayHaveChanged()
+                        : 0;
+            }
+            return fields;
+        }
+    }
+
+    private long fieldsWith(Frame dead, @Nullable Object target) {
+        byte[] state = dead.resident.state();
+        if (target == null || state == null) {
+            return dead.touched();
+        }
+        try {
+            return app.compare(dead.body(), state).fieldsWith(List.of(target), 0, 0);
+        } catch (RuntimeException e) {
+            return Frame.ALL_FIELDS; // a dead thread cannot stop the others, and one has changed what it was walking
+        }
+    }
+
+    /** To give back a permit or a lock overwrites nothing. */
+    private static boolean isLock(@Nullable Object target) {
+        return target instanceof Semaphore
+                || target instanceof AbstractOwnableSynchronizer
+                || (target != null && target.getClass().getPackageName().equals(Lock.class.getPackageName()));
+    }
+
+    private void failOver(ResidentObject resident) {
+        try (var _ = loop.lock()) {
+            residents.failOver(resident, "a failed call changed it after another thread had");
+        }
+    }
+}

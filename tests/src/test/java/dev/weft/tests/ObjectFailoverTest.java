@@ -1,0 +1,467 @@
+package dev.weft.tests;
+
+import static dev.weft.tests.harness.Promises.EVENTUALLY;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.weft.LogicalThread;
+import dev.weft.RefusedError;
+import dev.weft.Retry;
+import dev.weft.Shared;
+import dev.weft.Weft;
+import dev.weft.tests.FailedCallsWritesTest.Stop;
+import dev.weft.tests.harness.Box;
+import dev.weft.tests.harness.OnCluster;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.AbstractQueuedSynchronizer;
+import org.junit.jupiter.api.Test;
+
+/** When a failed or refused call makes its one object fail over, and when it fails nobody else. */
+@OnCluster(nodes = 1)
+class ObjectFailoverTest {
+    private static <T> T fresh(Class<T> type) {
+        return Weft.get(type, UUID.randomUUID().toString());
+    }
+
+    private static void until(Callable<Boolean> condition) throws Exception {
+        while (!condition.call()) {
+            Thread.sleep(10);
+        }
+    }
+
+    private static long failed(List<LogicalThread<?>> threads) {
+        return threads.stream()
+                .filter(thread -> catchThrowable(() -> thread.join(EVENTUALLY)) != null)
+                .count();
+    }
+
+    /** Library code, in which nothing can stop a thread, and after which it does not poll. */
+    record Library(String name) {
+        private static final Set<String> ENDED = ConcurrentHashMap.newKeySet();
+        private static final Map<String, Door> DOORS = new ConcurrentHashMap<>();
+
+        @SuppressWarnings("serial")
+        private static final class Door extends AbstractQueuedSynchronizer {
+            @Override
+            protected int tryAcquireShared(int unused) {
+                return getState() - 1;
+            }
+
+            @Override
+            protected boolean tryReleaseShared(int unused) {
+                setState(1);
+                return true;
+            }
+        }
+
+        Library() {
+            this(UUID.randomUUID().toString());
+        }
+
+        String fetch() {
+            DOORS.computeIfAbsent(name, _ -> new Door()).acquireShared(1);
+            return "stale";
+        }
+
+        /** Returns once the work is stuck in {@link #fetch}, and its caller has the error. */
+        void failInside(Box.Code<?> work) throws Exception {
+            String key = name;
+            Victim victim = Victim.start(() -> {
+                try {
+                    return work.run();
+                } finally {
+                    ENDED.add(key);
+                }
+            });
+            Box node = Box.fresh();
+            until(() -> node.call(() -> DOORS.containsKey(key) && DOORS.get(key).hasQueuedThreads()));
+            victim.kill();
+            victim.awaitFailure();
+        }
+
+        void open() throws Exception {
+            String key = name;
+            Box.fresh().call(() -> DOORS.get(key).releaseShared(1));
+        }
+
+        /** Returns once the work has left its object. */
+        void letOut() throws Exception {
+            open();
+            String key = name;
+            Box node = Box.fresh();
+            until(() -> node.call(() -> ENDED.contains(key)));
+        }
+    }
+
+    /** Kestrel's Facility and Quote in one. */
+    @Shared
+    static class Hub {
+        private final long[] recent = new long[16];
+        private final Map<Integer, Integer> prices = new HashMap<>();
+        private int visits;
+
+        long visit(Box onward) throws InterruptedException {
+            synchronized (this) {
+                recent[visits++ % 16] = visits;
+            }
+            return onward.awaitCount(1);
+        }
+
+        synchronized int ask() throws InterruptedException {
+            visits++;
+            prices.putIfAbsent(0, -1);
+            try {
+                while (prices.get(0) < 0) {
+                    wait();
+                }
+                return 0;
+            } finally {
+                prices.remove(1);
+            }
+        }
+
+        synchronized int hold(Stop stop) throws Exception {
+            recent[visits++ % 16] = -1;
+            prices.put(1, 1);
+            return stop.stayAway();
+        }
+
+        synchronized int visits() {
+            return visits;
+        }
+
+        synchronized void answer() {
+            prices.put(0, 1);
+            notifyAll();
+        }
+    }
+
+    @Test
+    void oneDeadHolderFailsNoneOf1000WaitersAnd2000ParkedFrames() throws Exception {
+        Hub hub = fresh(Hub.class);
+        Box onward = Box.fresh();
+        List<LogicalThread<?>> threads = new ArrayList<>();
+        for (int i = 0; i < 3000; i++) {
+            threads.add(i < 1000 ? Weft.start(hub::ask) : Weft.start(() -> hub.visit(onward)));
+        }
+        Victim waiter = Victim.start(hub::ask);
+        Victim parked = Victim.start(() -> hub.visit(onward));
+        until(() -> hub.visits() == 3002);
+        Stop stop = new Stop();
+        Victim holder = stop.start(() -> hub.hold(stop));
+        // A lost node also ends these two kinds of thread. The waiter cannot get the monitor, so its handler is
+        // skipped.
+        for (Victim victim : List.of(waiter, parked, holder)) {
+            victim.kill();
+            victim.awaitFailure();
+            Thread.sleep(victim.equals(waiter) ? 400 : 0);
+        }
+        assertThat(hub.visits()).isEqualTo(3002);
+        hub.answer();
+        onward.add(1);
+        assertThat(failed(threads)).isZero();
+    }
+
+    enum Late {
+        FIELD,
+        BY_REFLECTION,
+        MAP,
+        VIEW,
+        REPLACE,
+        COMPUTE,
+        ARRAY,
+        PART
+    }
+
+    static final class Tag {
+        String text = "none";
+
+        synchronized String fetch(Library library) {
+            return library.fetch();
+        }
+
+        synchronized String text() {
+            return text;
+        }
+    }
+
+    @Shared
+    static class Lane {
+        private String rate = "none";
+        private Map<String, String> rates = new ConcurrentHashMap<>();
+        private final Map<String, String> plain = new HashMap<>(Map.of("rate", "none"));
+        private final int[] lengths = {0};
+        private final Tag tag = new Tag();
+        private final List<String> todo = new ArrayList<>(List.of("job"));
+        private final List<String> done = new ArrayList<>();
+        private final AtomicInteger active = new AtomicInteger();
+        private final Semaphore permits = new Semaphore(10);
+
+        int refresh(Late way, Library library) throws ReflectiveOperationException {
+            switch (way) {
+                case FIELD -> rate = library.fetch();
+                case BY_REFLECTION -> Lane.class.getDeclaredField("rate").set(this, library.fetch());
+                case MAP -> rates.put("rate", library.fetch());
+                case VIEW -> plain.entrySet().iterator().next().setValue(library.fetch());
+                case REPLACE -> rates = new ConcurrentHashMap<>(Map.of("rate", library.fetch()));
+                case COMPUTE -> plain.compute("rate", (_, _) -> library.fetch());
+                case ARRAY -> lengths[0] = library.fetch().length();
+                case PART -> tag.text = library.fetch();
+            }
+            return 0;
+        }
+
+        /** Its save takes the whole object along. */
+        int writeBeside(Stop stop) throws InterruptedException {
+            active.incrementAndGet();
+            stop.stay();
+            return 0;
+        }
+
+        int move(Library library) {
+            synchronized (todo) {
+                String job = todo.removeFirst();
+                library.fetch();
+                done.add(job);
+            }
+            return 0;
+        }
+
+        long count(Box gate) throws InterruptedException {
+            active.incrementAndGet();
+            try {
+                gate.add(1);
+                return gate.awaitCount(1_000);
+            } finally {
+                active.decrementAndGet();
+            }
+        }
+
+        long limit(Box gate) throws InterruptedException {
+            permits.acquire();
+            try {
+                return gate.awaitCount(1);
+            } finally {
+                permits.release();
+            }
+        }
+
+        int active() {
+            return active.get();
+        }
+
+        int free() {
+            return permits.availablePermits() - permits.getQueueLength();
+        }
+
+        synchronized int set() {
+            rate = "manual";
+            rates.put("rate", rate);
+            plain.put("rate", rate);
+            lengths[0] = rate.length();
+            tag.text = rate;
+            return 0;
+        }
+
+        String show() {
+            return rate + " " + rates.get("rate") + " " + plain.get("rate") + " " + lengths[0] + " " + tag.text;
+        }
+
+        List<Integer> jobs() {
+            return List.of(letters(todo), letters(done));
+        }
+
+        private static int letters(List<String> jobs) {
+            int letters = 0;
+            for (String job : jobs) {
+                letters += job.length();
+            }
+            return letters;
+        }
+    }
+
+    /** core5/07, recheck7/03 */
+    @Test
+    void noKindOfLateStoreOverwritesAWriteThatFollowedTheError() throws Exception {
+        Map<Late, String> found = new TreeMap<>();
+        for (Late way : Late.values()) {
+            Lane lane = fresh(Lane.class);
+            Library library = new Library();
+            library.failInside(() -> lane.refresh(way, library));
+            lane.set();
+            Stop busy = new Stop();
+            Victim other = busy.start(() -> lane.writeBeside(busy));
+            library.letOut();
+            busy.open();
+            found.put(way, failed(List.of(other.thread())) + " failed, " + lane.show());
+        }
+        assertThat(found)
+                .allSatisfy((way, state) ->
+                        assertThat(state).as("%s", way).isEqualTo("1 failed, manual manual manual 6 manual"));
+    }
+
+    /** recheck7/01 */
+    @Test
+    void aLateStoreStaysIfOthersHaveOnlyReadItsFieldAndChangedOthers() throws Exception {
+        Lane lane = fresh(Lane.class);
+        Library library = new Library();
+        library.failInside(() -> lane.move(library));
+        assertThat(lane.jobs()).containsExactly(0, 0);
+        lane.set();
+        library.letOut();
+        assertThat(lane.jobs()).containsExactly(0, 3);
+    }
+
+    @Test
+    void aWriteBeforeTheFailureDoesNotCountThoughAnEarlierFailedCallIsStillThere() throws Exception {
+        Lane lane = fresh(Lane.class);
+        Library earlier = new Library();
+        earlier.failInside(() -> lane.move(earlier));
+        lane.set();
+        Library library = new Library();
+        library.failInside(() -> lane.refresh(Late.FIELD, library));
+        library.letOut();
+        earlier.letOut();
+        assertThat(lane.show()).startsWith("stale manual");
+    }
+
+    @Test
+    void aFailedCallsFinallyCountsDownAndFailsNobody() throws Exception {
+        Lane lane = fresh(Lane.class);
+        Box gate = Box.fresh();
+        List<LogicalThread<?>> threads = new ArrayList<>();
+        for (int i = 0; i < 200; i++) {
+            threads.add(Weft.start(() -> lane.count(gate)));
+        }
+        gate.awaitCount(200);
+        Victim victim = Victim.start(() -> lane.count(gate));
+        gate.awaitCount(201);
+        victim.kill();
+        victim.awaitFailure();
+        until(() -> lane.active() == 200 || !threads.getFirst().isAlive());
+        gate.add(1_000);
+        assertThat(failed(threads)).isZero();
+        assertThat(lane.active()).isZero();
+    }
+
+    @Test
+    void aFailedBorrowerFailsNoneOf200InTheQueue() throws Exception {
+        Lane lane = fresh(Lane.class);
+        Box gate = Box.fresh();
+        Victim victim = Victim.start(() -> lane.limit(gate));
+        until(() -> lane.free() == 9);
+        List<LogicalThread<?>> threads = new ArrayList<>();
+        for (int i = 0; i < 200; i++) {
+            threads.add(Weft.start(() -> lane.limit(gate)));
+        }
+        until(() -> lane.free() == -191);
+        victim.kill();
+        victim.awaitFailure();
+        gate.add(1);
+        assertThat(failed(threads)).isZero();
+        assertThat(lane.free()).isEqualTo(10);
+    }
+
+    /** Its cache makes every undoing a failover. */
+    @Shared
+    static class Counter {
+        private final transient Map<String, Integer> cache = new ConcurrentHashMap<>();
+        private final List<Object> items = new ArrayList<>();
+        private final Tag tag = new Tag();
+
+        synchronized void spoil() {
+            cache.put("spoiled", 1);
+            items.add(new ThreadLocal<>());
+        }
+
+        private void swallow() {
+            try {
+                spoil();
+            } catch (RefusedError _) {
+                // The call goes on in the old body.
+            }
+        }
+
+        void swallowAndWrite() {
+            swallow();
+            items.add("after");
+        }
+
+        long swallowAndTell(Box told) {
+            swallow();
+            return told.add(1);
+        }
+
+        String swallowAndLock() {
+            swallow();
+            return show();
+        }
+
+        String fetch(Guard guard, Library library) {
+            if (guard == Guard.METHOD) {
+                return tag.fetch(library);
+            }
+            synchronized (tag) {
+                if (guard == Guard.BLOCK) {
+                    return library.fetch();
+                }
+            }
+            return tag.text() + library.fetch();
+        }
+
+        synchronized String show() {
+            return items + " " + cache;
+        }
+    }
+
+    enum Guard {
+        LEFT,
+        BLOCK,
+        METHOD
+    }
+
+    /** refusal-as-failure */
+    @Test
+    void aSwallowedRefusalComesAgainAndAcknowledgesNothing() {
+        Counter counter = fresh(Counter.class);
+        Box told = Box.fresh();
+        assertThatThrownBy(counter::swallowAndWrite).isInstanceOf(RefusedError.class);
+        assertThatThrownBy(() -> counter.swallowAndTell(told)).isInstanceOf(RefusedError.class);
+        assertThatThrownBy(counter::swallowAndLock).isInstanceOf(RefusedError.class);
+        assertThat(counter.show()).isEqualTo("[] {}");
+        assertThat(told.count()).isZero();
+    }
+
+    /** core5/05 */
+    @Test
+    void aStuckThreadKeepsItsObjectOnlyWhileItHasALockThere() throws Exception {
+        Map<Guard, Library> libraries = new TreeMap<>();
+        Map<Guard, LogicalThread<String>> callers = new TreeMap<>();
+        for (Guard guard : List.of(Guard.BLOCK, Guard.METHOD, Guard.LEFT)) {
+            Counter counter = fresh(Counter.class);
+            Library library = new Library();
+            libraries.put(guard, library);
+            library.failInside(() -> counter.fetch(guard, library));
+            assertThatThrownBy(counter::spoil).isInstanceOf(RefusedError.class);
+            callers.put(guard, Weft.start(Retry.DEFAULT, counter::show));
+        }
+        assertThat(callers.get(Guard.LEFT).join(EVENTUALLY)).isEqualTo("[] {}");
+        assertThat(callers.get(Guard.BLOCK).isAlive()).isTrue();
+        assertThat(callers.get(Guard.METHOD).isAlive()).isTrue();
+        for (Guard guard : Guard.values()) {
+            libraries.get(guard).open();
+            assertThat(callers.get(guard).join(EVENTUALLY)).isEqualTo("[] {}");
+        }
+    }
+}

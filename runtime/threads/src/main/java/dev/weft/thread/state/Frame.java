@@ -577,9 +577,9 @@ public final class Frame {
         return permits != null || usesStamps;
     }
 
-    /** Under the lock, for a frame whose thread has long been stuck. */
+    /** Under the lock, for a frame whose thread has long been stuck. Permits and stamps do not count: a failover frees them. */
     boolean mayHoldPrivateLock() {
-        return plainMonitors > 0 || usesStamps || segment.locks.held() > 0;
+        return plainMonitors > 0 || segment.locks.held() > 0;
     }
 
     public void countPlainMonitors(int change) {

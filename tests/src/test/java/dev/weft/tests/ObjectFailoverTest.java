@@ -1,5 +1,6 @@
 package dev.weft.tests;
 
+import static dev.weft.tests.harness.Promises.retrying;
 import static dev.weft.tests.harness.Promises.EVENTUALLY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -84,10 +85,15 @@ class ObjectFailoverTest {
                     ENDED.add(key);
                 }
             });
-            Box node = Box.fresh();
-            until(() -> node.call(() -> DOORS.containsKey(key) && DOORS.get(key).hasQueuedThreads()));
+            awaitCall();
             victim.kill();
             victim.awaitFailure();
+        }
+
+        void awaitCall() throws Exception {
+            String key = name;
+            Box node = Box.fresh();
+            until(() -> node.call(() -> DOORS.containsKey(key) && DOORS.get(key).hasQueuedThreads()));
         }
 
         void open() throws Exception {
@@ -238,6 +244,17 @@ class ObjectFailoverTest {
             return 0;
         }
 
+        /** The JDK stores the first job, and calls back for the second with no barrier between. */
+        int renameJobs(Library first, Library second) {
+            todo.add("another");
+            todo.replaceAll(job -> (job.equals("another") ? second : first).fetch());
+            return 0;
+        }
+
+        synchronized String rename(String job) {
+            return todo.set(0, job);
+        }
+
         long count(Box gate) throws InterruptedException {
             active.incrementAndGet();
             try {
@@ -309,6 +326,20 @@ class ObjectFailoverTest {
         assertThat(found)
                 .allSatisfy((way, state) ->
                         assertThat(state).as("%s", way).isEqualTo("1 failed, manual manual manual 6 manual"));
+    }
+
+    @Test
+    void norDoesABulkUpdateThatGetsStuckAgain() throws Exception {
+        Lane lane = fresh(Lane.class);
+        Library first = new Library();
+        Library second = new Library();
+        first.failInside(() -> lane.renameJobs(first, second));
+        retrying(() -> lane.rename("manual"));
+        first.open();
+        second.awaitCall();
+        String found = lane.rename("last");
+        second.open();
+        assertThat(found).isEqualTo("manual");
     }
 
     /** recheck7/01 */

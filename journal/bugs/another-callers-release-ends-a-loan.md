@@ -8,4 +8,4 @@ Models' tests found both.
 - **Tests.** `DeadHoldersTest.aPermitFromAnEarlierCallEndsNoLoanThatItsBorrowerWillRepay` and `aPermitThatAnotherThreadHasReleasedUnderTheMonitorIsNotGivenBackAgain`, seen failing. `BesideAHolderTest.aPermitThatACallHasOnlyBorrowedIsSavedAsFree` covers the undoing.
 - **Cost.** An uncontended lock at each acquire.
 - **Wrong guess.** Ending the loan when the holder's frame ends is too early: its save may still be refused. And at first a holder ended loans with a conditional `finally` too, and then still those whose `finally` calls a helper, which lost a permit that 0.3.0 kept (`recheck3/04`, by a model's test; `DeadHoldersTest.aHoldersReleaseEndsNoLoanThatAHandlerMayRepay`).
-- **Left.** Where the borrower's `finally` has a condition or calls a helper, nothing shows whose permit another caller gives back. It is taken for the borrower's, so a crash can still leave one permit too few: `DeadHoldersTest.norOneThatItsBorrowersHelperWillRepay`. A holder's release is taken the other way, so if it was for such a borrower, a crash leaves one too many.
+- **What that left.** With a condition or a helper in the `finally`, a crash could still leave a permit too few or too many. The [one rule for permits](../permits.md) has replaced the guess: a release goes to a kept permit first. See `DeadHoldersTest.norOneThatItsBorrowersHelperWillRepay`.

@@ -8,7 +8,5 @@ A model's test found it.
 - **Test.** `FailedLockUsersTest.aFailedCallersPermitsComeBackOnceAndOnlyAfterItsTasks`, seen failing.
 - **Cost.** A permit that no task has comes back only when the tasks end. If one never runs, or went to a scheduler, whose tasks may repeat, that permit stays taken until the object is loaded again. One process would keep it too, unless a handler was skipped.
 - **Not taken.** A debt that later releases pay keeps the count, but lets others in while the tasks still have their permits. Never giving back strands the permit of a call that only waited for an unrelated task.
-- **Left.** A permit that is handed on with no task, as by a queue to a running worker, still comes back twice: `alsoIfItHasHandedThemOnWithNoTask`. Nothing shows that hand-over.
-- **Also left.** A call that fails in the save after its return leaves 3 permits of 2, as a model's test shows: `alsoIfItFailsInTheSaveAfterItsReturn`. At the return its loan becomes an ordinary write. That is undone, and the task still releases. No fix was written. Keeping the loan open until the heirs end would save as free a permit that a call has returned with. Opening it again at the failure loses a permit if another thread's save has taken the write along meanwhile. The test is marked racy, since nothing shows it that the call has returned.
-
-The open part's test is marked racy, since it would pass by luck if the dead call gave its permits back over half a second late.
+- **What that left.** A permit that was handed on with no task came back twice, and so did one whose call failed in the save after its return.
+- **Replaced.** Under the [one rule for permits](../permits.md) a failed call gives nothing back, and the heirs are gone. `alsoIfItHasHandedThemOnWithNoTask` and `alsoIfItFailsInTheSaveAfterItsReturn` pass. A permit that a running call hands on is still freed by a failover, which is a limit.

@@ -17,4 +17,4 @@ If the constructor throws, the object is deleted, as in one process there would 
 **What cannot hold.** A constructor may release another object, tell the outside so, and then lose its node. That write is acknowledged, and must stay. The
 constructor cannot go on, so it either runs again or never ends. With no write to the new object to keep, it runs again: an object whose final fields were never
 set would be a wrong answer for good. Running the constructor on a thread of its own would help only against the caller's failure, and would end re-entry.
-`MakingTest.norOnceItHasWrittenToAnotherObject` shows the repeat, and is expected to fail.
+`MakingTest.aConstructorWhoseThreadFailsRunsAgainAndRepeatsItsCalls` pins the repeat, which is now a limit; see [failed calls](../failed-calls.md#what-stays-a-limit).

@@ -10,3 +10,5 @@ Find `core5/04`, by a model's test.
 - **Test.** `FailedLockUsersTest.alsoIfItMadeItsTasksBeforeItTookThePermits`, seen failing. It also guards the names of the JDK's fields that lead to the task of a thread or a `FutureTask`.
 - **Cost.** A few reflective reads at such a start, only by a call with a loan or by its heir. A failed call's permit now waits for the end of such a task, as it does for any other.
 - **Left.** A task that is given straight to `newThread` of a JDK's `ThreadFactory` is not wrapped, so its permit still comes back twice: `alsoIfAFactoryOfTheJdksMadeTheirThreads`. No fix was tried, since wrapping it would also change which hold it belongs to.
+
+The [one rule for permits](../permits.md) has since replaced this fix. A failed call now gives back only what its own handlers release.

@@ -8,4 +8,4 @@ A model's test found it.
 - **Test.** `FailedLockUsersTest.aSkippedFinallyStillGivesBackItsStamp`, seen failing.
 - **Cost.** None.
 - **Wrong guess.** The test first looked at the lock as soon as the caller had its error. That comes before the frames have unwound.
-- **Left.** A skipped `finally` that unlocks through a helper, or after another call, still strands the lock: `alsoIfAHelperWouldHaveDoneThat`. A stamp has no owner and may have been handed on, so freeing it for a dead thread could make two holders. That was not tried.
+- **What that left.** A skipped `finally` that unlocks through a helper still stranded the lock. A stamp has no owner, so freeing it in place could make two holders. The object now [fails over](../failed-calls.md): `alsoIfAHelperWouldHaveDoneThat`.

@@ -11,3 +11,5 @@ Find `recheck7/04`, by a model's test. No release had it.
 **A wrong first version** counted any jump, even one to a `try` that both branches share. A model's test (`last/02`) then lost a permit in a crash; its script holds now.
 
 **Test.** `FailedLockUsersTest.alsoIfAnotherBranchOfItsMethodReleasesInAFinally`.
+
+The [one rule for permits](../permits.md) has since replaced this fix. A failed call now gives back only what its own handlers release.

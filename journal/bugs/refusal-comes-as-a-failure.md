@@ -9,5 +9,5 @@ A model's test saw it with Scala 3 and a `ValueSet`.
 - **Test.** `Rollbacks.aRefusedBlockBesideACacheNamesTheField` and `soDoesOneOnAPrivateLock`, seen failing. They also check the next call.
 - **Cost.** One reference for each object in the heap.
 - **Not reproduced.** The report was that the call *after* the refusal fails. With Scala 3.3.6 on three nodes it was the refused call itself, six times in six, and the next two were right.
-- **Open, as `refusal-as-failure`.** The error is still no `RefusedError`: `aRefusedBlockBesideACacheFailsNoThread`. A thread that lived on could catch the
-  refusal inside the old body, read the undone writes from its caches, and write where nothing is saved. So it must fail, unless caches are reset in place, which was not tried.
+- **What that left.** The error was still no `RefusedError`, since a thread that lived on could catch the refusal and write where nothing is saved. It now lives on, and
+  [is refused again](../failed-calls.md) at each save or call in the old body: `aRefusedBlockBesideACacheFailsNoThread`, `ObjectFailoverTest.aSwallowedRefusalComesAgainAndAcknowledgesNothing`.

@@ -8,6 +8,6 @@ A model's test confirmed this suspicion from [the fix for subclasses of locks](l
 - **Fix.** An override's calls on its own semaphore are not counted. Calls on `super` are, if the semaphore's class overrides none of these methods.
 - **Test.** `FailedLockUsersTest.aPermitOfASubclassIsSavedAsFreeOnce`, seen failing.
 - **Cost.** A look-up of the class at each call on `super`.
-- **Open, as `super-permits`.** In a class with an override, another method's call on `super` is still not counted: `alsoIfItIsTakenOnSuperBesideAnOverride`.
+- **What that left.** In a class with an override, another method's call on `super` was not counted. Permits are now counted only where the JDK's own method runs: `alsoIfItIsTakenOnSuperBesideAnOverride`.
   The override may call that method, as the test's `Wrapping` does, and it would then count twice. Counting only where the JDK's method runs would lose what
   the caller's `finally` says about the permit. It needs a bracket round every counted call, which was not written.

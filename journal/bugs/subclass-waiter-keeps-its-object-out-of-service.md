@@ -8,4 +8,4 @@ Find `core5/05`, by a model's test.
 - **A catch.** If `onAdvance` ends a phaser, `arriveAndAwaitAdvance` gives the last party another result than `arrive` and `awaitAdvance` would. So on a subclass the last party makes the JDK's own call, and the others arrive by an exchange of the phaser's state.
 - **Tests.** `UninterruptibleWaitsTest.norDoesOneOnASubclass` and `norDoesOneOnASubclassOfALock`, seen failing. `aPhaserThatEndsGivesItsPartiesTheJdksResults` guards the results.
 - **Cost.** Such a subclass now pays what the JDK's class does. The fix depends on the layout of a `Phaser`'s state.
-- **Left.** A wait on a subclass that has such a method (`norDoesOneInAnOverride`), a wait by a call on `super`, and `AbstractQueuedSynchronizer.acquire`. No fix was tried for these. The last would run the application's `tryAcquire` while the runtime takes the thread to be waiting.
+- **What that left.** A wait on a subclass that has such a method, a wait by a call on `super`, and `AbstractQueuedSynchronizer.acquire`. No wait need end now: a stuck thread with no lock is [left behind](../failed-calls.md) in the old body. See `norDoesOneInAnOverride` and `ObjectFailoverTest.aStuckThreadKeepsItsObjectOnlyWhileItHasALockThere`.

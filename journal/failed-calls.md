@@ -1,0 +1,55 @@
+# What a failed call leaves
+
+## The problem
+
+A failed call without the monitor runs on after its caller has the error, until it is out of library code and of its handlers. Up to 0.4.0 its writes were
+undone at the fence, unless a living thread might have seen or saved them. So a late store could overwrite an acknowledged write, with one ordinary crash (`core5/07`). A skipped
+handler could strand a stamp or a lazy val (`core4/04`, `stuck-lazy-val`). Patches had stopped helping: one fix in three caused a new bug.
+
+## The choice
+
+A failed call ends as after an error in Java: its handlers run, and its writes stay. Where it cannot end so, its one object fails over, which every program must survive anyway.
+Holds are still undone in place. [Undoing](../docs/internals/undoing.md#failed-calls) has the mechanism.
+
+## The options
+
+| option | built | result |
+| --- | --- | --- |
+| Throw the error at the late store | yes | [It lost data with no other writer](bugs/failed-calls-late-store.md), by cutting a call short between two stores. |
+| Every undoing is a failover | yes | One dead holder failed all 1,000 waiters and 2,000 parked frames of an object shaped like Kestrel's. Nine nearby tests broke. It fixed none of `core4/01`, `core4/04`, `super-permits`, `core5/05` and `walker-fails`. |
+| Refuse a write that builds on the holder's | yes | It refused one correct program of the differential suite, with no fault. |
+| The error waits for the fence | no | [It misses the 5 s](bugs/lone-head.md). |
+| The next access waits for the fence | no | Dead frames would close hot objects throughout a failover, and deadlock on private locks. |
+| Fail over only when in doubt | chosen | None of those 3,000 fails. Four kinds of late store each lost a write before; none of nine does now. |
+
+The price is that other threads in the object fail when a handler meets a busy field, as in `finally { active.decrementAndGet(); }` on a hot counter. The barrier sees that
+the counter changes, but not that the change commutes.
+
+## What the first draft got wrong
+
+- It looked only before an assignment, and before the wait at the barrier. A writer can come between that look and the store. A store into a claimed part had no second look either.
+- It kept one set of changed fields for each object, from its first dead frame on. While one thread was stuck there, old writes counted against every later failure. Failures are now numbered.
+- It missed the changes of a call that a crowded object had set aside.
+- It claimed the parts of every object that had a dead frame, which turns the barrier on for good, and it saved for dead frames that had nothing to save. After a node's loss that would
+  have been every hot object of Kestrel's. Neither happens now for a frame that was parked with nothing unsaved. The cost was reasoned, not timed.
+- A thread that had ever entered a plain monitor kept a discarded object out of service, while one inside a plain `synchronized` method did not. Frames now count both.
+- A wrong guess of mine: that a stuck thread's stamp should keep the object too. The test of `core5/05` has just such a thread, and a stamp has no owner who could be told apart.
+
+## What stays a limit
+
+**A constructor whose thread fails (`threads/11`).** Its node can die just before or just after its call takes effect elsewhere. The new object has no record in either run, so it is constructed again in both.
+A record written before the call doesn't tell the two runs apart either. It only swaps the repeat for an object that can never be used.
+
+Once another object has called back and written to the new one, that write is acknowledged. I looked for something better than keeping the half-made object:
+
+| way | why not |
+| --- | --- |
+| Construct it again | It loses that write, or repeats it. |
+| Let the constructor go on | Its call has no reply to go on with, and its node may be gone. |
+| Refuse the callback | It refuses every `registry.add(this)` that numbers its member, with no fault. |
+| Refuse later uses | The acknowledged write could never be read. |
+
+Plain Java leaves the same object when a constructor gives `this` away and then fails.
+
+**Transient fields in a full heap.** With more transient data than heap, the node must drop some or end. Nothing shows whether a field is a cache or a count, and such data need not be
+serialisable, so it cannot go to disk. Keeping only the objects with small or zero fields has no bound either, since their number has none.

@@ -13,4 +13,4 @@ Find `connect3/13`. A model's test found it.
 **Cost.** The initialiser runs again after such a failure, as it does in Scala after an exception.
 
 **What that left** (`stuck-lazy-val`). The mark in the heap is reset by Scala's own `finally`, and stayed if a dead thread's handlers were skipped. The object now [fails over](../failed-calls.md), and a caller that was already waiting gets an error.
-`DeadHoldersTest.aLazyValCanBeReadAfterItsFirstCallersHandlersWereSkipped` shows it on a stand-in, and passes if the initialiser's own `finally` is quick. No fix was tried.
+`DeadHoldersTest.aLazyValCanBeReadAfterItsFirstCallersHandlersWereSkipped` tests that on a stand-in.

@@ -19,6 +19,6 @@ Its script holds now. My port of it passed without the fix too, since it depends
 **Why the rest stays.** Transient data is in no save, so it cannot both stay and leave the heap. A node that kept all of it would end, and the failover would lose more of it than this does.
 
 **Tests.** `Saving.keepsABodyWhosePartTestsItsTransientFieldForNull`, `keepsABodyWhosePartWasMadeWithATransientValue`, and `PlainLoadTest.idleObjectsWhosePartsHaveCachesLeaveTheHeapBeforeItIsFull`.
-Each failed with its part of the fix taken out. `aPartsTransientFieldOutlastsAFullHeap` is expected to fail. The four scripts hold.
+Each failed with its part of the fix taken out. What is left is [a limit](../failed-calls.md#what-stays-a-limit). The four scripts hold.
 
 **Cost.** Such objects take up to two thirds of the heap, and crowd out other idle ones. That was not timed.

@@ -1,5 +1,6 @@
 package dev.weft.cli;
 
+import dev.weft.cli.admin.MigrateCommand;
 import dev.weft.bench.BenchCommand;
 import dev.weft.bench.BenchSumCommand;
 import dev.weft.check.CheckCommand;
@@ -73,6 +74,7 @@ public final class Main {
             ConsoleCommand.class,
             DrainCommand.class,
             CheckAppCommand.class,
+            MigrateCommand.class,
             BackupCommand.class,
             RestoreCommand.class,
             AcceptDataLossCommand.class,

@@ -35,6 +35,7 @@ final class AppCheck {
         if (!refusals.isEmpty()) {
             throw new UserError("nothing was changed, because " + String.join("\n", refusals));
         }
+        MigrationWatch.requireFinished(config);
         try (Tool tool = Tool.join(config, "check-app")) {
             return Tool.retrying(() -> new AppCheck().checkAll(tool, next, running));
         }

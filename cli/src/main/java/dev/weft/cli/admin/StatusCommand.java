@@ -1,5 +1,6 @@
 package dev.weft.cli.admin;
 
+import dev.weft.survey.MigrationStatus;
 import dev.weft.cli.common.Console;
 import dev.weft.cli.common.DirOption;
 import dev.weft.cli.common.Names;
@@ -38,19 +39,19 @@ public final class StatusCommand implements Callable<Integer> {
             int shardsServed,
             int shardsFullyCopied,
             List<Row> members,
-            List<String> evictions) {}
+            List<String> evictions, MigrationStatus migration) {}
 
     private record Row(
             String name, String role, String machine, String address, long pid, String state, int serves, int copies) {}
 
     @Override
-    public Integer call() {
+    public Integer call() throws InterruptedException {
         Report report;
-        try (Admin admin = Admin.connect(dir.config())) {
-            report = report(
-                    waitSeconds > 0
+        try (Admin admin = Admin.connect(dir.config()); MigrationWatch migration = new MigrationWatch(dir.config())) {
+            ClusterStatus status = waitSeconds > 0
                             ? admin.awaitReady(Duration.ofSeconds(waitSeconds))
-                            : admin.status(Tool.ANSWER_LIMIT));
+                            : admin.status(Tool.ANSWER_LIMIT);
+            report = report(status, migration.look(status));
         }
         if (json) {
             Console.printJson(report);
@@ -60,7 +61,7 @@ public final class StatusCommand implements Callable<Integer> {
         return report.ready() ? 0 : 1;
     }
 
-    private static Report report(ClusterStatus status) {
+    private static Report report(ClusterStatus status, MigrationStatus migration) {
         List<Row> rows = Stream.concat(
                         status.controllers().stream().map(controller -> row(controller, status.leader())),
                         status.members().stream()
@@ -71,8 +72,8 @@ public final class StatusCommand implements Callable<Integer> {
                                         .thenComparing(Row::name)))
                 .toList();
         return new Report(
-                status.ready(),
-                status.whyNotReady(),
+                status.ready() && migration.refusal() == null,
+                Stream.concat(status.whyNotReady().stream(), Stream.ofNullable(migration.refusal())).toList(),
                 status.unfitNodes(),
                 status.epoch(),
                 status.shards(),
@@ -82,7 +83,7 @@ public final class StatusCommand implements Callable<Integer> {
                 status.evictions().stream()
                         .map(gone ->
                                 gone.title() + " was evicted in epoch " + gone.epoch() + " because " + gone.reason())
-                        .toList());
+                        .toList(), migration);
     }
 
     private static Row row(ClusterStatus.ControllerInfo controller, int leader) {
@@ -136,6 +137,7 @@ public final class StatusCommand implements Callable<Integer> {
         if (report.ready() && !report.unfitNodes().isEmpty()) {
             System.out.println("It does without these " + String.join("; ", report.unfitNodes()) + ".");
         }
+        MigrationWatch.lines(report.migration(), MigrationWatch.FEW).forEach(System.out::println);
         System.out.println(report.ready() ? "Ready." : "Not ready: " + String.join("; ", report.whyNotReady()));
     }
 }

@@ -1,5 +1,6 @@
 package dev.weft.cli.setup;
 
+import dev.weft.cli.admin.MigrationWatch;
 import dev.weft.cli.admin.RollCommand;
 import dev.weft.cli.admin.RollTurn;
 import dev.weft.cli.common.AppOption;
@@ -69,6 +70,7 @@ public final class ClusterCommand {
             throws InterruptedException {
         ClusterSpec spec = ClusterSpec.of(nodes, app.jars).withMachines(machines);
         Console.say("starting " + Console.count(nodes, "node") + " and the controllers");
+        boolean isResumed = LocalCluster.exists(dir.path);
         LocalCluster cluster = LocalCluster.up(dir.path, spec, Lifetime.DETACHED, Console::say);
         if (cluster.whyNotReady().filter(Restoration.UNDER_WAY::equals).isPresent()) {
             cluster.startConsole();
@@ -78,6 +80,9 @@ public final class ClusterCommand {
         System.out.println("The cluster in " + cluster.dir() + " is ready, with " + Console.count(nodes, "node") + ".");
         System.out.println("Its console is at " + Web.of(cluster.startConsole()).url() + " and takes the token in "
                 + cluster.dir().resolve("http.token") + ".");
+        if (isResumed) {
+            MigrationWatch.report(cluster.config());
+        }
     }
 
     @Command(name = "status", description = "Lists the processes, and says whether the cluster is ready.")

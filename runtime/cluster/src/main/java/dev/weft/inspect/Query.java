@@ -41,6 +41,7 @@ public sealed interface Query extends Writable {
             case 7 -> new Methods();
             case 8 -> new Recent(in.count(), CallTime.Rank.parse(in.string()));
             case 9 -> new Hottest(in.string(), in.count());
+            case 10 -> new Migration(in.bool());
             default -> throw new IllegalArgumentException("unknown query " + tag);
         };
     }
@@ -136,6 +137,14 @@ public sealed interface Query extends Writable {
         @Override
         public void write(Out out) {
             out.u8(8).varint(minutes).string(by.toString());
+        }
+    }
+
+    /** One {@link MigrationProgress} row. With {@code acceptsApp}, the node first takes its application for the right one. */
+    record Migration(boolean acceptsApp) implements Query {
+        @Override
+        public void write(Out out) {
+            out.u8(10).bool(acceptsApp);
         }
     }
 

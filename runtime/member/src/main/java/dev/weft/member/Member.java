@@ -1,5 +1,6 @@
 package dev.weft.member;
 
+import java.util.List;
 import dev.weft.context.Contexts;
 import dev.weft.loop.CarrierLoop;
 import dev.weft.membership.Membership;
@@ -69,8 +70,9 @@ public final class Member implements AutoCloseable {
         Profile profile = new Profile(
                 options.name(), options.machine(), store != null, address, app.digest(), LinuxProcesses.self());
         Path dataDir = options.dataDir();
+        List<String> storedNames = dataDir != null && app.loader() instanceof AppLoader own ? own.storedNames() : List.of();
         KnownClasses known = dataDir != null && app.loader() instanceof AppLoader loader
-                ? KnownClasses.open(dataDir, loader, loader.storedNames())
+                ? KnownClasses.open(dataDir, loader, storedNames)
                 : KnownClasses.NONE;
         Layers layers = Layers.of(
                 loop, network, store, options.config().controllers(), profile, new LinuxProcesses(), new Random());
@@ -81,6 +83,9 @@ public final class Member implements AutoCloseable {
             space.install();
             return space.application();
         });
+        if (store != null) {
+            threads.migrateWith(Objects.requireNonNull(space).upgrader(app.digest(), storedNames));
+        }
         layers.desk().consult(threads.witness());
         membership.listen(new ClassLists(membership, layers.links(), known));
         membership.listen(new Membership.Listener() {

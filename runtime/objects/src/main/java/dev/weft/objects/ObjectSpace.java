@@ -1,5 +1,8 @@
 package dev.weft.objects;
 
+import java.util.Set;
+import java.util.List;
+import dev.weft.thread.api.StateUpgrader;
 import dev.weft.context.Contexts;
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.spi.Backend;
@@ -26,6 +29,9 @@ public final class ObjectSpace implements AutoCloseable {
     final @Nullable Contexts contexts;
 
     private final Backend backend;
+    private final ClassLoader loader;
+    private final Catalog catalog;
+    private final Values values;
 
     /** Calls nothing on {@code threads}, which may still be under construction. */
     public ObjectSpace(ClassLoader loader, Threads threads, String nodeName) {
@@ -41,8 +47,9 @@ public final class ObjectSpace implements AutoCloseable {
             @Nullable ContextCarrier carrier) {
         this.contexts = carrier == null ? null : new Contexts(carrier, threads, nodeName);
         this.knownClasses = knownClasses;
-        Catalog catalog = new Catalog(loader, id -> new ThreadHandle<>(this, id, null));
-        Values values = new ValueCodec(loader, catalog);
+        this.loader = loader;
+        this.catalog = new Catalog(loader, id -> new ThreadHandle<>(this, id, null));
+        this.values = new ValueCodec(loader, catalog);
         this.threads = threads;
         this.messages = new Messages(values);
         this.calls = new Dispatch(threads, messages);
@@ -54,6 +61,11 @@ public final class ObjectSpace implements AutoCloseable {
     /** What the thread runtime calls. */
     public Application application() {
         return bodies;
+    }
+
+    /** For a node whose application has that digest, and shared classes with those stored names. */
+    public StateUpgrader upgrader(String digest, List<String> storedNames) {
+        return new StateUpgrades(loader, catalog, values, digest, Set.copyOf(storedNames));
     }
 
     /** Makes this the process's backend, for the public API and for woven code. */

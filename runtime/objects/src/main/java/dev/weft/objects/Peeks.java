@@ -65,6 +65,7 @@ final class Peeks {
             SILENCE.get().anyButForOrder |= KeyUse.current() != KeyUse.ORDER && KeyUse.current() != KeyUse.PROBE;
             throw new CutOff();
         }
+        StateUpgrades.calling(operation);
     }
 
     /** See {@code Application.peek}. */

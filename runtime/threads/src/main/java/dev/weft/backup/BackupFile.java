@@ -33,8 +33,8 @@ import java.util.zip.CheckedOutputStream;
  * </pre>
  */
 public final class BackupFile implements AutoCloseable {
-    /** Version 1 has the same grammar, and only states of the first value format. */
-    private static final int VERSION = 2;
+    /** Earlier versions have the same grammar. Each has states of value formats up to its own number. */
+    private static final int VERSION = 3;
 
     private static final byte[] MAGIC = "WEFTBACK".getBytes(StandardCharsets.US_ASCII);
     private static final int BUFFER_BYTES = 1 << 20;

@@ -1,5 +1,6 @@
 package dev.weft.thread;
 
+import dev.weft.thread.api.StateUpgrader;
 import dev.weft.ThreadFailedError;
 import dev.weft.inspect.Witness;
 import dev.weft.link.Links;
@@ -54,6 +55,7 @@ public final class ThreadRuntime implements Threads {
     private final CurrentIncarnation current;
     private final OtherThreads others;
     private final TimerClock timerClock = new TimerClock();
+    private StateUpgrader upgrader = StateUpgrader.NONE;
 
     /**
      * Call under the loop lock, before the member joins.
@@ -84,7 +86,7 @@ public final class ThreadRuntime implements Threads {
             @Override
             public void joined() {
                 LocalMember local = new LocalMember(loop, links, membership, shards, monitorNames);
-                current.begin(new Wiring(local, app, timerClock, segments::newThread));
+                current.begin(new Wiring(local, app, upgrader, timerClock, segments::newThread));
             }
 
             @Override
@@ -105,6 +107,11 @@ public final class ThreadRuntime implements Threads {
         if (shards != null) {
             shards.listen(new ShardEvents());
         }
+    }
+
+    /** Has this node migrate the states of earlier releases. Call under the loop lock, before it joins. */
+    public void migrateWith(StateUpgrader states) {
+        upgrader = states;
     }
 
     private void receive(long from, In message) {

@@ -1,5 +1,8 @@
 package dev.weft.thread;
 
+import dev.weft.thread.migration.OlderStates;
+import dev.weft.thread.api.StateUpgrader;
+import dev.weft.thread.migration.Migration;
 import dev.weft.inspect.Query;
 import dev.weft.inspect.Witness;
 import dev.weft.link.Links;
@@ -101,6 +104,7 @@ final class Wiring implements Upcalls {
     final Loans loans;
     private final FencingTokens tokens;
     private final VersionSweep sweep;
+    private final Migration migration;
     final Origin origin;
     final Interrupts interrupts;
 
@@ -131,6 +135,7 @@ final class Wiring implements Upcalls {
     Wiring(
             LocalMember local,
             Application app,
+            StateUpgrader upgrader,
             TimerClock clock,
             BiFunction<ThreadSegment, Runnable, Thread> javaThreads) {
         Loop loop = local.loop;
@@ -161,6 +166,9 @@ final class Wiring implements Upcalls {
         monitors = new Monitors(local, residents, causality, saves, unlocked, tokens, meters, this::isStuckIn);
 
         origin = new Origin(local, segments, residents, meters);
+        OlderStates older = new OlderStates(local, saveTracker, residents, writer, upgrader.format());
+        migration = new Migration(local, upgrader, older, origin);
+        writer.watchOlderStates(upgrader.format(), migration::beforeOlderWrite);
         joins = new Joins(local, segments);
 
         pauses = new PauseDetector(loop.nanoTime());
@@ -179,7 +187,7 @@ final class Wiring implements Upcalls {
                 new ShardOperations(local, app, residents, exports, writer, tokens, this::wakeUpAdded);
         Frames frames = new Frames(app, residents, loans, unlocked, rollbacks, meters);
         Deletions deletions = new Deletions(app, monitors, saves);
-        BodyMaker bodies = new BodyMaker(local, app, saves, frames);
+        BodyMaker bodies = new BodyMaker(local, app, saves, frames, migration);
         bodyWaits = new BodyWaits(local, app, segments);
         Entries entries = new Entries(app, causality, monitors, unlocked, bodies, bodyWaits);
         Invocations invocations = new Invocations(app, entries, frames, monitors, saves, segments, restorer, bodies);
@@ -192,7 +200,7 @@ final class Wiring implements Upcalls {
         Calls calls = new Calls(local, app, owners, heads, transfers, frames, operations, incoming);
         TaskCalls taskCalls = new TaskCalls(calls);
         TaskFrames taskFrames = new TaskFrames(residents, loans, unlocked, entries, frames);
-        queries = new ThreadQueries(loop, segments, meters, interrupts);
+        queries = new ThreadQueries(loop, segments, meters, interrupts, migration);
         SynchronizedBlocks blocks = new SynchronizedBlocks(loop, calls, monitors, unlocked);
 
         wakeUps = new WakeUps(local, app, origin, joins, calls, clock);
@@ -241,6 +249,7 @@ final class Wiring implements Upcalls {
         saveTracker.advanced(shard);
         tokens.serving(shard);
         wakeUps.serving(shard);
+        migration.serving(shard);
         sweep.include(shard);
         local.wakeStalled();
     }

@@ -1,5 +1,6 @@
 package dev.weft.values;
 
+import dev.weft.RefusedError;
 import dev.weft.model.Replaced;
 import dev.weft.model.StateDiff;
 import dev.weft.values.constant.NamedConstants;
@@ -28,6 +29,7 @@ public final class ValueCodec implements Values {
     private final GraphCodec graphs;
     private final StateSaver saver;
     private final BodyFields bodyFields;
+    private final RefusedStates refused;
 
     public ValueCodec(ClassLoader loader, References references) {
         AppClasses classes = new AppClasses(loader);
@@ -37,6 +39,7 @@ public final class ValueCodec implements Values {
         flat = new FlatCodec(codecs, constants);
         graphs = new GraphCodec(codecs, constants);
         saver = new StateSaver(graphs, scratch, tables);
+        refused = new RefusedStates(graphs);
         bodyFields = new BodyFields(codecs, graphs, references, tables, references::bit);
     }
 
@@ -77,7 +80,11 @@ public final class ValueCodec implements Values {
         ObjectTable table = flat.writeState(out, body);
         if (table == null) {
             scratch.giveBack(out);
-            return saver.save(body);
+            try {
+                return saver.save(body);
+            } catch (RefusedError e) {
+                return refused.unchangedState(body, e);
+            }
         }
         byte[] state = scratch.finish(out);
         tables.putTable(body, state, table);
@@ -90,6 +97,7 @@ public final class ValueCodec implements Values {
         ObjectTable table = flat.readState(in, body);
         GraphCodec.Loaded loaded = table != null ? new GraphCodec.Loaded(table, false) : graphs.readState(in, body);
         tables.putTable(body, state, loaded.table());
+        refused.loaded(body, state);
         return loaded.hasAddedFields();
     }
 

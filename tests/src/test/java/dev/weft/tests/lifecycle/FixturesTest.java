@@ -57,7 +57,11 @@ class FixturesTest {
         return LocalCluster.up(dir, ClusterSpec.of(nodes, List.of(TestCluster.APP)), Lifetime.OWNED, _ -> {});
     }
 
+    /** No value is read before the migration has saved it anew. */
     private void checkEveryValue(boolean hasTimers) throws InterruptedException {
+        assertThat(Command.weft("migrate", "--dir", dir).awaitSuccess())
+                .contains("Migrated")
+                .doesNotContain("has left");
         if (hasTimers) {
             run(Hourglass.Check.class);
         }

@@ -1,5 +1,6 @@
 package dev.weft.thread.call;
 
+import dev.weft.thread.migration.Migration;
 import dev.weft.RefusedError;
 import dev.weft.thread.api.Application;
 import dev.weft.thread.base.LocalMember;
@@ -32,12 +33,14 @@ public final class BodyMaker {
     private final Application app;
     private final Saves saves;
     private final Frames frames;
+    private final Migration migration;
 
-    public BodyMaker(LocalMember local, Application app, Saves saves, Frames frames) {
+    public BodyMaker(LocalMember local, Application app, Saves saves, Frames frames, Migration migration) {
         this.local = local;
         this.app = app;
         this.saves = saves;
         this.frames = frames;
+        this.migration = migration;
     }
 
     void make(ThreadSegment segment, ResidentObject resident) {
@@ -135,9 +138,11 @@ public final class BodyMaker {
             isBusy = resident.making() == Making.LOADING || (resident.saver() != null && resident.saver() != segment);
             state = (resident.body() == null || isBusy) && resident.exists() ? resident.state() : null;
         }
-        return state == null
-                ? null
-                : app.peek(resident.ref, state, request, isBusy || segment.stack.depth() > DEEP_CALLS);
+        if (state == null) {
+            return null;
+        }
+        migration.requireOpenable(resident, state);
+        return app.peek(resident.ref, state, request, isBusy || segment.stack.depth() > DEEP_CALLS);
     }
 
     private Object load(ThreadSegment segment, ResidentObject resident) {
@@ -147,6 +152,7 @@ public final class BodyMaker {
         try {
             java.util.List<Runnable> later = new java.util.ArrayList<>();
             byte[] state = Objects.requireNonNull(resident.state());
+            migration.requireOpenable(resident, state);
             Object body = !wasLoading
                     ? app.load(resident.ref, state, resident::setBody)
                     : ScopedValue.where(dev.weft.values.codec.Unchecked.LATER, later)

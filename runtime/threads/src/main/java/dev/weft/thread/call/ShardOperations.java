@@ -1,5 +1,6 @@
 package dev.weft.thread.call;
 
+import dev.weft.thread.resident.StoredKeys;
 import dev.weft.membership.Restoration;
 import dev.weft.model.Ref;
 import dev.weft.model.SavedState;
@@ -76,10 +77,10 @@ public final class ShardOperations {
         }
     }
 
-    /** The mark that an earlier restore has left is no object, nor are the wake-ups of deleted ones. */
+    /** The shard's marks are no objects, nor are the wake-ups of deleted ones. */
     private boolean isEmpty(int shard) {
         Shards shards = local.shards();
-        int marks = shards.read(shard, FencingTokens.MARK) == null ? 0 : 1;
+        long marks = StoredKeys.MARKS.stream().filter(mark -> shards.read(shard, mark) != null).count();
         int wakeUps = shards.read(shard, WakeUpKey.FLAG) == null
                 ? 0
                 : shards.refs(shard, WakeUpKey.FLAG.bytes()).size();

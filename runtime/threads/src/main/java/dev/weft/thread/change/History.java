@@ -87,6 +87,11 @@ public record History(byte[] state, Version[] versions, int versionBytes, Deps r
         return versions.length > 0;
     }
 
+    /** For when the stored value has been replaced by an equivalent one, which no patch of this would fit. */
+    public History withoutStoredForm() {
+        return new History(state, versions, versionBytes, recorded, 0);
+    }
+
     public byte[] encode() {
         byte[] stored = Arrays.copyOf(state, state.length + versionBytes + Integer.BYTES);
         int at = state.length;

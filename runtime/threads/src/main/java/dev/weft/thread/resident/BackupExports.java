@@ -127,7 +127,7 @@ public final class BackupExports {
             List<Ref> refs = new ArrayList<>(shards.refs(shard, Reply.EMPTY));
             refs.removeIf(cut.replaced::containsKey);
             refs.addAll(cut.replaced.keySet());
-            refs.remove(FencingTokens.MARK);
+            refs.removeAll(StoredKeys.MARKS);
             cut.unread = refs.iterator();
         }
         Out page = new Out();

@@ -1,5 +1,6 @@
 package dev.weft.thread.resident;
 
+import java.util.function.ObjIntConsumer;
 import dev.weft.model.Ref;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.causality.Causality;
@@ -13,6 +14,8 @@ public final class ShardWriter {
     private final BackupExports exports;
     private final Causality causality;
     private final IntConsumer onVersions;
+    private int stateFormat;
+    private ObjIntConsumer<Ref> beforeOlderState = (_, _) -> {};
 
     /** @param onVersions is told of each shard that may have got a value with versions */
     public ShardWriter(LocalMember local, BackupExports exports, Causality causality, IntConsumer onVersions) {
@@ -22,12 +25,25 @@ public final class ShardWriter {
         this.onVersions = onVersions;
     }
 
+    /** The watcher is given the object and its shard, before a state of a format below that one is written. */
+    public void watchOlderStates(int format, ObjIntConsumer<Ref> watcher) {
+        stateFormat = format;
+        beforeOlderState = watcher;
+    }
+
+    private void noteFormat(int shard, Ref ref, byte @Nullable [] value) {
+        if (value != null && value.length > 0 && (value[0] & 0xFF) < stateFormat && StoredKeys.isObject(ref)) {
+            beforeOlderState.accept(ref, shard);
+        }
+    }
+
     /** Of a shard that is served here. */
     public boolean takesWrites(int shard) {
         return !local.shards().congested(shard) && !exports.holdsWrites();
     }
 
     public long write(int shard, Ref ref, byte @Nullable [] value) {
+        noteFormat(shard, ref, value);
         if (value != null && History.hasVersions(value)) {
             onVersions.accept(shard);
         }
@@ -39,6 +55,7 @@ public final class ShardWriter {
 
     /** Writes a history that has no versions in place of one whose versions are decided. */
     void settle(int shard, Ref ref, History history) {
+        noteFormat(shard, ref, history.state());
         // Nobody depends on this record: if it is lost, the versions are decided again in the same way.
         exports.beforeWrite(shard, ref);
         var _ = local.shards().write(shard, ref, history.encode());

@@ -1,5 +1,6 @@
 package dev.weft.thread.tools;
 
+import dev.weft.thread.migration.Migration;
 import dev.weft.inspect.Births;
 import dev.weft.inspect.CallTime;
 import dev.weft.inspect.HotObject;
@@ -36,7 +37,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers tools' questions from a member's threads and monitors. It changes nothing, but for {@link Query.Interrupt}.
+ * Answers tools' questions from a member's threads and monitors. It changes nothing, but for {@link Query.Interrupt}
+ * and {@link Query.Migration}.
  *
  * <p>A scan gives the loop back after each few hundred threads. So each row is true of one instant, and two rows need
  * not be of the same one.
@@ -46,12 +48,14 @@ public final class ThreadQueries {
     private final ThreadSegments segments;
     private final Meters meters;
     private final Interrupts interrupts;
+    private final Migration migration;
 
-    public ThreadQueries(Loop loop, ThreadSegments segments, Meters meters, Interrupts interrupts) {
+    public ThreadQueries(Loop loop, ThreadSegments segments, Meters meters, Interrupts interrupts, Migration migration) {
         this.loop = loop;
         this.segments = segments;
         this.meters = meters;
         this.interrupts = interrupts;
+        this.migration = migration;
     }
 
     public void answer(Query query, Answer answer) {
@@ -65,6 +69,12 @@ public final class ThreadQueries {
             case Query.Measure _ -> answerWith(meters.read(), answer);
             case Query.Methods _ -> answerWithAll(meters.methodTotals(), answer);
             case Query.Recent(int minutes, CallTime.Rank by) -> answerWithAll(meters.recentCalls(minutes, by), answer);
+            case Query.Migration(boolean acceptsApp) -> {
+                if (acceptsApp) {
+                    migration.acceptApplication();
+                }
+                answerWith(migration.progress(), answer);
+            }
             case Query.Interrupt(ThreadId thread) -> {
                 var _ = interrupts.send(thread).thenRun(() -> answerWith(thread, answer));
             }

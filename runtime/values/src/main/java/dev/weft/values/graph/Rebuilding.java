@@ -54,7 +54,11 @@ final class Rebuilding {
                 due.put(node, new Due(node, steps, new BitSet()));
             }
         }
-        return due == null ? null : new Rebuilding(graph, due);
+        // No part can reach the body then, so nothing that is saved can depend on the body's transient fields.
+        if (due != null && !graph.isEntangled()) {
+            due.keySet().removeIf(node -> IdleBody.is(node.value()) && node.codec().addedFields().isEmpty());
+        }
+        return due == null || due.isEmpty() ? null : new Rebuilding(graph, due);
     }
 
     /** The objects that have steps. */

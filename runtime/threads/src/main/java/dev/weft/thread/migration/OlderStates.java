@@ -1,0 +1,97 @@
+package dev.weft.thread.migration;
+
+import dev.weft.model.Ref;
+import dev.weft.thread.base.LocalMember;
+import dev.weft.thread.causality.SaveTracker;
+import dev.weft.thread.change.History;
+import dev.weft.thread.resident.ResidentObjects;
+import dev.weft.thread.resident.ShardWriter;
+import dev.weft.thread.resident.StoredKeys;
+import dev.weft.thread.state.ResidentObject;
+import dev.weft.wire.Bytes;
+import dev.weft.wire.In;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds, reads and replaces the older states in the shards that this node serves. It works on the store alone, and takes no
+ * monitor. Guarded by the loop lock.
+ */
+public final class OlderStates {
+    private final LocalMember local;
+    private final SaveTracker saveTracker;
+    private final ResidentObjects residents;
+    private final ShardWriter writer;
+    private final int format;
+
+    public OlderStates(
+            LocalMember local, SaveTracker saveTracker, ResidentObjects residents, ShardWriter writer, int format) {
+        this.local = local;
+        this.saveTracker = saveTracker;
+        this.residents = residents;
+        this.writer = writer;
+        this.format = format;
+    }
+
+    FormatMark mark(int shard) {
+        return FormatMark.read(local.shards().read(shard, StoredKeys.FORMAT_MARK), format);
+    }
+
+    void setMark(int shard, FormatMark mark) {
+        writer.write(shard, StoredKeys.FORMAT_MARK, mark.stored(format));
+        local.shards().hurry(shard);
+    }
+
+    boolean isSaved(int shard, long stamp) {
+        return !saveTracker.unsaved.keeps(shard, stamp);
+    }
+
+    boolean mayWrite(int shard) {
+        return local.serves(shard)
+                && local.membership.leased()
+                && writer.takesWrites(shard)
+                && !local.view().restoration().isUnderWay();
+    }
+
+    /** Those in one of that many shares of the shard. */
+    List<Ref> find(int shard, int part, int parts) {
+        return local.shards().refs(shard, Bytes.NONE, part, parts).stream()
+                .filter(ref -> has(shard, ref))
+                .toList();
+    }
+
+    boolean has(int shard, Ref ref) {
+        In stored = local.shards().view(shard, ref);
+        return stored != null && stored.u8() < format && StoredKeys.isObject(ref);
+    }
+
+    /** Null if the object has none, or while it may yet be undone because a record that it depends on is lost. */
+    byte @Nullable [] read(int shard, Ref ref) {
+        if (!has(shard, ref)) {
+            return null;
+        }
+        History history = History.decode(Objects.requireNonNull(local.shards().view(shard, ref)), saveTracker.unsaved);
+        return saveTracker.askUnlessDecided(history.recorded())
+                ? history.without(saveTracker.lost).state()
+                : null;
+    }
+
+    /**
+     * Returns false, and writes nothing, if the object has been written or deleted since that state was read. Both states hold
+     * the same values, so a body in the heap goes on from the older. Its next write must then be whole, as those of an object on
+     * loan always are.
+     */
+    boolean replace(int shard, Ref ref, byte[] older, byte[] upgraded) {
+        if (!mayWrite(shard) || !Arrays.equals(read(shard, ref), older)) {
+            return false;
+        }
+        ResidentObject resident = residents.get(shard, ref);
+        if (resident != null && resident.history() != null) {
+            resident.setHistory(resident.history().withoutStoredForm());
+        }
+        writer.write(shard, ref, History.of(upgraded).encode());
+        return true;
+    }
+}

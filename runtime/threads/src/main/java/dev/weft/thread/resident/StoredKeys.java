@@ -1,0 +1,20 @@
+package dev.weft.thread.resident;
+
+import dev.weft.model.Ref;
+import dev.weft.timers.WakeUpKey;
+import java.util.List;
+
+/** Tells the runtime's own keys in a shard from those of objects. No Java class can have their names. */
+public final class StoredKeys {
+    /** Says how far the shard's states have been migrated. */
+    public static final Ref FORMAT_MARK = Ref.of("weft.format-mark", "");
+
+    /** The keys that speak of the shard itself, and so are in no backup. */
+    public static final List<Ref> MARKS = List.of(FencingTokens.MARK, FORMAT_MARK);
+
+    private StoredKeys() {}
+
+    public static boolean isObject(Ref key) {
+        return !WakeUpKey.isOne(key) && !MARKS.contains(key);
+    }
+}

@@ -97,18 +97,31 @@ final class StateUpgrades implements StateUpgrader {
         throw attempt.refusedCall;
     }
 
+    /** With the wrong version of the application, dropping fields would delete them in every object before anybody noticed. */
     private byte[] resave(Ref ref, byte[] state, boolean mayDropFields) {
+        if (mayDropFields) {
+            return save(values, load(values, ref, state));
+        }
+        Object[] copy = new Object[1];
+        try {
+            EvolvedCodec.keepingFields(() -> copy[0] = load(keeping(), ref, state));
+        } catch (RefusedError e) {
+            var _ = load(values, ref, state); // throws too, unless a dropped field is all that is wrong
+            throw new RefusedError(e.getMessage() + " If that is meant, run `weft migrate --accept-app`.");
+        }
+        return save(keeping(), copy[0]);
+    }
+
+    private Object load(Values codec, Ref ref, byte[] state) {
         Identity identity = new Identity(catalog.typeOf(ref), ref);
         Object copy = identity.type.blank(identity);
         identity.bind(copy);
         identity.markScratch();
-        Values codec = mayDropFields ? values : keeping();
-        Runnable load = () -> IdleBody.during(copy, () -> catalog.loading(copy, () -> codec.load(copy, state)));
-        if (mayDropFields) {
-            load.run();
-        } else {
-            EvolvedCodec.keepingFields(load);
-        }
+        IdleBody.during(copy, () -> catalog.loading(copy, () -> codec.load(copy, state)));
+        return copy;
+    }
+
+    private byte[] save(Values codec, Object copy) {
         return catalog.filling(copy, () -> codec.save(copy));
     }
 

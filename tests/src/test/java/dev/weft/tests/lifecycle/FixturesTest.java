@@ -27,7 +27,8 @@ class FixturesTest {
         "cluster-shard-map-2,false",
         "cluster-0.2.0,true",
         "cluster-0.3.0,true",
-        "cluster-0.4.0,true"
+        "cluster-0.4.0,true",
+"cluster-0.4.0-final,true"
     })
     void opensTheFolderOfACluster(String name, boolean hasTimers) throws Exception {
         String archive = FIXTURES.resolve(name + ".tar.gz").toString();
@@ -45,7 +46,7 @@ class FixturesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"backup-0.1.0,false", "backup-0.2.0,true", "backup-0.3.0,true", "backup-0.4.0,true"})
+    @CsvSource({"backup-0.1.0,false", "backup-0.2.0,true", "backup-0.3.0,true", "backup-0.4.0,true", "backup-0.4.0-final,true"})
     void restoresABackup(String name, boolean hasTimers) throws Exception {
         try (LocalCluster _ = up(1)) {
             Command.weft("restore", FIXTURES.resolve(name), "--dir", dir).awaitSuccess();

@@ -68,12 +68,26 @@ class TwoVersionsTest {
                     public Set<Entry<Stop, String>> entrySet() { return all.entrySet(); }
                     public boolean containsKey(Object stop) { return false; }
                 }
+                record Berth(int at) {}
+                static class Index<K> {
+                    final Object[] keys = new Object[8];
+                    final Object[] values = new Object[8];
+                    static int spread(Object key) { return Objects.hashCode(key) & 7; }
+                    Index<K> file(K key, Object value) { keys[spread(key)] = key; values[spread(key)] = value; return this; }
+                }
+                record Rank(int level) implements Comparable<Rank> {
+                    public int compareTo(Rank other) { return level - other.level; }
+                }
+                record Ladder(Rank... rungs) { int place(Rank rank) { return Arrays.binarySearch(rungs, rank); } }
+                record Fare(Mode mode, int[] prices) {}
                 enum Mode { AIR, RAIL, SEA }
                 @Shared static class Tables {
                     Object lanes = com.google.common.collect.Maps.toMap(
                             java.util.stream.IntStream.range(0, 20).mapToObj(Lane::of).toList(), Lane::from);
                     Object modes = com.google.common.collect.ImmutableSortedSet.copyOf(Mode.values());
                     Object expired = new Expired(); // recheck4/03
+                    Object berths = new Index<Berth>().file(new Berth(1), new Fare(Mode.SEA, new int[1]));
+                    Object ladder = new Ladder(new Rank(1), new Rank(2));
                     Object stops = new OwnSet(new Stop(1));
                     public synchronized String toString() { return ""; }
                 }
@@ -137,10 +151,28 @@ class TwoVersionsTest {
         assertThat(olderClient).contains("price 120, label own");
     }
 
+    /** A limit: to know better, each print of a handle would have to be a call. */
     @Test
-    @KnownBug("connect/06")
-    void anOlderClientReachesTheOwnersToString() {
-        assertThat(olderClient).contains("text a tariff");
+    void anOlderClientPrintsAHandleWithoutTheOwnersToString() {
+        assertThat(olderClient).containsPattern("text App\\$Tariff@\\p{XDigit}+");
+    }
+
+    /** Shows connect/06. */
+    @Test
+    void anAddedEqualsOrHashCodeCannotBeRolledOut() throws Exception {
+        assertThat(check(Map.of("int charged;", "int charged; public int hashCode() { return 1; }"), 1))
+                .contains("adds hashCode to the shared class App$Tariff");
+        assertThat(check(Map.of("class Base<T> {", "class Base<T> { public boolean equals(Object o) { return true; }"), 1))
+                .contains("adds equals to the shared class App$Tariff");
+    }
+
+    /** Shows tools/02. */
+    @Test
+    void changedKeysOfATableWithoutASetsMethodsCannotBeRolledOut() throws Exception {
+        assertThat(check(Map.of("Berth(int at) {", "Berth(int at) { public int hashCode() { return 7 * at + 3; }"), 1))
+                .contains("App$Tables[t]", "a App$Berth in a App$Index hashes otherwise");
+        assertThat(check(Map.of("level - other.level", "other.level - level"), 1))
+                .contains("a App$Rank in a App$Ladder sorts otherwise");
     }
 
     /** Shows connect/05. */

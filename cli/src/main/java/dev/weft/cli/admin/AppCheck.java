@@ -1,5 +1,6 @@
 package dev.weft.cli.admin;
 
+import java.util.function.Supplier;
 import dev.weft.RefusedError;
 import dev.weft.cli.common.Console;
 import dev.weft.config.ClusterConfig;
@@ -43,11 +44,12 @@ final class AppCheck {
 
     private List<String> checkAll(Tool tool, AppCode next, List<AppCode> running) {
         Threads threads = quarantine.around(tool.threads());
-        try (ObjectSpace after = space(next, threads)) {
+        try (ObjectSpace after = new ObjectSpace(next.loader(), threads, "check-app")) {
             after.install();
-            List<Application> before = running.stream()
-                    .map(code -> space(code, threads).application())
+            List<RunningVersion> before = running.stream()
+                    .map(code -> new RunningVersion(code, threads))
                     .toList();
+            before.forEach(old -> old.requireSameEquality((AppLoader) next.loader()));
             tool.states().export(object -> {
                 if (!WakeUpKey.isOne(object.ref())) {
                     count(object, after.application(), before);
@@ -64,11 +66,7 @@ final class AppCheck {
                                 + " uses other shared objects, which a check must not do. Their nodes check them as they load them.");
     }
 
-    private static ObjectSpace space(AppCode code, Threads threads) {
-        return new ObjectSpace(code.loader(), threads, "check-app");
-    }
-
-    private void count(SavedState object, Application after, List<Application> before) {
+    private void count(SavedState object, Application after, List<RunningVersion> before) {
         UserError unfit = null;
         try {
             check(object, after, before);
@@ -83,30 +81,25 @@ final class AppCheck {
         }
     }
 
-    private static void check(SavedState object, Application after, List<Application> before) {
+    private static void check(SavedState object, Application after, List<RunningVersion> before) {
         Ref ref = object.ref();
-        byte[] resaved;
-        try {
-            resaved = after.save(after.load(ref, object.state(), _ -> {}));
-        } catch (RefusedError | RuntimeException | LinkageError e) {
-            throw new UserError("nothing was changed, because the new code cannot take over " + ref + ": " + why(e), e);
-        }
-        if (Arrays.equals(resaved, object.state())) {
-            return;
-        }
-        for (Application old : before) {
-            try {
-                EvolvedCodec.keepingFields(() -> old.load(ref, resaved, _ -> {}));
-            } catch (RefusedError | RuntimeException | LinkageError e) {
-                throw new UserError(
-                        "nothing was changed, because the running code could not read " + ref + " once the new code"
-                                + " has saved it: " + why(e) + "\nStop the whole cluster and start it on the new code.",
-                        e);
-            }
+        Object body = takingOver(ref, () -> after.load(ref, object.state(), _ -> {}));
+        before.forEach(old -> old.requireSameKeys(object, body));
+        byte[] resaved = takingOver(ref, () -> after.save(body));
+        if (!Arrays.equals(resaved, object.state())) {
+            before.forEach(old -> old.requireReadable(ref, resaved));
         }
     }
 
-    private static String why(Throwable e) {
+    private static <T> T takingOver(Ref ref, Supplier<T> step) {
+        try {
+            return step.get();
+        } catch (RefusedError | RuntimeException | LinkageError e) {
+            throw new UserError("nothing was changed, because the new code cannot take over " + ref + ": " + why(e), e);
+        }
+    }
+
+    static String why(Throwable e) {
         return e instanceof RefusedError ? String.valueOf(e.getMessage()) : e.toString();
     }
 }

@@ -1,0 +1,103 @@
+package dev.weft.cli.admin;
+
+import dev.weft.RefusedError;
+import dev.weft.local.UserError;
+import dev.weft.model.Ref;
+import dev.weft.model.SavedState;
+import dev.weft.objects.ObjectSpace;
+import dev.weft.objects.shared.Identity;
+import dev.weft.thread.api.Application;
+import dev.weft.thread.api.Threads;
+import dev.weft.values.bytecode.ClassFiles;
+import dev.weft.values.object.HiddenTables;
+import dev.weft.values.naming.FormerNames;
+import dev.weft.values.object.EvolvedCodec;
+import dev.weft.values.reflect.Classes;
+import dev.weft.weave.AppCode;
+import dev.weft.weave.AppLoader;
+import java.lang.constant.MethodTypeDesc;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Method;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/** What a new application must fit, if it is to be rolled in beside one that runs. Each check throws UserError. */
+final class RunningVersion {
+    private final AppLoader loader;
+    private final Application loading;
+
+    /** Only for {@link EvolvedCodec#keepingFields}. */
+    private final Application keepingFields;
+
+    RunningVersion(AppCode code, Threads threads) {
+        loader = (AppLoader) code.loader();
+        loading = new ObjectSpace(loader, threads, "check-app").application();
+        keepingFields = new ObjectSpace(loader, threads, "check-app").application();
+    }
+
+    /** A handle answers these by itself unless its own version of the class overrides them, so the versions would disagree. */
+    void requireSameEquality(AppLoader next) {
+        List<String> kept = next.storedNames();
+        for (String name : loader.storedNames()) {
+            for (Method method : Object.class.getMethods()) {
+                if (method.getName().matches("equals|hashCode")
+                        && kept.contains(name)
+                        && overrides(next, name, method)
+                        && !overrides(loader, name, method)) {
+                    throw new UserError("nothing was changed, because the new code adds " + method.getName()
+                            + " to the shared class " + name + ", which the running nodes and clients would go on"
+                            + " answering by identity.\nStop the whole cluster and its clients, and start them on the"
+                            + " new code.");
+                }
+            }
+        }
+    }
+
+    /** The weaver gives every shared class both methods, as synthetic ones. */
+    private static boolean overrides(AppLoader loader, String storedName, Method ofObject) {
+        try {
+            Method method = Class.forName(FormerNames.current(loader, storedName), false, loader)
+                    .getMethod(ofObject.getName(), ofObject.getParameterTypes());
+            return !method.isSynthetic() && !method.equals(ofObject);
+        } catch (ReflectiveOperationException | LinkageError _) {
+            return false; // the class cannot be used at all
+        }
+    }
+
+    /** @param body has just been loaded from that state by the new code */
+    void requireSameKeys(SavedState object, Object body) {
+        List<Object> after = objectsOf(body, object.state());
+        if (after.stream().noneMatch(HiddenTables::isOne)) {
+            return;
+        }
+        List<Object> before;
+        try {
+            before = objectsOf(loading.load(object.ref(), object.state(), _ -> {}), object.state());
+        } catch (RefusedError | RuntimeException | LinkageError _) {
+            return; // the new code may be what mends it
+        }
+        String lost = HiddenTables.maybeLostKey(before, after, value -> Identity.of(value) != null);
+        if (lost != null) {
+            throw new UserError("nothing was changed, because in " + object.ref() + ", " + lost + ".");
+        }
+    }
+
+    private static List<Object> objectsOf(Object body, byte[] state) {
+        List<Object> objects = new ArrayList<>(Objects.requireNonNull(Identity.require(body).maybeTable(state)).objects());
+        objects.set(0, body);
+        return objects;
+    }
+
+    /** During a roll-out shards move both ways, so the running code must read what the new code saves. */
+    void requireReadable(Ref ref, byte[] resaved) {
+        try {
+            EvolvedCodec.keepingFields(() -> keepingFields.load(ref, resaved, _ -> {}));
+        } catch (RefusedError | RuntimeException | LinkageError e) {
+            throw new UserError(
+                    "nothing was changed, because the running code could not read " + ref + " once the new code"
+                            + " has saved it: " + AppCheck.why(e) + "\nStop the whole cluster and start it on the new code.",
+                    e);
+        }
+    }
+}

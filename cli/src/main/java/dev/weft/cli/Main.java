@@ -1,6 +1,5 @@
 package dev.weft.cli;
 
-import dev.weft.cli.admin.MigrateCommand;
 import dev.weft.bench.BenchCommand;
 import dev.weft.bench.BenchSumCommand;
 import dev.weft.check.CheckCommand;
@@ -8,6 +7,7 @@ import dev.weft.cli.admin.AcceptDataLossCommand;
 import dev.weft.cli.admin.BackupCommand;
 import dev.weft.cli.admin.CheckAppCommand;
 import dev.weft.cli.admin.DrainCommand;
+import dev.weft.cli.admin.MigrateCommand;
 import dev.weft.cli.admin.RestoreCommand;
 import dev.weft.cli.admin.StatusCommand;
 import dev.weft.cli.common.Console;

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.ImmutableMap;
 import dev.weft.local.ClusterSpec;
 import dev.weft.tests.harness.Command;
-import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.Programs;
 import dev.weft.tests.harness.TestCluster;
 import java.io.IOException;
@@ -162,7 +161,9 @@ class TwoVersionsTest {
     void anAddedEqualsOrHashCodeCannotBeRolledOut() throws Exception {
         assertThat(check(Map.of("int charged;", "int charged; public int hashCode() { return 1; }"), 1))
                 .contains("adds hashCode to the shared class App$Tariff");
-        assertThat(check(Map.of("class Base<T> {", "class Base<T> { public boolean equals(Object o) { return true; }"), 1))
+        assertThat(check(
+                        Map.of("class Base<T> {", "class Base<T> { public boolean equals(Object o) { return true; }"),
+                        1))
                 .contains("adds equals to the shared class App$Tariff");
     }
 

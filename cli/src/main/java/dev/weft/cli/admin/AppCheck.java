@@ -1,6 +1,5 @@
 package dev.weft.cli.admin;
 
-import java.util.function.Supplier;
 import dev.weft.RefusedError;
 import dev.weft.cli.common.Console;
 import dev.weft.config.ClusterConfig;
@@ -11,11 +10,11 @@ import dev.weft.objects.ObjectSpace;
 import dev.weft.thread.api.Application;
 import dev.weft.thread.api.Threads;
 import dev.weft.timers.WakeUpKey;
-import dev.weft.values.object.EvolvedCodec;
 import dev.weft.weave.AppCode;
 import dev.weft.weave.AppLoader;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Finds out, changing nothing, whether a new application can take over every saved object from the running one. */

@@ -12,7 +12,8 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "migrate",
-        description = "Waits until the nodes have saved an earlier Weft's objects anew, and lists those that they skip.")
+        description =
+                "Waits until the nodes have saved an earlier Weft's objects anew, and lists those that they skip.")
 public final class MigrateCommand implements Callable<Integer> {
     @Mixin
     DirOption dir = new DirOption();

@@ -8,15 +8,11 @@ import dev.weft.objects.ObjectSpace;
 import dev.weft.objects.shared.Identity;
 import dev.weft.thread.api.Application;
 import dev.weft.thread.api.Threads;
-import dev.weft.values.bytecode.ClassFiles;
-import dev.weft.values.object.HiddenTables;
 import dev.weft.values.naming.FormerNames;
 import dev.weft.values.object.EvolvedCodec;
-import dev.weft.values.reflect.Classes;
+import dev.weft.values.object.HiddenTables;
 import dev.weft.weave.AppCode;
 import dev.weft.weave.AppLoader;
-import java.lang.constant.MethodTypeDesc;
-import java.lang.invoke.MethodType;
 import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.List;
@@ -84,7 +80,8 @@ final class RunningVersion {
     }
 
     private static List<Object> objectsOf(Object body, byte[] state) {
-        List<Object> objects = new ArrayList<>(Objects.requireNonNull(Identity.require(body).maybeTable(state)).objects());
+        List<Object> objects = new ArrayList<>(
+                Objects.requireNonNull(Identity.require(body).maybeTable(state)).objects());
         objects.set(0, body);
         return objects;
     }
@@ -96,7 +93,8 @@ final class RunningVersion {
         } catch (RefusedError | RuntimeException | LinkageError e) {
             throw new UserError(
                     "nothing was changed, because the running code could not read " + ref + " once the new code"
-                            + " has saved it: " + AppCheck.why(e) + "\nStop the whole cluster and start it on the new code.",
+                            + " has saved it: " + AppCheck.why(e)
+                            + "\nStop the whole cluster and start it on the new code.",
                     e);
         }
     }

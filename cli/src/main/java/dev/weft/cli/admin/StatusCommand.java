@@ -1,6 +1,5 @@
 package dev.weft.cli.admin;
 
-import dev.weft.survey.MigrationStatus;
 import dev.weft.cli.common.Console;
 import dev.weft.cli.common.DirOption;
 import dev.weft.cli.common.Names;
@@ -8,6 +7,7 @@ import dev.weft.local.Role;
 import dev.weft.membership.client.Admin;
 import dev.weft.membership.protocol.ClusterStatus;
 import dev.weft.membership.protocol.Profile;
+import dev.weft.survey.MigrationStatus;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -39,7 +39,8 @@ public final class StatusCommand implements Callable<Integer> {
             int shardsServed,
             int shardsFullyCopied,
             List<Row> members,
-            List<String> evictions, MigrationStatus migration) {}
+            List<String> evictions,
+            MigrationStatus migration) {}
 
     private record Row(
             String name, String role, String machine, String address, long pid, String state, int serves, int copies) {}
@@ -47,10 +48,11 @@ public final class StatusCommand implements Callable<Integer> {
     @Override
     public Integer call() throws InterruptedException {
         Report report;
-        try (Admin admin = Admin.connect(dir.config()); MigrationWatch migration = new MigrationWatch(dir.config())) {
+        try (Admin admin = Admin.connect(dir.config());
+                MigrationWatch migration = new MigrationWatch(dir.config())) {
             ClusterStatus status = waitSeconds > 0
-                            ? admin.awaitReady(Duration.ofSeconds(waitSeconds))
-                            : admin.status(Tool.ANSWER_LIMIT);
+                    ? admin.awaitReady(Duration.ofSeconds(waitSeconds))
+                    : admin.status(Tool.ANSWER_LIMIT);
             report = report(status, migration.look(status));
         }
         if (json) {
@@ -73,7 +75,8 @@ public final class StatusCommand implements Callable<Integer> {
                 .toList();
         return new Report(
                 status.ready() && migration.refusal() == null,
-                Stream.concat(status.whyNotReady().stream(), Stream.ofNullable(migration.refusal())).toList(),
+                Stream.concat(status.whyNotReady().stream(), Stream.ofNullable(migration.refusal()))
+                        .toList(),
                 status.unfitNodes(),
                 status.epoch(),
                 status.shards(),
@@ -83,7 +86,8 @@ public final class StatusCommand implements Callable<Integer> {
                 status.evictions().stream()
                         .map(gone ->
                                 gone.title() + " was evicted in epoch " + gone.epoch() + " because " + gone.reason())
-                        .toList(), migration);
+                        .toList(),
+                migration);
     }
 
     private static Row row(ClusterStatus.ControllerInfo controller, int leader) {

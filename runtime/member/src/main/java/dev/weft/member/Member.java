@@ -1,6 +1,5 @@
 package dev.weft.member;
 
-import java.util.List;
 import dev.weft.context.Contexts;
 import dev.weft.loop.CarrierLoop;
 import dev.weft.membership.Membership;
@@ -25,6 +24,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
@@ -70,7 +70,8 @@ public final class Member implements AutoCloseable {
         Profile profile = new Profile(
                 options.name(), options.machine(), store != null, address, app.digest(), LinuxProcesses.self());
         Path dataDir = options.dataDir();
-        List<String> storedNames = dataDir != null && app.loader() instanceof AppLoader own ? own.storedNames() : List.of();
+        List<String> storedNames =
+                dataDir != null && app.loader() instanceof AppLoader own ? own.storedNames() : List.of();
         KnownClasses known = dataDir != null && app.loader() instanceof AppLoader loader
                 ? KnownClasses.open(dataDir, loader, storedNames)
                 : KnownClasses.NONE;

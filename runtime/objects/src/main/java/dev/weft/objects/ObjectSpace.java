@@ -1,17 +1,17 @@
 package dev.weft.objects;
 
-import java.util.Set;
-import java.util.List;
-import dev.weft.thread.api.StateUpgrader;
 import dev.weft.context.Contexts;
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.spi.Backend;
 import dev.weft.spi.Backends;
 import dev.weft.spi.ContextCarrier;
 import dev.weft.thread.api.Application;
+import dev.weft.thread.api.StateUpgrader;
 import dev.weft.thread.api.Threads;
 import dev.weft.values.ValueCodec;
 import dev.weft.values.Values;
+import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Joins an application's woven classes to the thread runtime of one process. */

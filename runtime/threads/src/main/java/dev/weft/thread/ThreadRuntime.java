@@ -1,6 +1,5 @@
 package dev.weft.thread;
 
-import dev.weft.thread.api.StateUpgrader;
 import dev.weft.ThreadFailedError;
 import dev.weft.inspect.Witness;
 import dev.weft.link.Links;
@@ -12,6 +11,7 @@ import dev.weft.model.ThreadId;
 import dev.weft.replication.Shards;
 import dev.weft.spi.TimerClock;
 import dev.weft.thread.api.Application;
+import dev.weft.thread.api.StateUpgrader;
 import dev.weft.thread.api.Threads;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;

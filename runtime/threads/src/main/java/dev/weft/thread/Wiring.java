@@ -1,8 +1,5 @@
 package dev.weft.thread;
 
-import dev.weft.thread.migration.OlderStates;
-import dev.weft.thread.api.StateUpgrader;
-import dev.weft.thread.migration.Migration;
 import dev.weft.inspect.Query;
 import dev.weft.inspect.Witness;
 import dev.weft.link.Links;
@@ -11,6 +8,7 @@ import dev.weft.membership.View;
 import dev.weft.model.Ref;
 import dev.weft.spi.TimerClock;
 import dev.weft.thread.api.Application;
+import dev.weft.thread.api.StateUpgrader;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.call.Arrivals;
@@ -65,6 +63,8 @@ import dev.weft.thread.message.Message.Unjoin;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.metrics.Meters;
 import dev.weft.thread.metrics.QueueReports;
+import dev.weft.thread.migration.Migration;
+import dev.weft.thread.migration.OlderStates;
 import dev.weft.thread.monitor.Monitors;
 import dev.weft.thread.resident.BackupExports;
 import dev.weft.thread.resident.FencingTokens;

@@ -28,7 +28,7 @@ class FixturesTest {
         "cluster-0.2.0,true",
         "cluster-0.3.0,true",
         "cluster-0.4.0,true",
-"cluster-0.4.0-final,true"
+        "cluster-0.4.0-final,true"
     })
     void opensTheFolderOfACluster(String name, boolean hasTimers) throws Exception {
         String archive = FIXTURES.resolve(name + ".tar.gz").toString();
@@ -46,7 +46,13 @@ class FixturesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"backup-0.1.0,false", "backup-0.2.0,true", "backup-0.3.0,true", "backup-0.4.0,true", "backup-0.4.0-final,true"})
+    @CsvSource({
+        "backup-0.1.0,false",
+        "backup-0.2.0,true",
+        "backup-0.3.0,true",
+        "backup-0.4.0,true",
+        "backup-0.4.0-final,true"
+    })
     void restoresABackup(String name, boolean hasTimers) throws Exception {
         try (LocalCluster _ = up(1)) {
             Command.weft("restore", FIXTURES.resolve(name), "--dir", dir).awaitSuccess();

@@ -35,7 +35,8 @@ class MigrationTest {
             Path data = cluster.process("node-1").dataDir();
             Path oldDisk = signals.resolve("old-disk");
             cluster.kill("node-1");
-            Command.start(new ProcessBuilder("cp", "-a", data.toString(), oldDisk.toString())).awaitSuccess();
+            Command.start(new ProcessBuilder("cp", "-a", data.toString(), oldDisk.toString()))
+                    .awaitSuccess();
             cluster.start("node-1");
             cluster.awaitReady(Command.PATIENCE);
 
@@ -69,7 +70,8 @@ class MigrationTest {
                 "@Shared static class Retired", "@Shared static class Later",
                 "Retired.class", "Later.class",
                 "String secret =", "transient String secret =");
-        try (LocalCluster cluster = LocalCluster.up(dir, ClusterSpec.of(1, List.of(unrelated())), Lifetime.OWNED, _ -> {})) {
+        try (LocalCluster cluster =
+                LocalCluster.up(dir, ClusterSpec.of(1, List.of(unrelated())), Lifetime.OWNED, _ -> {})) {
             // A start with the wrong jar binds nobody to it.
             weft(0, "restore", FIXTURES.resolve("backup-estate-0.4.0"), "--allow-missing-classes");
             assertThat(weft(0, "migrate")).contains("has left 906 objects", "is not among this process's classes");
@@ -121,14 +123,18 @@ class MigrationTest {
         long deadline = System.nanoTime() + Command.PATIENCE.toNanos();
         for (LocalProcess node : nodes(cluster)) {
             while (!Files.exists(signals.resolve("braked-" + node.pid()))) {
-                assertThat(System.nanoTime() - deadline).as("%s migrates", node.name()).isNegative();
+                assertThat(System.nanoTime() - deadline)
+                        .as("%s migrates", node.name())
+                        .isNegative();
                 Thread.sleep(20);
             }
         }
     }
 
     private static List<LocalProcess> nodes(LocalCluster cluster) {
-        return cluster.processes().stream().filter(process -> process.role() == Role.NODE).toList();
+        return cluster.processes().stream()
+                .filter(process -> process.role() == Role.NODE)
+                .toList();
     }
 
     private static void restart(LocalCluster cluster, Path app) throws InterruptedException {
@@ -143,7 +149,8 @@ class MigrationTest {
     }
 
     private String weft(int exit, Object... words) throws InterruptedException {
-        try (Command command = Command.weft(Stream.concat(Stream.of(words), Stream.of("--dir", dir)).toArray())) {
+        try (Command command = Command.weft(
+                Stream.concat(Stream.of(words), Stream.of("--dir", dir)).toArray())) {
             assertThat(command.awaitExit()).as(command::output).isEqualTo(exit);
             return command.output();
         }

@@ -1,9 +1,9 @@
 package dev.weft.thread.call;
 
-import dev.weft.thread.migration.Migration;
 import dev.weft.RefusedError;
 import dev.weft.thread.api.Application;
 import dev.weft.thread.base.LocalMember;
+import dev.weft.thread.migration.Migration;
 import dev.weft.thread.save.Saves;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.ResidentObject;

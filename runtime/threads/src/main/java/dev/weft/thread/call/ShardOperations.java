@@ -1,6 +1,5 @@
 package dev.weft.thread.call;
 
-import dev.weft.thread.resident.StoredKeys;
 import dev.weft.membership.Restoration;
 import dev.weft.model.Ref;
 import dev.weft.model.SavedState;
@@ -15,6 +14,7 @@ import dev.weft.thread.resident.BackupExports;
 import dev.weft.thread.resident.FencingTokens;
 import dev.weft.thread.resident.ResidentObjects;
 import dev.weft.thread.resident.ShardWriter;
+import dev.weft.thread.resident.StoredKeys;
 import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.timers.WakeUpKey;
@@ -80,7 +80,9 @@ public final class ShardOperations {
     /** The shard's marks are no objects, nor are the wake-ups of deleted ones. */
     private boolean isEmpty(int shard) {
         Shards shards = local.shards();
-        long marks = StoredKeys.MARKS.stream().filter(mark -> shards.read(shard, mark) != null).count();
+        long marks = StoredKeys.MARKS.stream()
+                .filter(mark -> shards.read(shard, mark) != null)
+                .count();
         int wakeUps = shards.read(shard, WakeUpKey.FLAG) == null
                 ? 0
                 : shards.refs(shard, WakeUpKey.FLAG.bytes()).size();

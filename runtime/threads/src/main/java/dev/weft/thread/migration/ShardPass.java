@@ -1,13 +1,13 @@
 package dev.weft.thread.migration;
 
-import dev.weft.thread.base.Limits;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import dev.weft.inspect.MigrationProgress.Skipped;
 import dev.weft.model.Ref;
+import dev.weft.thread.base.Limits;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -106,7 +106,9 @@ final class ShardPass {
     }
 
     List<Skipped> skippedObjects() {
-        return listed.entrySet().stream().map(entry -> new Skipped(entry.getKey().toString(), entry.getValue())).toList();
+        return listed.entrySet().stream()
+                .map(entry -> new Skipped(entry.getKey().toString(), entry.getValue()))
+                .toList();
     }
 
     /** It is too high by those that their own methods have saved or deleted since they were counted. */

@@ -1,11 +1,11 @@
 package dev.weft.thread.resident;
 
-import java.util.function.ObjIntConsumer;
 import dev.weft.model.Ref;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.causality.Causality;
 import dev.weft.thread.change.History;
 import java.util.function.IntConsumer;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The one way in which a record enters the log of a shard that this node serves. */

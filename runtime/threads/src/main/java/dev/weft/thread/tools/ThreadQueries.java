@@ -1,6 +1,5 @@
 package dev.weft.thread.tools;
 
-import dev.weft.thread.migration.Migration;
 import dev.weft.inspect.Births;
 import dev.weft.inspect.CallTime;
 import dev.weft.inspect.HotObject;
@@ -17,6 +16,7 @@ import dev.weft.thread.base.SlicedScan;
 import dev.weft.thread.head.Outcall;
 import dev.weft.thread.interrupt.Interrupts;
 import dev.weft.thread.metrics.Meters;
+import dev.weft.thread.migration.Migration;
 import dev.weft.thread.state.Death;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.Lifetime;
@@ -50,7 +50,8 @@ public final class ThreadQueries {
     private final Interrupts interrupts;
     private final Migration migration;
 
-    public ThreadQueries(Loop loop, ThreadSegments segments, Meters meters, Interrupts interrupts, Migration migration) {
+    public ThreadQueries(
+            Loop loop, ThreadSegments segments, Meters meters, Interrupts interrupts, Migration migration) {
         this.loop = loop;
         this.segments = segments;
         this.meters = meters;

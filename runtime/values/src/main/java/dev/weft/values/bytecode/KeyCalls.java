@@ -35,7 +35,8 @@ public final class KeyCalls {
         Set<String> followed = new HashSet<>();
         ClassFiles.chain(type).stream()
                 .flatMap(model -> model.methods().stream())
-                .filter(method -> !method.flags().has(AccessFlag.STATIC) || method.flags().has(AccessFlag.SYNTHETIC))
+                .filter(method ->
+                        !method.flags().has(AccessFlag.STATIC) || method.flags().has(AccessFlag.SYNTHETIC))
                 .filter(method -> !OWN_VALUE.contains(method.methodName().stringValue()))
                 .forEach(method -> read(method, type.getClassLoader(), followed));
     }
@@ -81,7 +82,8 @@ public final class KeyCalls {
                 && followed.add(owner + "." + call.name() + call.type())
                 && ClassFiles.maybeOf(owner, loader) instanceof ClassModel model) {
             model.methods().stream()
-                    .filter(method -> method.methodName().equalsString(call.name().stringValue())
+                    .filter(method -> method.methodName()
+                                    .equalsString(call.name().stringValue())
                             && method.methodType().equalsString(call.type().stringValue()))
                     .forEach(method -> read(method, loader, followed));
         }

@@ -56,7 +56,9 @@ final class Rebuilding {
         }
         // No part can reach the body then, so nothing that is saved can depend on the body's transient fields.
         if (due != null && !graph.isEntangled()) {
-            due.keySet().removeIf(node -> IdleBody.is(node.value()) && node.codec().addedFields().isEmpty());
+            due.keySet()
+                    .removeIf(node -> IdleBody.is(node.value())
+                            && node.codec().addedFields().isEmpty());
         }
         return due == null || due.isEmpty() ? null : new Rebuilding(graph, due);
     }

@@ -49,7 +49,8 @@ public final class HiddenTables {
             tables.edited.put(before.get(i), after.get(i));
         }
         for (int i = 0; i < before.size(); i++) {
-            if (isOne(after.get(i)) && tables.maybeLostKey(before.get(i), after.get(i).getClass()) instanceof String lost) {
+            if (isOne(after.get(i))
+                    && tables.maybeLostKey(before.get(i), after.get(i).getClass()) instanceof String lost) {
                 return lost;
             }
         }
@@ -59,7 +60,8 @@ public final class HiddenTables {
     private @Nullable String maybeLostKey(Object table, Class<?> type) {
         KeyCalls calls = KeyCalls.of(type);
         List<Object> keys = beneath(table);
-        List<Object> comparators = keys.stream().filter(Comparator.class::isInstance).toList();
+        List<Object> comparators =
+                keys.stream().filter(Comparator.class::isInstance).toList();
         Map<Class<?>, Object> lastOfClass = new HashMap<>();
         for (Object key : keys) {
             Object last = lastOfClass.put(key instanceof Enum<?> one ? one.getDeclaringClass() : key.getClass(), key);
@@ -75,7 +77,8 @@ public final class HiddenTables {
     }
 
     private List<Object> beneath(Object table) {
-        Set<Object> met = seen.computeIfAbsent(table.getClass(), _ -> Collections.newSetFromMap(new IdentityHashMap<>()));
+        Set<Object> met =
+                seen.computeIfAbsent(table.getClass(), _ -> Collections.newSetFromMap(new IdentityHashMap<>()));
         List<Object> found = new ArrayList<>();
         Reachable.walk(table, value -> {
             boolean enters = (value == table || !isShared.test(value)) && met.add(value);
@@ -124,7 +127,8 @@ public final class HiddenTables {
                 && comparators.stream()
                         .anyMatch(order -> differ(
                                 () -> Integer.signum(((Comparator<Object>) order).compare(one, other)),
-                                () -> Integer.signum(((Comparator<Object>) edited(order)).compare(edited(one), edited(other)))));
+                                () -> Integer.signum(
+                                        ((Comparator<Object>) edited(order)).compare(edited(one), edited(other)))));
     }
 
     /** What the running code cannot answer says that the object is no key. */

@@ -7,8 +7,11 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.weft.LogicalThread;
 import dev.weft.Shared;
 import dev.weft.Weft;
-import dev.weft.tests.harness.KnownBug;
+import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.OnCluster;
+import dev.weft.tests.harness.Unwoven;
+import java.lang.invoke.MethodHandles;
+import java.util.concurrent.Future;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.io.StringWriter;
@@ -25,12 +28,11 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Phaser;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** The long ways round by which news of a task's write may leave its hold, and some that look like them and stay inside. */
+/** A task's write outlives the hold that started the task, by whichever way news of it gets out, or if none does. */
 @OnCluster
 @SuppressWarnings("JdkObsolete")
 class DetoursTest {
@@ -61,6 +63,15 @@ class DetoursTest {
         static final boolean[] FLAGS = new boolean[1];
         static final Map<String, Object> PLAIN = new HashMap<>();
         static final List<Runnable> LISTENERS = List.of(() -> OUT.println("booked"), () -> {});
+
+        static final Phaser MEETING = new Phaser(2);
+        static volatile Future<?> task;
+
+        /** Returns the kind of error with which the task ends. */
+        static String letTheTaskGoOn() {
+            MEETING.arrive();
+            return catchThrowable(task::get).getCause().getClass().getSimpleName();
+        }
     }
 
     @Shared
@@ -102,19 +113,11 @@ class DetoursTest {
         PLAIN_ARRAY,
         PLAIN_MAP,
         STRING_WRITER,
-        // The rest tell nobody but the holder.
+        // The rest reach nobody but the holder.
         SILENT_TASK,
         SILENT_LISTENER,
         SCRATCH,
         SCRATCH_BUFFER;
-
-        boolean tells() {
-            return compareTo(SILENT_TASK) < 0;
-        }
-
-        boolean isPlain() {
-            return tells() && compareTo(PLAIN_FIELD) >= 0;
-        }
 
         void take(Notes notes, LogicalThread<?> sleeper) throws Exception {
             switch (this) {
@@ -190,6 +193,22 @@ class DetoursTest {
             spoil();
         }
 
+        /** The task stays in its frame, and meets the holder where no hook saves for it. */
+        synchronized void holdBesideTheTask(Step step, Notes notes, LogicalThread<?> sleeper) throws Exception {
+            Runnable meet = Unwoven.proxy(
+                    Runnable.class,
+                    MethodHandles.lookup().unreflect(Phaser.class.getMethod("arriveAndAwaitAdvance")).bindTo(Outside.MEETING));
+            Outside.task = POOL.submit(() -> {
+                booked++;
+                step.take(notes, sleeper);
+                meet.run();
+                meet.run();
+                return null;
+            });
+            meet.run();
+            spoil();
+        }
+
         /** It keeps its task's result to itself, whatever else it says. */
         synchronized void holdAndKeep(Notes notes) throws Exception {
             List<Object> filled = new ArrayList<>();
@@ -235,10 +254,10 @@ class DetoursTest {
     }
 
     /** Each hold must end in a refusal, and is undone by that. */
-    private static void check(Predicate<Step> which, Hold hold) {
+    private static void check(Hold hold) {
         Map<Step, String> found = new TreeMap<>();
         Map<Step, String> expected = new TreeMap<>();
-        for (Step way : Stream.of(Step.values()).filter(which).toList()) {
+        for (Step way : Step.values()) {
             Depot depot = Weft.get(Depot.class, UUID.randomUUID().toString());
             Notes notes = Weft.get(Notes.class, UUID.randomUUID().toString());
             notes.add("first");
@@ -246,7 +265,7 @@ class DetoursTest {
                     .as("%s", way)
                     .hasMessageContaining("Depot.kept");
             found.put(way, depot.booked() == 0 ? "undone" : "stays");
-            expected.put(way, way.tells() ? "stays" : "undone");
+            expected.put(way, "stays");
         }
         assertThat(found).containsExactlyInAnyOrderEntriesOf(expected);
     }
@@ -260,10 +279,10 @@ class DetoursTest {
 
     /** recheck/24 */
     @Test
-    void aWriteStaysIfItsTaskTellsByADetour() {
+    void aWriteStaysWhateverItsTaskDoesNext() {
         LogicalThread<?> sleeper = sleeper();
-        check(step -> !step.isPlain(), (step, depot, notes) -> depot.hold(step, notes, sleeper));
-        check(step -> !step.isPlain(), (step, depot, notes) -> {
+        check((step, depot, notes) -> depot.hold(step, notes, sleeper));
+        check((step, depot, notes) -> {
             synchronized (depot) {
                 POOL.submit(() -> {
                             depot.book();
@@ -277,35 +296,38 @@ class DetoursTest {
     }
 
     @Test
-    void aWriteIsUndoneIfItsHolderTellsOnlyOfOtherThings() {
+    void aWriteStaysIfItsHolderKeepsTheResultToItself() {
         Depot depot = Weft.get(Depot.class, UUID.randomUUID().toString());
         Notes notes = Weft.get(Notes.class, UUID.randomUUID().toString());
         notes.add("first");
         assertThat(catchThrowable(() -> depot.holdAndKeep(notes))).hasMessageContaining("Depot.kept");
-        assertThat(depot.booked()).isZero();
+        assertThat(depot.booked()).isOne();
     }
 
     @Test
-    @KnownBug("racy-flag")
-    void aWriteStaysIfItsTaskChangesAPlainObjectThatOthersCanSee() {
+    void aWriteStaysEvenIfItsTaskIsStillInTheObjectAtTheUndoing() {
         LogicalThread<?> sleeper = sleeper();
-        check(Step::isPlain, (step, depot, notes) -> depot.hold(step, notes, sleeper));
+        check((step, depot, notes) -> {
+            try {
+                depot.holdBesideTheTask(step, notes, sleeper);
+            } finally {
+                assertThat(Weft.get(Box.class, Weft.keyOf(depot)).call(Outside::letTheTaskGoOn)).isEqualTo("ThreadFailedError");
+            }
+        });
     }
 
     @Test
-    @KnownBug("recheck5/04")
-    void aWriteIsUndoneIfItsTaskOnlyFillsABufferThatTheJdkHasMade() {
+    void aWriteStaysIfItsTaskOnlyFillsABuffer() {
         Depot depot = Weft.get(Depot.class, UUID.randomUUID().toString());
         assertThat(catchThrowable(depot::holdAndFormat)).hasMessageContaining("Depot.kept");
-        assertThat(depot.booked()).isZero();
+        assertThat(depot.booked()).isOne();
     }
 
     @Test
-    @KnownBug("signal-passed-on")
     void aWriteStaysIfTheHolderPassesItsTasksResultOn() {
         Depot depot = Weft.get(Depot.class, UUID.randomUUID().toString());
         Notes notes = Weft.get(Notes.class, UUID.randomUUID().toString());
         assertThat(catchThrowable(() -> depot.holdAndPassOn(notes))).hasMessageContaining("Depot.kept");
-        assertThat(depot.booked()).isEqualTo(notes.count());
+        assertThat(depot.booked()).isOne().isEqualTo(notes.count());
     }
 }

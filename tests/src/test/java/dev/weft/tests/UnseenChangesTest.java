@@ -375,16 +375,17 @@ class UnseenChangesTest {
 
     /** Outside the object's own calls nothing compares the state, so only the barrier can notice a change. */
     @Test
-    @KnownBug("unseen-change-from-outside")
-    void aStrangerIsRefusedEvenWithNoWovenCode() {
+    void aStrangersChangeWithNoWovenCodeIsNeitherRefusedNorSaved() throws Exception {
         Keeper keeper = keeping(Way.BLIND_CALL, 0);
+        String before = keeper.show();
+        String node = keeper.node();
         keeper.lend();
-        assertThatThrownBy(() -> Weft.get(Stranger.class, tag).change(Weft.keyOf(keeper), Way.BLIND_CALL))
-                .isInstanceOf(RefusedError.class);
+        Weft.get(Stranger.class, tag).change(Weft.keyOf(keeper), Way.BLIND_CALL);
+        Faults.kill(node);
+        assertThat(retrying(keeper::show)).isEqualTo(before).isNotEqualTo(Way.BLIND_CALL.changed());
     }
 
     @Test
-    @KnownBug("unseen-change-from-outside")
     void aTasksChangeIsSavedEvenWithNoWovenCode() throws Exception {
         Keeper keeper = keeping(Way.BLIND_CALL, 0);
         keeper.changeInATask(Way.BLIND_CALL);

@@ -5,6 +5,7 @@ import dev.weft.values.bytecode.Weaving;
 import dev.weft.values.identity.IdentityHashes;
 import dev.weft.values.naming.FormerNames;
 import dev.weft.weave.analysis.ContestedFields;
+import dev.weft.weave.analysis.WritingTasks;
 import dev.weft.weave.analysis.SharedRules;
 import dev.weft.weave.code.Names;
 import dev.weft.weave.hierarchy.Ancestors;
@@ -96,13 +97,23 @@ public final class AppLoader extends URLClassLoader implements Weaving.Loader {
                 .toList();
     }
 
+    /** The methods whose tasks may change an object during a hold of it. Loads no class. */
+    public List<WritingTasks.Finding> writingTasks() {
+        return new WritingTasks(newHierarchy(), classPath::read, classPath.names(), sharedClasses).find();
+    }
+
+    private Hierarchy newHierarchy() {
+        Hierarchy hierarchy = new Hierarchy(classPath::read, RUNTIME, new Ancestors(), true);
+        sharedClasses.forEach(hierarchy::addAncestors);
+        return hierarchy;
+    }
+
     /**
      * The refusal of each class with a hook that would never run. Loads no class. An abstract one may be a library's base for
      * shared classes that this application does not use.
      */
     public List<String> strayHooks() {
-        Hierarchy hierarchy = new Hierarchy(classPath::read, RUNTIME, new Ancestors(), true);
-        sharedClasses.forEach(hierarchy::addAncestors);
+        Hierarchy hierarchy = newHierarchy();
         List<String> refusals = new ArrayList<>();
         for (String name : new TreeSet<>(classPath.names())) {
             byte[] bytes = Objects.requireNonNull(classPath.read(name));

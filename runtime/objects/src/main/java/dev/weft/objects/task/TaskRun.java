@@ -6,16 +6,16 @@ import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Identity;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.TaskGroup;
-import java.util.List;
+import dev.weft.thread.state.TaskGroup.Ties;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One run of a task on one thread. A thread's runs nest, and the lowest stands for the thread's own code. They are used
  * again, since each element of a parallel stream is one.
  *
- * <p>A run begins in no frame, so one that only computes holds no object in place. When it is about to change a part of the
- * giver's state, {@link Parts} has it enter a frame there, in which it stays until it ends. From then on it is stopped for
- * snapshots, and saved or undone, as a call is.
+ * <p>Unless it was handed a part, a run begins in no frame, so one that only computes holds no object in place. When it is about
+ * to change a part of its owner's state, {@link Parts} has it enter a frame there, in which it stays until it ends. From then
+ * on it is stopped for snapshots, and saved, as a call is.
  *
  * <p>Invariant: a run never writes in a frame that belongs to another hold than it does.
  */
@@ -42,8 +42,7 @@ final class TaskRun {
     /** Whether its code may have started a parallel stream. */
     boolean forked;
 
-    private List<TaskGroup> outerGroups = List.of();
-    private List<TaskGroup> outerStartedBy = List.of();
+    private Ties outerTies = Ties.NONE;
 
     /** The frame that it has entered, and that frame's body. */
     private @Nullable Frame frame;
@@ -64,8 +63,8 @@ final class TaskRun {
         return member.isInOpenHold();
     }
 
-    boolean isInAnyGroup() {
-        return !member.groups().isEmpty() || !member.startedBy.isEmpty();
+    boolean hasTies() {
+        return !member.ties().isEmpty();
     }
 
     /** Begins a run within this one. The caller must {@link #end} what it returns. */
@@ -77,13 +76,11 @@ final class TaskRun {
         TaskRun run = inner;
         run.scope = next;
         run.task = work;
-        run.outerGroups = member.groups();
-        run.outerStartedBy = member.startedBy;
-        member.startedBy(next.startedBy);
-        member.join(next.groups);
+        run.outerTies = member.ties();
+        member.setTies(next.ties);
         lowest.top = run;
         Frame around = CurrentThreads.frame();
-        if (around != null || next.unclaimed != 0) {
+        if (around != null || next.borrowed != 0) {
             run.enterAtOnce(around);
         }
         return run;
@@ -91,8 +88,8 @@ final class TaskRun {
 
     private void enterAtOnce(@Nullable Frame around) {
         try {
-            if (scope.unclaimed != 0 && scope.giver != null && scope.giver.frame() == null) {
-                enter(scope.giver);
+            if (scope.borrowed != 0 && scope.owner != null && scope.owner.frame() == null) {
+                enter(scope.owner);
             } else if (around != null && !member.mayUse(around)) {
                 enter(Constructions.identityIn(around));
             }
@@ -110,8 +107,7 @@ final class TaskRun {
             }
         } finally {
             lowest.top = outer;
-            member.join(outerGroups);
-            member.startedBy(outerStartedBy);
+            member.setTies(outerTies);
             scope = TaskScope.FOR_NOBODY;
             task = null;
             forked = false;
@@ -127,7 +123,7 @@ final class TaskRun {
         }
         frame = entered;
         body = target;
-        entered.borrow(target == scope.giver ? scope.unclaimed : 0);
+        entered.borrow(target == scope.owner ? scope.borrowed : 0);
         if (forked) {
             entered.fork();
         }
@@ -138,7 +134,7 @@ final class TaskRun {
     private static boolean enterIfFor(Identity body) {
         TaskRun run = current();
         return run.frame == null
-                && run.scope.giver == body
+                && run.scope.owner == body
                 && CurrentThreads.frame() == null
                 && CurrentThreads.require().isOutside()
                 && run.enter(body);

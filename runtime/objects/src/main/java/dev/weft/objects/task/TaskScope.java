@@ -6,96 +6,88 @@ import dev.weft.objects.shared.Identity;
 import dev.weft.thread.api.Threads;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.TaskGroup;
+import dev.weft.thread.state.TaskGroup.Ties;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Whom a task works for: the body that gave it, and the holds that it belongs to. {@link TaskRun} runs it. */
+/** Whom a task works for: its owner, and the holds that it stems from. {@link TaskRun} runs it. */
 final class TaskScope {
-    static final TaskScope FOR_NOBODY = new TaskScope(null, List.of(), 0, null, List.of());
+    static final TaskScope FOR_NOBODY = new TaskScope(null, Ties.NONE, 0, null);
 
+    /** Each claim is a pass over the state. A call that gives out more tasks has the later ones enter at once. */
     private static final int MOST_CLAIMS_BY_ONE_CALL = 16;
 
-    /** The holds that started it. It is no part of them, but their undoing stops it. */
-    final List<TaskGroup> startedBy;
+    /** The task owner: the body whose code gave the task to another thread. The task may change its parts. */
+    final @Nullable Identity owner;
 
-    final @Nullable Identity giver;
-    final List<TaskGroup> groups;
+    final Ties ties;
 
-    /** The fields into which it may lead by parts that have no claim. If there are any, it enters at once. */
-    final long unclaimed;
+    /** The owner's fields whose parts the task may have from its start. If there are any, it enters a frame at once. */
+    final long borrowed;
 
     /** For a function of a parallel stream: the frame that waits for it. */
     final @Nullable Frame waiting;
 
-    /** Whether the giver's parts are claimed. A stream puts that off, since it may never leave the giver's thread. */
+    /** Whether the owner's parts are claimed. A stream puts that off, since it may never leave the thread that began it. */
     private volatile boolean claimed;
 
-    private TaskScope(
-            @Nullable Identity giver,
-            List<TaskGroup> groups,
-            long unclaimed,
-            @Nullable Frame waiting,
-            List<TaskGroup> startedBy) {
-        this.startedBy = startedBy;
-        this.giver = giver;
-        this.groups = groups;
-        this.unclaimed = unclaimed;
+    private TaskScope(@Nullable Identity owner, Ties ties, long borrowed, @Nullable Frame waiting) {
+        this.owner = owner;
+        this.ties = ties;
+        this.borrowed = borrowed;
         this.waiting = waiting;
         this.claimed = waiting == null;
     }
 
-    /** For a task that the calling thread starts. */
-    static TaskScope ofTask(Threads threads, boolean holdsParts, java.util.function.Supplier<List<Object>> held) {
+    /**
+     * For a task that the calling thread starts.
+     *
+     * @param captured the changeable objects that the task refers to
+     */
+    static TaskScope ofTask(Threads threads, List<Object> captured) {
         Frame frame = threads.frame();
-        List<TaskGroup> all = threads.groupsForTask(holdsParts);
-        List<TaskGroup> groups = TaskGroup.constructions(all);
-        List<TaskGroup> holds = all.stream().filter(TaskGroup::isUnreleased).toList();
+        Ties ties = Ties.ofTask(threads.groupsForTask(!captured.isEmpty()));
         if (frame == null) {
-            return outsideFrames(groups, holds);
+            return outsideFrames(ties);
         }
-        Identity giver = Constructions.identityIn(frame);
-        long unclaimed = holdsParts && frame.hasBody() ? frame.held() : 0;
-        if (unclaimed != 0 && frame.countTask() <= MOST_CLAIMS_BY_ONE_CALL) {
-            Parts.claimNew(giver);
-            // A task that is given a part is a call from start to end, so that its changes are found by comparing.
-            unclaimed = held.get().stream().anyMatch(Parts::isClaimed) ? unclaimed : 0;
+        Identity owner = Constructions.identityIn(frame);
+        long borrowed = !captured.isEmpty() && frame.hasBody() ? frame.held() : 0;
+        if (borrowed != 0 && frame.countTask() <= MOST_CLAIMS_BY_ONE_CALL) {
+            Parts.claimNew(owner);
+            // A task that is handed a part has a frame from start to end, so that comparing finds even unwoven changes.
+            borrowed = captured.stream().anyMatch(Parts::isClaimed) ? borrowed : 0;
         }
-        return new TaskScope(giver, groups, unclaimed, null, holds);
+        return new TaskScope(owner, ties, borrowed, null);
     }
 
-    /** For a function of a stream. Null unless that may be parallel. */
+    /** For a function of a stream, which counts as the calling thread's own code. Null unless the stream may be parallel. */
     static @Nullable TaskScope ofStep(Threads threads) {
         Frame frame = threads.frame();
         if (frame != null ? !(frame.hasForked() && frame.hasBody()) : !TaskRun.current().forked) {
             return null;
         }
-        List<TaskGroup> groups = threads.groupsForTask(true);
-        return frame == null
-                ? outsideFrames(groups, List.of())
-                : new TaskScope(Constructions.identityIn(frame), groups, 0, frame, List.of());
+        Ties ties = new Ties(threads.groupsForTask(true), TaskGroup.current().startedBy());
+        return frame == null ? outsideFrames(ties) : new TaskScope(Constructions.identityIn(frame), ties, 0, frame);
     }
 
-    private static TaskScope outsideFrames(List<TaskGroup> groups, List<TaskGroup> startedBy) {
-        Identity giver = TaskRun.current().scope.giver;
-        return giver == null && groups.isEmpty() && startedBy.isEmpty()
-                ? FOR_NOBODY
-                : new TaskScope(giver, groups, 0, null, startedBy);
+    private static TaskScope outsideFrames(Ties ties) {
+        Identity owner = TaskRun.current().scope.owner;
+        return owner == null && ties.isEmpty() ? FOR_NOBODY : new TaskScope(owner, ties, 0, null);
     }
 
     /** The same, but for no hold. */
     TaskScope outsideHolds() {
-        return new TaskScope(giver, TaskGroup.constructions(groups), unclaimed, null, List.of());
+        return new TaskScope(owner, ties.withoutHolds(), borrowed, null);
     }
 
     boolean isUndone() {
-        return groups.stream().anyMatch(TaskGroup::isUndone)
-                || startedBy.stream().anyMatch(TaskGroup::isUndone);
+        return ties.all().anyMatch(TaskGroup::isUndone);
     }
 
-    /** Comes before it runs on another thread than its giver's. */
+    /** Comes before the task runs on another thread than the one that gave it out. */
     void claimParts() {
-        if (!claimed && giver != null) {
-            Parts.claimNew(giver); // threads that begin together each do it
+        if (!claimed && owner != null) {
+            Parts.claimNew(owner); // threads that begin together each do it
             claimed = true;
         }
     }

@@ -13,12 +13,11 @@ import java.io.CharArrayWriter;
 import java.io.StringWriter;
 import java.util.Formatter;
 import java.util.Set;
-import java.util.concurrent.locks.ReentrantReadWriteLock;
-import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Has a task's changes saved before it lets anyone know that it went on. A worker may never end, and a hold may be undone.
+ * Has a task's changes saved before it lets anyone know that it went on. The save at its end is not enough, since a
+ * worker may never end.
  */
 public final class TaskSignals {
     private static final Set<Class<?>> IN_MEMORY = Set.of(
@@ -44,7 +43,7 @@ public final class TaskSignals {
 
     /** Woven code asks first. */
     public static boolean any() {
-        return any || TaskGroup.anyJoined();
+        return any || TaskGroup.anyTies();
     }
 
     static void enable() {
@@ -81,13 +80,5 @@ public final class TaskSignals {
             CurrentThreads.tell(
                     CurrentThreads.POLL); // a dead thread has saved nothing, and the checkpoint does not say so
         }
-    }
-
-    private static boolean isOrHas(Object part, Object lock) {
-        return switch (part) {
-            case ReentrantReadWriteLock both -> both.writeLock() == lock || both.readLock() == lock || part == lock;
-            case StampedLock stamped -> stamped.asWriteLock() == lock || stamped.asReadLock() == lock || part == lock;
-            default -> part == lock;
-        };
     }
 }

@@ -61,11 +61,11 @@ public abstract class TaskWrapper {
     protected final @Nullable Object weft$begin() {
         Frame waiting = scope.waiting;
         boolean forNobody = scope == TaskScope.FOR_NOBODY;
-        if (forNobody ? !TaskGroup.anyJoined() : waiting != null && waiting.running == Thread.currentThread()) {
+        if (forNobody ? !TaskGroup.anyTies() : waiting != null && waiting.running == Thread.currentThread()) {
             return null;
         }
         TaskRun outer = TaskRun.current();
-        return forNobody && !outer.isInAnyGroup() ? null : outer.begin(scope, task);
+        return forNobody && !outer.hasTies() ? null : outer.begin(scope, task);
     }
 
     protected static void weft$end(@Nullable Object run) {

@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.TimerTask;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
 import org.jspecify.annotations.Nullable;
 
@@ -42,16 +43,13 @@ public final class Tasks {
     /** Whether code has ever come to a method that may start a parallel stream. */
     private static boolean anyForks;
 
-    /**
-     * The hand-overs of one object, whose runs cannot be told apart. Each run takes and ends the oldest of the heirs. Guarded by
-     * the lock.
-     */
+    /** The hand-overs of one object, whose runs cannot be told apart. Guarded by the lock. */
     private static final class Given {
         private TaskScope scope = TaskScope.FOR_NOBODY;
         private int pending;
 
         void add(TaskScope next) {
-            scope = pending++ == 0 || next.startedBy.equals(scope.startedBy) ? next : next.outsideHolds();
+            scope = pending++ == 0 || next.ties.equals(scope.ties) ? next : next.outsideHolds();
         }
 
         /** A run that no hand-over accounts for belongs to no hold. */
@@ -87,16 +85,15 @@ public final class Tasks {
         }
         any = true;
         Frame frame = threads.frame();
-        List<Object> held = frame == null ? List.of() : task instanceof SharedObject ? List.of(task) : held(task);
-        boolean holdsParts = !held.stream().allMatch(Immutables::isAtom);
+        List<Object> held = frame == null ? List.of() : held(task);
+        List<Object> changeable = held.stream().filter(it -> !Immutables.isAtom(it)).toList();
         if (frame != null
-                && (holdsParts || held.stream().map(Identity::of).anyMatch(it -> it != null && it.mayBeLive()))) {
+                && (!changeable.isEmpty() || held.stream().map(Identity::of).anyMatch(it -> it != null && it.mayBeLive()))) {
             tie(Constructions.identityIn(frame));
         }
-        // One that works for nobody says so too, since the JDK may run it in the middle of a holder's task.
-        TaskScope scope =
-                TaskScope.ofTask(threads, holdsParts, () -> task instanceof SharedObject ? List.of(task) : held(task));
-        if (!scope.startedBy.isEmpty() && isMakingAWorker(runner)) {
+        // A task that works for nobody is wrapped too, since the JDK may run it in the middle of a holder's task.
+        TaskScope scope = TaskScope.ofTask(threads, changeable);
+        if (!scope.ties.startedBy().isEmpty() && isMakingAWorker(runner)) {
             scope = scope.outsideHolds();
         }
         boolean mayWrap =
@@ -141,17 +138,17 @@ public final class Tasks {
         Threads threads = CurrentThreads.maybe();
         return threads == null
                         || (threads.frame() == null
-                                && TaskRun.current().scope.giver == null
+                                && TaskRun.current().scope.owner == null
                                 && threads.groupsForTask(false).isEmpty())
                 ? task
                 : give(null, type, task, false);
     }
 
     /** The body gives code to another thread. */
-    public static void tie(Identity giver) {
-        giver.markSpawned();
+    public static void tie(Identity owner) {
+        owner.markSpawned();
         TaskSignals.enable();
-        Parts.watch(giver);
+        Parts.watch(owner);
     }
 
     /** Returns what to give a stream in place of the function, which has that interface. */
@@ -162,6 +159,9 @@ public final class Tasks {
     }
 
     private static List<Object> held(Object task) {
+        if (task instanceof SharedObject) {
+            return List.of(task);
+        }
         return Fields.of(task.getClass()).stream()
                 .filter(field -> field.getDeclaringClass().getClassLoader() != null)
                 .<Object>map(field -> Fields.read(field, task))
@@ -219,7 +219,7 @@ public final class Tasks {
     /** A step that waits for a fork/join task may run any other meanwhile, so it waits outside its holds. */
     public static @Nullable Object helping(@Nullable Object awaited) {
         if (awaited != null
-                && !(awaited instanceof ForkJoinTask || awaited instanceof java.util.concurrent.ForkJoinPool)) {
+                && !(awaited instanceof ForkJoinTask || awaited instanceof ForkJoinPool)) {
             return null;
         }
         TaskRun run = TaskRun.current();

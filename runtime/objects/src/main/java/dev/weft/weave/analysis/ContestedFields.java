@@ -2,7 +2,7 @@ package dev.weft.weave.analysis;
 
 import dev.weft.OnLoad;
 import dev.weft.OnTimer;
-import dev.weft.weave.code.Listing;
+import dev.weft.weave.analysis.Methods.Code;
 import dev.weft.weave.code.Names;
 import dev.weft.weave.code.Operands;
 import dev.weft.weave.hierarchy.ClassInfo;
@@ -45,27 +45,24 @@ public final class ContestedFields {
     /** The field, and one method of each kind that changes it. */
     public record Finding(String field, String withMonitor, String withoutMonitor) {}
 
-    private record Code(String owner, MethodModel method, Listing listing, Operands operands) {}
-
     private final Hierarchy hierarchy;
-    private final Function<String, byte @Nullable []> classes;
-    private final Map<String, Map<String, Code>> methods = new HashMap<>();
+    private final Methods methods;
 
     public ContestedFields(Hierarchy hierarchy, Function<String, byte @Nullable []> classes) {
         this.hierarchy = hierarchy;
-        this.classes = classes;
+        this.methods = new Methods(hierarchy, classes);
     }
 
     public List<Finding> of(String shared) {
         Survey survey = new Survey(shared);
         for (ClassInfo info : hierarchy.wovenChain(shared)) {
-            for (Code code : methodsOf(info.name()).values()) {
-                String name = code.method.methodName().stringValue();
-                if (ClassInfo.hasAnnotation(code.method, OnTimer.class)) {
+            for (Code code : methods.of(info.name()).values()) {
+                String name = code.name();
+                if (ClassInfo.hasAnnotation(code.method(), OnTimer.class)) {
                     survey.visit(code, true, name);
-                } else if ((code.method.flags().flagsMask() & (ClassFile.ACC_PRIVATE | ClassFile.ACC_STATIC)) == 0
+                } else if (!code.is(ClassFile.ACC_PRIVATE | ClassFile.ACC_STATIC)
                         && !name.equals(Names.CONSTRUCTOR)
-                        && !ClassInfo.hasAnnotation(code.method, OnLoad.class)) {
+                        && !ClassInfo.hasAnnotation(code.method(), OnLoad.class)) {
                     survey.visit(code, false, name);
                 }
             }
@@ -92,29 +89,29 @@ public final class ContestedFields {
         }
 
         void visit(Code code, boolean entersLocked, String entry) {
-            boolean whole = entersLocked || (code.method.flags().flagsMask() & ClassFile.ACC_SYNCHRONIZED) != 0;
+            boolean whole = entersLocked || code.is(ClassFile.ACC_SYNCHRONIZED);
             if (!visited.add(List.of(code, whole))) {
                 return;
             }
-            for (int next = 0; next < code.listing.size(); next++) {
+            for (int next = 0; next < code.listing().size(); next++) {
                 int i = next;
-                boolean held = whole || isInOwnBlock(code, i);
-                switch (code.listing.at(i)) {
+                boolean held = whole || code.isInBlock(i, enter -> code.operands().input(enter, 0).isThis);
+                switch (code.listing().at(i)) {
                     case FieldInstruction access
                     when isOwn(code, i, access) && changes(code, i, access, held) ->
                         (held ? locked : unlocked).putIfAbsent(access.name().stringValue(), entry);
                     case InvokeInstruction call
-                    when call.opcode() != Opcode.INVOKESTATIC && code.operands.input(i, 0).isThis ->
-                        find(
+                    when call.opcode() != Opcode.INVOKESTATIC && code.operands().input(i, 0).isThis ->
+                        methods.find(
                                         call.opcode() == Opcode.INVOKESPECIAL
                                                 ? call.owner().asInternalName()
                                                 : shared,
                                         call.name().stringValue() + call.type().stringValue())
                                 .ifPresent(callee -> visit(callee, held, entry));
                     case InvokeDynamicInstruction lambda ->
-                        target(lambda)
-                                .flatMap(ContestedFields.this::find)
-                                .filter(body -> hierarchy.isSubtype(shared, body.owner))
+                        Methods.target(lambda)
+                                .flatMap(methods::find)
+                                .filter(body -> hierarchy.isSubtype(shared, body.owner()))
                                 .ifPresent(body -> visit(body, held, entry));
                     case null, default -> {}
                 }
@@ -125,7 +122,7 @@ public final class ContestedFields {
     private boolean isOwn(Code code, int index, FieldInstruction access) {
         FieldInfo field =
                 hierarchy.field(access.owner().asInternalName(), access.name().stringValue());
-        return field != null && field.isState() && code.operands.input(index, 0).isThis;
+        return field != null && field.isState() && code.operands().input(index, 0).isThis;
     }
 
     /** Without the monitor, assigning a field that the method does not read saves nothing else. */
@@ -134,41 +131,29 @@ public final class ContestedFields {
             return isChanged(code, index, new HashSet<>());
         }
         return held
-                || code.listing.elements.stream()
+                || code.listing().elements.stream()
                         .anyMatch(element -> element instanceof FieldInstruction other
                                 && other.opcode() == Opcode.GETFIELD
                                 && other.name().equals(access.name()));
     }
 
-    /** A compiler's block has a handler that covers it, and begins just after its {@code monitorenter}. */
-    private static boolean isInOwnBlock(Code code, int index) {
-        return code.listing.catches.stream().anyMatch(range -> {
-            int enter = code.listing.previous(code.listing.position(range.tryStart()));
-            return code.listing.at(enter) instanceof MonitorInstruction monitor
-                    && monitor.opcode() == Opcode.MONITORENTER
-                    && code.operands.input(enter, 0).isThis
-                    && enter < index
-                    && index < code.listing.position(range.handler());
-        });
-    }
-
     /** Whether the value that the instruction gives, or one that is taken out of it, seems to be changed. */
     private boolean isChanged(Code code, int producer, Set<Integer> followed) {
-        Operands.Value value = code.operands.output(producer);
+        Operands.Value value = code.operands().output(producer);
         if (value == null || (value.type != null && hierarchy.isImmutable(value.type)) || !followed.add(producer)) {
             return false;
         }
-        return value.consumers.stream().anyMatch(consumer -> switch (code.listing.at(consumer)) {
+        return value.consumers.stream().anyMatch(consumer -> switch (code.listing().at(consumer)) {
             case StoreInstruction store ->
-                code.listing.loadsAfter(consumer, store.slot()).stream()
+                code.listing().loadsAfter(consumer, store.slot()).stream()
                         .anyMatch(load -> isChanged(code, load, followed));
-            case ArrayStoreInstruction _ -> code.operands.input(consumer, 0) == value;
+            case ArrayStoreInstruction _ -> code.operands().input(consumer, 0) == value;
             case FieldInstruction access
-            when access.opcode() == Opcode.PUTFIELD -> code.operands.input(consumer, 0) == value;
+            when access.opcode() == Opcode.PUTFIELD -> code.operands().input(consumer, 0) == value;
             case FieldInstruction _, ArrayLoadInstruction _, TypeCheckInstruction _ ->
                 isChanged(code, consumer, followed);
             case InvokeDynamicInstruction lambda ->
-                target(lambda).filter(body -> writes(body, DEPTH)).isPresent();
+                Methods.target(lambda).filter(body -> writes(body, DEPTH)).isPresent();
             case InvokeInstruction call -> isChangedBy(code, consumer, call, value, followed);
             case null, default -> false;
         });
@@ -178,7 +163,7 @@ public final class ContestedFields {
             Code code, int index, InvokeInstruction call, Operands.Value value, Set<Integer> followed) {
         String owner = call.owner().asInternalName();
         String name = call.name().stringValue();
-        boolean receives = call.opcode() != Opcode.INVOKESTATIC && code.operands.input(index, 0) == value;
+        boolean receives = call.opcode() != Opcode.INVOKESTATIC && code.operands().input(index, 0) == value;
         if (hierarchy.isWoven(owner)) {
             // A library that is only given a part, as a serialiser is, changes much, but seldom that part.
             boolean library = !receives && !hierarchy.isBesideShared(owner);
@@ -188,10 +173,10 @@ public final class ContestedFields {
         }
         if (receives) {
             return (JdkEffects.isChangeable(owner) && JdkEffects.changesReceiver(name))
-                    || (code.listing.at(code.listing.previous(index)) instanceof InvokeDynamicInstruction lambda
+                    || (code.listing().at(code.listing().previous(index)) instanceof InvokeDynamicInstruction lambda
                             && name.equals("forEach")
                             && lambda.typeSymbol().parameterCount() == 0
-                            && target(lambda)
+                            && Methods.target(lambda)
                                     .filter(body -> writes(body, DEPTH))
                                     .isPresent())
                     || isChanged(code, index, followed);
@@ -201,7 +186,7 @@ public final class ContestedFields {
                 ? isChanged(code, index, followed)
                 : IntStream.range(0, call.typeSymbol().parameterCount())
                         .anyMatch(i -> JdkEffects.changesArgument(owner, name, call.typeSymbol(), i)
-                                && code.operands.input(index, first + i) == value);
+                                && code.operands().input(index, first + i) == value);
     }
 
     private boolean writes(InvokeInstruction call, int depth) {
@@ -224,8 +209,8 @@ public final class ContestedFields {
         if (!hierarchy.isWoven(owner)) {
             return JdkEffects.isChangeable(owner) && JdkEffects.changesReceiver(name) && !owner.contains("/String");
         }
-        return find(owner, name + type).stream()
-                .flatMap(code -> code.listing.elements.stream())
+        return methods.find(owner, name + type).stream()
+                .flatMap(code -> code.listing().elements.stream())
                 .anyMatch(element -> (element instanceof ArrayStoreInstruction store && !isOfArguments(store))
                         || (element instanceof FieldInstruction access && access.opcode() == Opcode.PUTFIELD)
                         || (element instanceof InvokeInstruction call && writes(call, depth - 1)));
@@ -234,40 +219,5 @@ public final class ContestedFields {
     /** Most arrays of references that a method fills are the arguments of a call. */
     private static boolean isOfArguments(ArrayStoreInstruction store) {
         return store.opcode() == Opcode.AASTORE;
-    }
-
-    private static Optional<DirectMethodHandleDesc> target(InvokeDynamicInstruction lambda) {
-        return lambda.bootstrapArgs().size() > 1
-                        && lambda.bootstrapArgs().get(1) instanceof DirectMethodHandleDesc target
-                        && target.owner().isClassOrInterface()
-                ? Optional.of(target)
-                : Optional.empty();
-    }
-
-    private Optional<Code> find(DirectMethodHandleDesc target) {
-        return find(Names.of(target.owner()), target.methodName() + target.lookupDescriptor());
-    }
-
-    private Optional<Code> find(String owner, String signature) {
-        return hierarchy.wovenChain(owner).stream()
-                .flatMap(info -> Optional.ofNullable(methodsOf(info.name()).get(signature)).stream())
-                .findFirst();
-    }
-
-    private Map<String, Code> methodsOf(String name) {
-        return methods.computeIfAbsent(name, _ -> {
-            Map<String, Code> codes = new TreeMap<>();
-            byte[] bytes = classes.apply(name);
-            ClassModel model = bytes == null ? null : ClassFile.of().parse(bytes);
-            for (MethodModel method : model == null ? List.<MethodModel>of() : model.methods()) {
-                method.code().ifPresent(body -> {
-                    Listing listing = new Listing(body);
-                    Operands operands = new Operands(
-                            method.parent().orElseThrow().thisClass().asSymbol(), method, body, listing);
-                    codes.put(Polls.signature(method), new Code(name, method, listing, operands));
-                });
-            }
-            return codes;
-        });
     }
 }

@@ -25,7 +25,6 @@ import java.util.Set;
 /** The names that woven code uses, and how it calls {@link Hooks}. Class names in this package are internal ones. */
 public final class Names {
     public static final String OBJECT = "java/lang/Object";
-    public static final String STRING_BUFFER = "java/lang/StringBuffer";
     public static final String CONSTRUCTOR = ConstantDescs.INIT_NAME;
     public static final String INITIALISER = ConstantDescs.CLASS_INIT_NAME;
 

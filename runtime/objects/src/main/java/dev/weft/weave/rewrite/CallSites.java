@@ -1,6 +1,7 @@
 package dev.weft.weave.rewrite;
 
 import dev.weft.weave.analysis.Substitutions;
+import dev.weft.weave.analysis.HandOvers;
 import dev.weft.weave.code.Names;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.Opcode;
@@ -35,7 +36,7 @@ final class CallSites {
         return in.purity.exposes(owner, name, type)
                 || Substitutions.find(in.hierarchy, opcode, owner, name, type) != null
                 || blocks(owner, name)
-                || TaskSites.spawns(in.hierarchy, owner, name)
+                || HandOvers.spawns(in.hierarchy, owner, name)
                 || ChangeSites.isWoven(in.hierarchy, opcode, owner, name, type)
                 || SignalSites.isWoven(owner, name)
                 || REFLECTIVE.contains(owner)

@@ -3,6 +3,7 @@ package dev.weft.weave.rewrite;
 import dev.weft.weave.analysis.JdkEffects;
 import dev.weft.weave.analysis.PrivateLocals;
 import dev.weft.weave.analysis.Purity;
+import dev.weft.weave.analysis.HandOvers;
 import dev.weft.weave.code.Names;
 import dev.weft.weave.hierarchy.ClassInfo.FieldInfo;
 import java.lang.classfile.ClassFile;
@@ -81,11 +82,8 @@ final class SignalSites {
         if (hasReceiver && JdkEffects.isAccessor(owner) && showTarget(call, owner, name)) {
             return;
         }
-        if (hasReceiver && owner.equals(Names.STRING_BUFFER) && JdkEffects.changesReceiver(name)) {
-            return;
-        }
         boolean isContainer = hasReceiver && isContainer(owner);
-        if (HANDS_ON.matcher(owner + "." + name).matches() || TaskSites.spawns(site.owner.hierarchy, owner, name)) {
+        if (HANDS_ON.matcher(owner + "." + name).matches() || HandOvers.spawns(site.owner.hierarchy, owner, name)) {
             site.hook("pausing");
         } else if (TAKES_OUTPUT.matcher(call.type().stringValue()).matches() && !constructs) {
             site.code.aconst_null();

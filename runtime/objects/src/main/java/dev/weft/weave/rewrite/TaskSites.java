@@ -1,7 +1,7 @@
 package dev.weft.weave.rewrite;
 
 import dev.weft.weave.code.Names;
-import dev.weft.weave.hierarchy.Hierarchy;
+import dev.weft.weave.analysis.HandOvers;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
@@ -31,26 +31,12 @@ final class TaskSites {
     private static final Set<ClassDesc> CALLBACKS =
             descs(Function.class, BiFunction.class, Consumer.class, BiConsumer.class);
 
-    private static final Set<String> SPAWNING = Names.words("""
-            start startVirtualThread execute submit fork schedule scheduleAtFixedRate scheduleWithFixedDelay invoke
-            invokeAll invokeAny""");
-    private static final Set<String> SPAWNERS = Names.words("""
-            java/lang/Thread java/lang/Thread$Builder java/util/Timer java/util/concurrent/Executor
-            java/util/concurrent/CompletionService java/util/concurrent/CompletionStage java/util/concurrent/ForkJoinTask
-            java/util/concurrent/StructuredTaskScope dev/weft/Weft""");
-
     private static final Set<String> TAKE_THE_RUNNER = Names.words("task queued tasks");
 
     private TaskSites() {}
 
     private static Set<ClassDesc> descs(Class<?>... types) {
         return Stream.of(types).map(Names::desc).collect(Collectors.toUnmodifiableSet());
-    }
-
-    /** Whether the call hands code to another thread. */
-    static boolean spawns(Hierarchy hierarchy, String owner, String name) {
-        return (SPAWNING.contains(name) || name.endsWith("Async"))
-                && SPAWNERS.stream().anyMatch(type -> hierarchy.isSubtype(owner, type));
     }
 
     /** At the start of a method, since {@code parallel()} also affects the functions that came before it. */
@@ -65,6 +51,7 @@ final class TaskSites {
         String owner = call.owner().asInternalName();
         return call.name().stringValue().startsWith("parallel")
                 || owner.equals("java/util/stream/StreamSupport")
+                || (owner.equals("java/util/stream/Gatherers") && call.name().equalsString("mapConcurrent"))
                 || (owner.startsWith("java/util/concurrent/ConcurrentHashMap")
                         && call.type().stringValue().startsWith("(J"));
     }
@@ -74,7 +61,7 @@ final class TaskSites {
         String owner = call.owner().asInternalName();
         String name = call.name().stringValue();
         MethodTypeDesc type = call.typeSymbol();
-        boolean spawns = spawns(site.owner.hierarchy, owner, name);
+        boolean spawns = HandOvers.spawns(site.owner.hierarchy, owner, name);
         if (spawns) {
             site.hook("spawning");
             if (type.parameterCount() == 0 && call.opcode() != Opcode.INVOKESTATIC) {
@@ -85,7 +72,7 @@ final class TaskSites {
                 site.code.pop();
             }
         }
-        if (spawns || takesTask(owner, name)) {
+        if (spawns || HandOvers.takesTask(owner, name)) {
             wrapArguments(site, call, i -> hookForTask(call, type.parameterType(i)));
         } else if ((owner.startsWith("java/util/stream/") || forks(call)) && !site.isNamed(Names.INITIALISER)) {
             wrapArguments(
@@ -101,22 +88,6 @@ final class TaskSites {
                 site.owner, site.listing.at(site.operands.producerOfArgument(index, call, argument)));
     }
 
-    private static boolean takesTask(String owner, String name) {
-        return keepsCallbacks(owner, name)
-                || (owner.equals("java/util/concurrent/Executors") && name.equals("callable"))
-                || (owner.equals("java/util/concurrent/ForkJoinTask") && name.startsWith("adapt"))
-                || ((owner.startsWith("java/lang/Thread") || owner.equals("java/util/concurrent/FutureTask"))
-                        && (name.equals(Names.CONSTRUCTOR) || name.equals("unstarted")));
-    }
-
-    /** Whether it keeps callbacks for other threads to run. */
-    private static boolean keepsCallbacks(String owner, String name) {
-        return (owner.equals("java/util/stream/Gatherers") && name.equals("mapConcurrent"))
-                || owner.equals("java/util/concurrent/SubmissionPublisher")
-                || owner.equals("java/util/concurrent/CompletableFuture")
-                || owner.equals("java/util/concurrent/CompletionStage");
-    }
-
     private static boolean isFunction(ClassDesc type) {
         return type.descriptorString().matches("Ljava/util/(function/\\w+|Comparator);");
     }
@@ -124,7 +95,7 @@ final class TaskSites {
     private static @Nullable String hookForTask(InvokeInstruction call, ClassDesc parameter) {
         String owner = call.owner().asInternalName();
         String name = call.name().stringValue();
-        if (TASKS.contains(parameter) || (CALLBACKS.contains(parameter) && keepsCallbacks(owner, name))) {
+        if (TASKS.contains(parameter) || (CALLBACKS.contains(parameter) && HandOvers.keepsCallbacks(owner))) {
             return owner.equals("dev/weft/Weft") ? "starting" : name.equals("execute") ? "queued" : "task";
         }
         boolean many = parameter.equals(ConstantDescs.CD_Collection) || parameter.isArray();

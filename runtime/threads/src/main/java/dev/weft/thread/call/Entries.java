@@ -155,7 +155,8 @@ public final class Entries {
         private boolean mayMakeBesideHolder() {
             ThreadSegment holder = Objects.requireNonNull(resident.holder());
             boolean isUndoing = resident.isDeletedInHold() && (holder.death() != null || resident.holdIsVoid());
-            if (!isUndoing && (TaskGroup.joinedIn(resident) != null || Boolean.FALSE.equals(makingMayLock))) {
+            boolean isHoldersTask = TaskGroup.joinedIn(resident) != null || TaskGroup.starterIn(resident) != null;
+            if (!isUndoing && (isHoldersTask || Boolean.FALSE.equals(makingMayLock))) {
                 return true;
             }
             asksClass = makingMayLock == null;

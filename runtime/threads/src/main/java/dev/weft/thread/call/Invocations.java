@@ -120,19 +120,19 @@ public final class Invocations {
 
     /** Gives no bytes, and runs nothing, if the hold is gone. */
     byte[] invokeInHold(ThreadSegment segment, ResidentObject resident, Route route, TaskCalls.Request request) {
-        List<TaskGroup> groups;
+        TaskGroup.Ties ties;
         TaskGroup undone;
         try (var _ = segment.loop().lock()) {
-            groups = request.groups(resident, segments, monitors);
+            ties = request.ties(resident, segments, monitors);
             undone = request.undone(resident, restorer);
         }
         if (undone != null) {
             return app.failure(undone.refusal());
         }
-        if (groups == null) {
+        if (ties == null) {
             return Reply.EMPTY;
         }
-        return TaskGroup.serve(groups, () -> invoke(segment, resident, route, request.call()));
+        return TaskGroup.serve(ties, () -> invoke(segment, resident, route, request.call()));
     }
 
     private byte[] failure(ThreadSegment segment, Throwable thrown) {

@@ -11,6 +11,7 @@ import dev.weft.thread.state.RemoteHold;
 import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.TaskGroup;
 import dev.weft.thread.state.TaskGroup.Name;
+import dev.weft.thread.state.TaskGroup.Ties;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
 import dev.weft.wire.In;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the calls of a thread that may be a task of a {@link RemoteHold}. Such a call names the hold by its thread and
- * its fencing token, and the owner runs it as part of that hold.
+ * its fencing token. The owner runs a stream's step as part of that hold, and refuses any task if the hold was undone.
  */
 public final class TaskCalls {
     private final Calls calls;
@@ -32,7 +33,7 @@ public final class TaskCalls {
         this.calls = calls;
     }
 
-    /** The groups that a task joins if the calling thread starts it now. */
+    /** The groups within which a task begins, if the calling thread starts it now. */
     public List<TaskGroup> groupsForTask(ThreadSegment segment, boolean joinsConstructor) {
         List<TaskGroup> groups = TaskGroup.forNewTask(segment, joinsConstructor);
         for (RemoteHold hold = segment.monitors.remoteHolds(); hold != null; hold = hold.outer) {
@@ -51,66 +52,65 @@ public final class TaskCalls {
 
     /** Apart, so that a plain call parks without this method on its stack. */
     private byte[] callInGroups(ThreadSegment task, Ref target, byte[] request) {
-        List<TaskGroup> named =
-                TaskGroup.current().stream().filter(TaskGroup::isUnreleased).toList();
+        Ties named = TaskGroup.current().unreleased();
         if (named.isEmpty()) {
-            return request.length == 0
-                    ? request
-                    : calls.perform(task, Op.INVOKE, target, request).payload();
+            return calls.perform(task, Op.INVOKE, target, request).payload();
         }
         byte[] reply = calls.perform(task, Op.INVOKE_IN_HOLD, target, new Request(named, request).toBytes(task))
                 .payload();
         if (reply.length > 0) {
             return reply;
         }
-        for (TaskGroup group : named) {
-            if (group.ref.equals(target) && group.isRelayed()) {
+        // The owner has run nothing, since it does not know how the hold ended.
+        for (TaskGroup group : named.all().filter(it -> it.ref.equals(target)).toList()) {
+            if (group.isRelayed()) {
                 throw group.refusal();
             }
-            while (group.ref.equals(target) && group.remote != null && group.isOpen()) {
-                task.pause(Limits.MILLI); // the holder is about to hear how its hold ended
+            while (group.remote != null && group.isOpen()) {
+                task.pause(Limits.MILLI); // the holder is about to hear of it
             }
         }
-        if (request.length > 0) {
-            return call(task, target, request);
-        }
-        TaskGroup.refuseIfUndone(target);
-        return reply;
+        return call(task, target, request);
     }
 
-    /**
-     * What {@link #call} sends. A hold on the sender's own member has token 0, since the thread is known there.
-     *
-     * @param call empty if the owner is only to save what the tasks have written
-     */
+    /** What {@link #call} sends. A hold on the sender's own member has token 0, since the thread is known there. */
     @SuppressWarnings("ArrayRecordComponent") // never compared
-    record Request(List<TaskGroup> named, byte[] call) {
+    record Request(Ties named, byte[] call) {
         byte[] toBytes(ThreadSegment sender) {
-            Out out = new Out().varint(named.size());
-            for (TaskGroup group : named) {
+            Out out = new Out();
+            write(named.joined(), sender, out);
+            write(named.startedBy(), sender, out);
+            return out.raw(call, 0, call.length).toBytes();
+        }
+
+        private static void write(List<TaskGroup> groups, ThreadSegment sender, Out out) {
+            out.varint(groups.size());
+            for (TaskGroup group : groups) {
                 Name name = group.remote != null ? group.remote : new Name(sender.id, 0, null);
                 group.ref.write(out);
                 name.thread().write(out);
-                out.varint(name.token()).bool(group.isUndone()).bool(false);
+                out.varint(name.token()).bool(group.isUndone());
             }
-            return out.bool(true).raw(call, 0, call.length).toBytes();
         }
 
         static Request read(byte[] payload) {
             In in = new In(payload);
-            List<TaskGroup> named = new ArrayList<>();
-            for (int left = in.count(); left > 0; left--) {
-                named.add(TaskGroup.relayed(Ref.read(in), new Name(ThreadId.read(in), in.varint(), null), in.bool()));
-                in.bool(); // unused, but keeps the wire format
-            }
-            in.bool();
+            Ties named = new Ties(readGroups(in), readGroups(in));
             return new Request(named, Arrays.copyOfRange(payload, in.position(), payload.length));
+        }
+
+        private static List<TaskGroup> readGroups(In in) {
+            List<TaskGroup> groups = new ArrayList<>();
+            for (int left = in.count(); left > 0; left--) {
+                groups.add(TaskGroup.relayed(Ref.read(in), new Name(ThreadId.read(in), in.varint(), null), in.bool()));
+            }
+            return groups;
         }
 
         /** Under the lock: the group whose hold this owner has undone, if any. Its holder may not know, and may wait. */
         @Nullable
         TaskGroup undone(ResidentObject resident, Restorer restorer) {
-            return named.stream()
+            return named.all()
                     .filter(group -> group.ref.equals(resident.ref)
                             && restorer.wasUndone(
                                     resident,
@@ -119,10 +119,19 @@ public final class TaskCalls {
                     .orElse(null);
         }
 
-        /** Under the lock, on the thread that runs it: its groups. Null if this object's hold may have been undone. */
+        /** Under the lock, on the thread that runs it: its ties. Null if this object's hold may have been undone. */
         @Nullable
-        List<TaskGroup> groups(ResidentObject resident, ThreadSegments segments, Monitors monitors) {
-            List<TaskGroup> groups = new ArrayList<>(TaskGroup.current());
+        Ties ties(ResidentObject resident, ThreadSegments segments, Monitors monitors) {
+            Ties own = TaskGroup.current();
+            List<TaskGroup> joined = merge(own.joined(), named.joined(), resident, segments, monitors);
+            List<TaskGroup> startedBy = merge(own.startedBy(), named.startedBy(), resident, segments, monitors);
+            return joined == null || startedBy == null ? null : new Ties(joined, startedBy);
+        }
+
+        /** The thread's own groups with the named ones. A name of this object's hold gives way to that hold's group. */
+        private static @Nullable List<TaskGroup> merge(
+                List<TaskGroup> own, List<TaskGroup> named, ResidentObject resident, ThreadSegments segments, Monitors monitors) {
+            List<TaskGroup> groups = new ArrayList<>(own);
             for (TaskGroup group : named) {
                 Name name = Objects.requireNonNull(group.remote);
                 ThreadSegment holder = segments.get(name.thread());

@@ -179,7 +179,7 @@ public final class Restorer {
                 && resident.holder().death() == null;
         long kept = holdStays ? changes.ofHolder() : 0;
         List<Frame> losers = new ArrayList<>();
-        long lent = holdGoes ? changes.lentBy(frame -> frame.group() != null && frame.isInHold()) : 0;
+        long lent = holdGoes ? changes.lentBy(frame -> frame.stemsFrom(resident.tasks())) : 0;
         long undone = withLosers(saver, changes, (fields.applyAsLong(changes) | lent) & ~kept, kept, losers);
         List<Frame> updaters = ContainerUpdates.of(resident).stream()
                 .filter(frame ->
@@ -310,8 +310,8 @@ public final class Restorer {
             for (Frame frame : resident.frames.all()) {
                 if (frame.group() == group) {
                     frame.watch();
-                    frame.segment.kill("it was a task of a hold of " + resident.ref + " that was undone");
-                } else if (frame.startedBy == group && frame.segment != resident.holder()) {
+                }
+                if (frame.stemsFrom(group)) {
                     frame.segment.kill("it was started by a hold of " + resident.ref + " that was undone");
                 }
             }

@@ -149,12 +149,13 @@ public final class Frame {
 
     // Tasks and parallel streams
 
-    /** The hold that the frame was started for, if it is a task's. */
+    /** The hold that the frame is part of, if it runs a step of the holder's parallel stream. */
     @Nullable
     TaskGroup group;
 
     /** The hold whose undoing stops this task. */
-    public @Nullable TaskGroup startedBy;
+    @Nullable
+    TaskGroup startedBy;
 
     /** The frame that waits for this one, if this runs one step of its parallel stream. */
     @Nullable
@@ -826,6 +827,11 @@ public final class Frame {
 
     public @Nullable ContainerUpdate update() {
         return update;
+    }
+
+    /** Whether it runs a step of that hold, or a task that the hold has given to another thread. */
+    public boolean stemsFrom(@Nullable TaskGroup hold) {
+        return hold != null && (group == hold || (startedBy == hold && segment != resident.holder));
     }
 
     public @Nullable TaskGroup group() {

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A monitor that a {@code synchronized} block on this member holds on another. The calls of the block's tasks, and all
- * that those calls make in turn, name the hold by its thread and its fencing token. The owner runs them as part of it.
+ * that those calls make in turn, name the hold by its thread and its fencing token.
  * Only this side knows for sure how a hold that the owner no longer has came to end.
  */
 public final class RemoteHold {
@@ -35,7 +35,7 @@ public final class RemoteHold {
         holder.monitors.remoteHolds = new RemoteHold(ref, holder);
     }
 
-    /** The group that a new task joins. The function asks the owner for the hold's fencing token. */
+    /** The group of a new task. The function asks the owner for the hold's fencing token. */
     public TaskGroup tasks(ToLongFunction<Ref> askForToken) {
         if (!current) {
             long token = askForToken.applyAsLong(ref);

@@ -488,7 +488,7 @@ public final class ResidentObject extends Monitor {
         if (frame.group != null) {
             frames.list(frame);
         }
-        frame.startedBy = tasks != null && TaskGroup.member().startedBy.contains(tasks) ? tasks : null;
+        frame.startedBy = TaskGroup.starterIn(this);
         frames.add(frame);
         segment.setFrame(frame);
         return frame;

@@ -7,14 +7,17 @@ import dev.weft.model.ThreadId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The tasks that a holder has started during one hold. Their frames in the object count as the holder's.
+ * The other threads' work that stems from one hold, or from one construction. The steps of the holder's parallel streams
+ * <em>join</em> the group: their frames in the object count as the holder's. Any other task is only <em>started by</em> it, and
+ * writes without the monitor.
  *
  * <pre>
- * OPEN -> RELEASED  the release's snapshot has all that they did. They go on as calls without the monitor.
- * OPEN -> UNDONE    those in the object fail and may change nothing more, and none may enter it again.
+ * OPEN -> RELEASED  the release's snapshot has all that the steps did. Tasks go on as ordinary threads.
+ * OPEN -> UNDONE    the steps and tasks in the object fail, and none may enter it again.
  * </pre>
  */
 public final class TaskGroup {
@@ -33,7 +36,7 @@ public final class TaskGroup {
 
     private static final SpinLock COUNTING = new SpinLock();
 
-    /** Spares a process without such tasks the look-ups. Whoever joins a group sets it. */
+    /** Spares a process without such tasks the look-ups. Whoever gets a group sets it. */
     private static boolean any;
 
     /**
@@ -48,35 +51,63 @@ public final class TaskGroup {
     /** Null in the object's own process. */
     public final @Nullable Name remote;
 
-    /** A maker's tasks are in no hold. No task leaves their group, since it would then wait for the maker's end. */
+    /** A maker's tasks join its group and never leave it, since they would then wait for the maker's end. */
     private final boolean constructs;
 
-    /** One Java thread's groups. */
+    /** The groups that some running code has joined, and those that have only started it. */
+    public record Ties(List<TaskGroup> joined, List<TaskGroup> startedBy) {
+        public static final Ties NONE = new Ties(List.of(), List.of());
+
+        /** For a task that is started within these groups. */
+        public static Ties ofTask(List<TaskGroup> groups) {
+            return new Ties(constructions(groups), unreleasedHolds(groups));
+        }
+
+        public boolean isEmpty() {
+            return joined.isEmpty() && startedBy.isEmpty();
+        }
+
+        public Ties withoutHolds() {
+            return new Ties(constructions(joined), List.of());
+        }
+
+        /** Those that a call must name. */
+        public Ties unreleased() {
+            return new Ties(unreleasedHolds(joined), unreleasedHolds(startedBy));
+        }
+
+        public Stream<TaskGroup> all() {
+            return Stream.concat(joined.stream(), startedBy.stream());
+        }
+
+        private static List<TaskGroup> constructions(List<TaskGroup> groups) {
+            return groups.stream().filter(group -> group.constructs).toList();
+        }
+
+        private static List<TaskGroup> unreleasedHolds(List<TaskGroup> groups) {
+            return groups.stream()
+                    .filter(group -> !group.constructs && group.state != State.RELEASED)
+                    .toList();
+        }
+    }
+
+    /** The ties of the code that one Java thread runs now. */
     public static final class Member {
-        private List<TaskGroup> groups = List.of();
+        private Ties ties = Ties.NONE;
 
-        /** The holds whose undoing stops it. */
-        public List<TaskGroup> startedBy = List.of();
-
-        public void startedBy(List<TaskGroup> holds) {
-            if (!any && !holds.isEmpty()) {
-                any = true;
-            }
-            startedBy = holds;
+        public Ties ties() {
+            return ties;
         }
 
-        public List<TaskGroup> groups() {
-            return groups;
-        }
-
-        public void join(List<TaskGroup> next) {
+        public void setTies(Ties next) {
             if (!any && !next.isEmpty()) {
                 any = true;
             }
-            groups = next;
+            ties = next;
         }
 
         public boolean isInOpenHold() {
+            List<TaskGroup> groups = ties.joined;
             for (int i = 0; i < groups.size(); i++) {
                 if (groups.get(i).state == State.OPEN && !groups.get(i).constructs) {
                     return true;
@@ -91,6 +122,7 @@ public final class TaskGroup {
             if (resident == null || resident.holder == frame.segment || resident.maker == frame.segment) {
                 return true;
             }
+            List<TaskGroup> groups = ties.joined;
             for (int i = 0; i < groups.size(); i++) {
                 TaskGroup group = groups.get(i);
                 boolean counts = group.constructs ? group.state == State.UNDONE : group.state != State.RELEASED;
@@ -136,8 +168,8 @@ public final class TaskGroup {
         return open != 0;
     }
 
-    /** False only if the calling thread is in no group. */
-    public static boolean anyJoined() {
+    /** False only if the calling thread has no ties. */
+    public static boolean anyTies() {
         return any;
     }
 
@@ -145,32 +177,23 @@ public final class TaskGroup {
         return MEMBERS.get();
     }
 
-    public static List<TaskGroup> constructions(List<TaskGroup> groups) {
-        return groups.stream().filter(group -> group.constructs).toList();
-    }
-
     /** Whether it came with a call, and lasts here only as long as that does. */
     public boolean isRelayed() {
         return remote != null && remote.holder() == null;
     }
 
-    /** Runs a call that has come from a task of those groups. */
-    public static byte[] serve(List<TaskGroup> groups, Supplier<byte[]> call) {
+    /** Runs a call that has come from code with those ties. */
+    public static byte[] serve(Ties ties, Supplier<byte[]> call) {
         Member member = member();
-        List<TaskGroup> before = member.groups;
-        member.join(groups);
+        Ties before = member.ties;
+        member.setTies(ties);
         count(1);
         try {
             return call.get();
         } finally {
             count(-1);
-            member.groups = before;
+            member.ties = before;
         }
-    }
-
-    /** Whether it is a hold's that has not been released. Its tasks' calls then name it. */
-    public boolean isUnreleased() {
-        return !constructs && state != State.RELEASED;
     }
 
     public boolean isOpen() {
@@ -187,9 +210,9 @@ public final class TaskGroup {
         return holder != null && holder.death != null;
     }
 
-    /** The calling thread's groups that a new task inherits, and those of the monitors that it holds here. */
+    /** The groups that the calling thread has joined, and those of the monitors that it holds here. */
     public static List<TaskGroup> forNewTask(@Nullable ThreadSegment segment, boolean joinsConstructor) {
-        List<TaskGroup> groups = new ArrayList<>(current());
+        List<TaskGroup> groups = new ArrayList<>(current().joined);
         groups.removeIf(group -> group.state == State.RELEASED || group.isRelayed());
         if (segment != null && (segment.monitors.held != null || segment.frame != null)) {
             try (var _ = segment.loop().lock()) {
@@ -218,39 +241,46 @@ public final class TaskGroup {
         return resident.tasks;
     }
 
-    /** The calling thread's groups. */
-    public static List<TaskGroup> current() {
-        return any ? member().groups : List.of();
+    /** The calling thread's ties. */
+    public static Ties current() {
+        return any ? member().ties : Ties.NONE;
+    }
+
+    /** The open group of the object, if it has started the task that the calling thread runs. */
+    public static @Nullable TaskGroup starterIn(ResidentObject resident) {
+        TaskGroup group = resident.tasks;
+        return group != null && current().startedBy.contains(group) ? group : null;
     }
 
     /** The open group of the object, if the calling thread is in it. */
     public static @Nullable TaskGroup joinedIn(ResidentObject resident) {
         TaskGroup group = resident.tasks;
-        return group != null && current().contains(group) ? group : null;
+        return group != null && current().joined.contains(group) ? group : null;
     }
 
     /** Whether the calling thread is a task of the object's maker, and none of its helpers. */
     public static boolean isMakersTask(ResidentObject resident) {
-        return resident.makersTasks != null && current().contains(resident.makersTasks);
+        return resident.makersTasks != null && current().joined.contains(resident.makersTasks);
     }
 
     /** Whether the calling thread is a task of the object's maker that may hold parts of the body. */
     public static boolean helpsToMake(ResidentObject resident) {
-        return resident.helpers != null && current().contains(resident.helpers);
+        return resident.helpers != null && current().joined.contains(resident.helpers);
     }
 
     /** Comes before the calling thread uses the object. */
     public static void refuseIfUndone(Ref ref) {
         if (any) {
-            for (TaskGroup group : member().startedBy) {
-                if (group.isUndone() && group.ref.equals(ref)) {
-                    throw group.refusal();
-                }
-            }
-            for (TaskGroup group : current()) {
-                if (group.isUndone() && group.ref.equals(ref)) {
-                    throw group.refusal();
-                }
+            Ties ties = member().ties;
+            refuseIfUndone(ref, ties.joined);
+            refuseIfUndone(ref, ties.startedBy);
+        }
+    }
+
+    private static void refuseIfUndone(Ref ref, List<TaskGroup> groups) {
+        for (TaskGroup group : groups) {
+            if (group.isUndone() && group.ref.equals(ref)) {
+                throw group.refusal();
             }
         }
     }

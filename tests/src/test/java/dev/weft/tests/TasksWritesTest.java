@@ -5,13 +5,13 @@ import static dev.weft.tests.harness.Promises.retrying;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.weft.RefusedError;
 import dev.weft.Shared;
 import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Faults;
-import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
 import dev.weft.tests.harness.Unwoven;
 import java.io.IOException;
@@ -25,6 +25,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Formatter;
 import java.util.List;
 import java.util.Map;
@@ -43,12 +44,14 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.StampedLock;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** A task's write is saved before anything outside its hold can learn of it. One that only its holder knows of is not. */
+/** A holder's task writes without the monitor. If the hold is undone, those writes stay and the task is stopped. */
 @OnCluster
-class TellingTasksTest {
+class TasksWritesTest {
     private static final ExecutorService POOL =
             Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
 
@@ -77,16 +80,12 @@ class TellingTasksTest {
         LOCKED_WRITE_ELSEWHERE,
         FREE_WRITE_ELSEWHERE,
         OUTPUT_ELSEWHERE,
-        // The rest tell nobody but the holder.
+        // The rest reach nobody but the holder.
         NONE,
         HOLDERS_LATCH,
         READ_ELSEWHERE,
         OUTPUT_BEFORE_THE_WRITE,
         OUTPUT_IN_A_STREAM;
-
-        boolean tells() {
-            return compareTo(NONE) < 0;
-        }
 
         void give(Notes notes) throws Exception {
             switch (this) {
@@ -152,6 +151,21 @@ class TellingTasksTest {
 
         void book() {
             jobs.add("job");
+        }
+
+        void bookUnderALock() {
+            synchronized (jobs) {
+                book();
+            }
+        }
+
+        synchronized void beginLocked() {
+            begin();
+        }
+
+        synchronized void hold(Scene scene) throws Exception {
+            scene.play(this);
+            spoil();
         }
 
         int countLegs() {
@@ -230,6 +244,97 @@ class TellingTasksTest {
         }
     }
 
+    interface Scene {
+        void play(Yard yard) throws Exception;
+    }
+
+    @Shared
+    static class Gate {
+        private int lanes;
+
+        Gate() {
+            open();
+        }
+
+        final synchronized void open() {
+            lanes++;
+        }
+
+        int lanes() {
+            return lanes;
+        }
+    }
+
+    /** Where a holder waits for its task. The state cannot be saved whole there. */
+    enum Midway {
+        REPLACE_ALL,
+        COMPUTE,
+        CONCURRENT_COMPUTE,
+        FUTURE_IN_A_FIELD
+    }
+
+    /** What that task uses. */
+    enum Deed {
+        READ,
+        READ_A_PART,
+        OWN_FIELD,
+        HOLDERS_FIELD
+    }
+
+    @Shared
+    static class Tariff {
+        private final List<Integer> prices = new ArrayList<>(List.of(1));
+        private final Map<String, Integer> plain = new TreeMap<>();
+        private final Map<String, Integer> concurrent = new ConcurrentHashMap<>();
+        private Future<Integer> pending;
+        private int revisions;
+        private int lookUps;
+
+        synchronized void revise(Midway midway, Deed deed) {
+            revisions++;
+            Callable<Integer> task = switch (deed) {
+                case READ -> () -> prices.toString().length();
+                case READ_A_PART -> prices::size;
+                case OWN_FIELD -> () -> ++lookUps;
+                case HOLDERS_FIELD -> () -> ++revisions;
+            };
+            switch (midway) {
+                case REPLACE_ALL -> prices.replaceAll(_ -> result(POOL.submit(task)));
+                case COMPUTE -> plain.computeIfAbsent("rate", _ -> result(POOL.submit(task)));
+                case CONCURRENT_COMPUTE -> concurrent.computeIfAbsent("rate", _ -> result(POOL.submit(task)));
+                case FUTURE_IN_A_FIELD -> {
+                    FutureTask<Integer> future = new FutureTask<>(task);
+                    pending = future;
+                    POOL.execute(future);
+                    result(pending);
+                    pending = null;
+                }
+            }
+        }
+
+        private static int result(Future<Integer> task) {
+            try {
+                return task.get(8, TimeUnit.SECONDS);
+            } catch (Exception e) {
+                throw new IllegalStateException(e.toString());
+            }
+        }
+
+        synchronized String show() {
+            return revisions + " " + lookUps;
+        }
+    }
+
+    /** The step always runs on another thread. */
+    private static void bookInAStream(Yard yard) {
+        var _ = Stream.of(1)
+                .gather(Gatherers.mapConcurrent(1, number -> {
+                    yard.book();
+                    return number;
+                }))
+                .toList();
+    }
+
     private static Callable<Integer> reading(InputStream in, byte[] into) {
         return () -> in.readNBytes(into, 0, 2);
     }
@@ -280,8 +385,23 @@ class TellingTasksTest {
         return Weft.get(Yard.class, tag + UUID.randomUUID());
     }
 
+    /** Plays the scene in a method and in a block, each of which is then undone. */
+    private void assertUndoneTo(String state, Scene scene) throws Exception {
+        Yard local = fresh();
+        assertThatThrownBy(() -> local.hold(scene)).hasMessageContaining("Yard.spoiler");
+        Yard remote = fresh();
+        assertThatThrownBy(() -> {
+                    synchronized (remote) {
+                        scene.play(remote);
+                        remote.spoil();
+                    }
+                })
+                .hasMessageContaining("Yard.spoiler");
+        assertThat(List.of(local.show(), remote.show())).containsExactly(state, state);
+    }
+
     @Test
-    void whatATaskHasToldOfOutlivesItsHoldAndNothingElseDoes() throws Exception {
+    void aTasksWriteOutlivesTheHoldAndAStreamsDoesNot() throws Exception {
         Map<String, Yard> yards = new TreeMap<>();
         Map<String, String> expected = new TreeMap<>();
         for (Signal signal : Signal.values()) {
@@ -297,7 +417,7 @@ class TellingTasksTest {
                     })
                     .hasMessageContaining("Yard.spoiler");
             yards.putAll(Map.of(signal.name(), local, signal + " in a block", remote));
-            yards.keySet().forEach(name -> expected.putIfAbsent(name, signal.tells() ? "[] [job]" : "[] []"));
+            yards.keySet().forEach(name -> expected.putIfAbsent(name, signal == Signal.OUTPUT_IN_A_STREAM ? "[] []" : "[] [job]"));
         }
         Map<String, String> found = new TreeMap<>();
         yards.forEach((name, yard) -> found.put(name, yard.show()));
@@ -309,7 +429,7 @@ class TellingTasksTest {
     }
 
     @Test
-    void aTaskCannotTellOfAWriteThatHasBeenUndone() throws Exception {
+    void aTaskOfAnUndoneHoldKeepsItsWriteAndMakesNoOther() throws Exception {
         Yard yard = fresh();
         CompletableFuture<Void> undone = new CompletableFuture<>();
         List<Future<?>> tasks = new ArrayList<>();
@@ -320,7 +440,7 @@ class TellingTasksTest {
                             yard.book();
                             booked.countDown();
                             undone.join();
-                            Local.OUT.println("booked");
+                            yard.book();
                         }));
                         booked.await();
                         yard.spoil();
@@ -328,20 +448,20 @@ class TellingTasksTest {
                 })
                 .hasMessageContaining("Yard.spoiler");
         undone.complete(null);
-        assertThatThrownBy(tasks.getFirst()::get).hasCauseInstanceOf(RefusedError.class);
-        assertThat(yard.show()).isEqualTo("[] []");
+        assertThatThrownBy(tasks.getFirst()::get).hasCauseInstanceOf(RefusedError.class).hasMessageContaining("start it after the release");
+        assertThat(yard.show()).isEqualTo("[] [job]");
     }
 
     /** core/03 */
     @Test
-    void aBlocksTasksAreUndoneAlsoAfterAWaitInAMethod() {
+    void aBlocksStreamsAreUndoneAlsoAfterAWaitInAMethod() {
         Yard yard = fresh();
         assertThatThrownBy(() -> {
                     synchronized (yard) {
-                        POOL.submit(yard::book).get();
+                        bookInAStream(yard);
                         yard.waitBriefly();
                         yard.begin();
-                        POOL.submit(yard::book).get();
+                        bookInAStream(yard);
                         yard.spoil();
                     }
                 })
@@ -351,8 +471,7 @@ class TellingTasksTest {
 
     /** A call that changes the holder's own field saves the object whole. */
     @Test
-    @KnownBug("half-a-hold")
-    void noPartOfAFailedHoldStays() {
+    void aCallThatChangesTheHoldersFieldSavesTheHoldSoFar() {
         Yard yard = fresh();
         CompletableFuture<Void> begun = new CompletableFuture<>();
         Future<?> stranger = POOL.submit(() -> {
@@ -365,17 +484,77 @@ class TellingTasksTest {
                         yard.book();
                         begun.complete(null);
                         stranger.get();
+                        yard.begin();
                         yard.spoil();
                     }
                 })
                 .hasMessageContaining("Yard.spoiler");
-        assertThat(yard.show()).isEqualTo("[] [job]");
+        assertThat(yard.show()).isEqualTo("[half] [job, job]");
     }
 
-    /** A task that takes from a queue which other threads can fill has left its hold, even if only the holder filled it. */
     @Test
-    @KnownBug("task-outlives-its-hold")
-    void aTaskThatOnlyServesItsHolderIsUndone() {
+    void aTaskThatChangesTheHoldersFieldSavesTheHoldSoFar() throws Exception {
+        assertUndoneTo("[half] [job, job]", yard -> {
+            yard.begin();
+            yard.book();
+            POOL.submit(yard::book).get();
+            yard.begin();
+        });
+    }
+
+    @Test
+    void everyStepOfAHoldersParallelStreamIsUndone() throws Exception {
+        assertUndoneTo("[] []", yard -> IntStream.range(0, 500).parallel().forEach(_ -> yard.bookUnderALock()));
+    }
+
+    @Test
+    void aParallelStreamInATaskIsThatTasks() throws Exception {
+        assertUndoneTo("[] " + Collections.nCopies(20, "job"), yard ->
+                POOL.submit(() -> IntStream.range(0, 20).parallel().forEach(_ -> yard.bookUnderALock())).get());
+    }
+
+    @Test
+    void aTaskThatQueuesForTheMonitorIsStoppedByTheUndoing() throws Exception {
+        assertUndoneTo("[] [job]", yard -> {
+            POOL.execute(() -> {
+                yard.book();
+                yard.beginLocked();
+            });
+            while (!yard.show().contains("job")) {
+                Thread.sleep(1);
+            }
+        });
+    }
+
+    /** The constructor may lock, so no stranger may run it beside a holder. */
+    @Test
+    void aBlocksTaskMayConstructTheObject() throws Exception {
+        for (int i = 0; i < 4; i++) {
+            Gate gate = Weft.get(Gate.class, UUID.randomUUID().toString());
+            Callable<Integer> task = i == 0 ? gate::lanes : () -> Box.fresh().call(gate::lanes);
+            synchronized (gate) {
+                assertThat(POOL.submit(task).get(EVENTUALLY.toSeconds(), TimeUnit.SECONDS)).isOne();
+            }
+        }
+    }
+
+    @Test
+    void aHolderMayAwaitItsTaskInTheMiddleOfAnUpdate() throws Exception {
+        Map<String, String> found = new TreeMap<>();
+        Map<String, String> expected = new TreeMap<>();
+        for (Midway midway : Midway.values()) {
+            for (Deed deed : Deed.values()) {
+                Tariff tariff = Weft.get(Tariff.class, UUID.randomUUID().toString());
+                Throwable thrown = catchThrowable(() -> tariff.revise(midway, deed));
+                found.put(midway + " " + deed, thrown != null ? thrown.toString() : tariff.show());
+                expected.put(midway + " " + deed, deed == Deed.OWN_FIELD ? "1 1" : deed == Deed.HOLDERS_FIELD ? "2 0" : "1 0");
+            }
+        }
+        assertThat(found).containsExactlyEntriesOf(expected);
+    }
+
+    @Test
+    void aWriteStaysEvenIfItsTaskOnlyServesTheHolder() {
         Yard yard = fresh();
         BlockingQueue<String> orders = new LinkedBlockingQueue<>();
         assertThatThrownBy(() -> {
@@ -395,9 +574,7 @@ class TellingTasksTest {
         assertThat(yard.show()).isEqualTo("[] []");
     }
 
-    /** The holder's own latch is taken to reach nobody else until another thread uses it. */
     @Test
-    @KnownBug("signal-passed-on")
     void aWriteStaysIfTheHolderPassesItsTasksSignalOn() {
         Yard yard = fresh();
         CompletableFuture<CountDownLatch> passed = new CompletableFuture<>();

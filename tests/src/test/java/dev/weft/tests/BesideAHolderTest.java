@@ -298,7 +298,7 @@ class BesideAHolderTest {
             return number;
         }
 
-        /** The task stops where it likes, and tells nobody but the holder. */
+        /** The task stops where it likes, and the holder waits until then. */
         private static void later(String key, Consumer<Runnable> task) throws InterruptedException {
             CountDownLatch reached = new CountDownLatch(1);
             CompletableFuture<String> open = Gates.outcome(key + " open");
@@ -816,18 +816,19 @@ class BesideAHolderTest {
     }
 
     @Test
-    void aHoldersTasksAreUndoneWithIt() throws Exception {
-        for (Hold tasks : List.of(
-                Hold.JOIN_A_THREAD, Hold.STREAM, Hold.STREAM_OF_PARTS, Hold.EXECUTOR, Hold.TASK_CALLS_BY_HANDLE)) {
-            beside(tasks, _ -> {}, "0 {}");
-        }
-        beside(Hold.EXECUTOR, Planner::hit, "1 {done=[task, one of all], hits=2}");
+    void aHoldersStreamsAreUndoneWithItAndItsTasksAreStopped() throws Exception {
+        beside(Hold.STREAM, _ -> {}, "0 {}");
+        beside(Hold.STREAM_OF_PARTS, _ -> {}, "0 {}");
+        beside(Hold.JOIN_A_THREAD, _ -> {}, "0 {done=[thread]}");
+        beside(Hold.TASK_CALLS_BY_HANDLE, _ -> {}, "0 {done=[task]}");
+        beside(Hold.EXECUTOR, _ -> {}, "0 {done=[task, one of all], hits=1}");
+        beside(Hold.EXECUTOR, Planner::hit, "0 {done=[task, one of all], hits=2}");
         for (Hold late : List.of(Hold.LATE_TASK, Hold.LATE_CALL)) {
             Scene scene = new Scene().start(late);
             scene.undo();
             scene.planner.open(scene.key);
             assertThat(scene.planner.outcome(scene.key)).containsAnyOf("RefusedError", "ThreadFailedError");
-            scene.isLeft("0 {}");
+            scene.isLeft(late == Hold.LATE_TASK ? "0 {done=[early]}" : "0 {}");
         }
 
         Scene released = new Scene().start(Hold.LATE_TASK).paused();
@@ -855,7 +856,7 @@ class BesideAHolderTest {
                 .hasMessageContaining("Planner.spoiler");
         Gates.outcome(undone.key + " open").complete("");
         assertThat(Gates.outcome(undone.key).get()).contains("RefusedError");
-        undone.isLeft("0 {}");
+        undone.isLeft("0 {done=[thread]}");
 
         // A worker that the holder started runs another thread's task, which is no part of the hold.
         BlockingQueue<Runnable> work = new LinkedBlockingQueue<>();

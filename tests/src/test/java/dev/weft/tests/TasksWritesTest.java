@@ -41,6 +41,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Phaser;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.StampedLock;
@@ -168,6 +169,25 @@ class TasksWritesTest {
             spoil();
         }
 
+        /** Each task reads the list before and after the holder's next change. */
+        synchronized void changeBesideReaders() throws Exception {
+            List<String> part = legs;
+            Phaser turn = new Phaser(2);
+            for (int i = 0; i < 20; i++) {
+                Future<?> reader = POOL.submit(() -> {
+                    Local.OUT.println(part);
+                    turn.arriveAndAwaitAdvance();
+                    turn.arriveAndAwaitAdvance();
+                    Local.OUT.println(part);
+                });
+                turn.arriveAndAwaitAdvance();
+                part.add("half");
+                turn.arriveAndAwaitAdvance();
+                reader.get();
+            }
+            spoil();
+        }
+
         int countLegs() {
             return legs.toString().length();
         }
@@ -265,7 +285,7 @@ class TasksWritesTest {
         }
     }
 
-    /** Where a holder waits for its task. The state cannot be saved whole there. */
+    /** Where a holder waits for its task. */
     enum Midway {
         REPLACE_ALL,
         COMPUTE,
@@ -314,7 +334,7 @@ class TasksWritesTest {
 
         private static int result(Future<Integer> task) {
             try {
-                return task.get(8, TimeUnit.SECONDS);
+                return task.get(EVENTUALLY.toSeconds(), TimeUnit.SECONDS);
             } catch (Exception e) {
                 throw new IllegalStateException(e.toString());
             }
@@ -508,6 +528,13 @@ class TasksWritesTest {
     }
 
     @Test
+    void tasksThatOnlyReadTheHoldersPartsSaveNothing() {
+        Yard yard = fresh();
+        assertThatThrownBy(yard::changeBesideReaders).hasMessageContaining("Yard.spoiler");
+        assertThat(yard.show()).isEqualTo("[] []");
+    }
+
+    @Test
     void aParallelStreamInATaskIsThatTasks() throws Exception {
         assertUndoneTo("[] " + Collections.nCopies(20, "job"), yard ->
                 POOL.submit(() -> IntStream.range(0, 20).parallel().forEach(_ -> yard.bookUnderALock())).get());
@@ -539,18 +566,23 @@ class TasksWritesTest {
     }
 
     @Test
-    void aHolderMayAwaitItsTaskInTheMiddleOfAnUpdate() throws Exception {
-        Map<String, String> found = new TreeMap<>();
-        Map<String, String> expected = new TreeMap<>();
+    void aHolderMayAwaitItsTaskInTheMiddleOfAnUpdate() {
         for (Midway midway : Midway.values()) {
             for (Deed deed : Deed.values()) {
                 Tariff tariff = Weft.get(Tariff.class, UUID.randomUUID().toString());
-                Throwable thrown = catchThrowable(() -> tariff.revise(midway, deed));
-                found.put(midway + " " + deed, thrown != null ? thrown.toString() : tariff.show());
-                expected.put(midway + " " + deed, deed == Deed.OWN_FIELD ? "1 1" : deed == Deed.HOLDERS_FIELD ? "2 0" : "1 0");
+                String state = deed == Deed.OWN_FIELD ? "1 1" : deed == Deed.HOLDERS_FIELD ? "2 0" : "1 0";
+                if (midway == Midway.FUTURE_IN_A_FIELD && deed == Deed.HOLDERS_FIELD) {
+                    // This task must save the whole object, and a future cannot be saved.
+                    assertThatThrownBy(() -> tariff.revise(midway, deed))
+                            .isInstanceOf(RefusedError.class)
+                            .hasMessageContaining("Tariff.pending");
+                    state = "0 0";
+                } else {
+                    tariff.revise(midway, deed);
+                }
+                assertThat(tariff.show()).as("%s %s", midway, deed).isEqualTo(state);
             }
         }
-        assertThat(found).containsExactlyEntriesOf(expected);
     }
 
     @Test
@@ -571,7 +603,7 @@ class TasksWritesTest {
                     }
                 })
                 .hasMessageContaining("Yard.spoiler");
-        assertThat(yard.show()).isEqualTo("[] []");
+        assertThat(yard.show()).isEqualTo("[] [job]");
     }
 
     @Test
@@ -601,12 +633,13 @@ class TasksWritesTest {
     void aBlockCanStartTasksAfterItsWaitWasRefused() throws Exception {
         Yard yard = fresh();
         synchronized (yard) {
-            POOL.submit(yard::begin).get();
+            yard.begin();
+            POOL.submit(yard::book).get();
             yard.spoil();
             assertThatThrownBy(yard::waitBriefly).hasMessageContaining("Yard.spoiler");
             POOL.submit(yard::book).get(EVENTUALLY.toSeconds(), TimeUnit.SECONDS);
         }
-        assertThat(yard.show()).isEqualTo("[] [job]");
+        assertThat(yard.show()).isEqualTo("[] [job, job]");
     }
 
     /** state/08 */

@@ -35,21 +35,8 @@ public final class CheckAppCommand implements Callable<Integer> {
     public Integer call() throws InterruptedException {
         List<AppCode> running = beside.isEmpty() ? List.of() : List.of(UserError.ifRefused(() -> AppCode.load(beside)));
         AppCode next = app.load();
-        warnOfContestedFields(next);
+        HoldWarnings.print(next);
         AppCheck.run(dir.config(), next, running).forEach(System.out::println);
         return 0;
-    }
-
-    private static void warnOfContestedFields(AppCode code) {
-        List<Finding> findings = ((AppLoader) code.loader()).contestedFields();
-        for (Finding finding : findings) {
-            System.out.println("warning: " + finding.field() + " is changed under the monitor by "
-                    + finding.withMonitor() + ", and without it by " + finding.withoutMonitor() + ".");
-        }
-        if (!findings.isEmpty()) {
-            System.out.println(
-                    "Such a call may save a holder's unreleased writes, which then stay if the holder fails."
-                            + " Where a hold must be all or nothing, make the method synchronized or give it a field of its own.");
-        }
     }
 }

@@ -75,7 +75,7 @@ public class MissingEntriesTest {
         assertThat(lostWithout(OF_HARMLESS)).isEmpty();
     }
 
-    /** A task's or a stranger's change then has no woven code near it, which is the open bug unseen-change-from-outside. */
+    /** A stranger's change then has no woven code near it, which is a limit. A task is compared, as a call is. */
     @Test
     void aMethodsChangeIsSavedWithoutAnEntryOfEachListOfChanges() throws Exception {
         assertThat(lostWithout(OF_CHANGES))
@@ -89,7 +89,7 @@ public class MissingEntriesTest {
                                 "drainTo",
                                 "inherited",
                                 "asList")
-                        .flatMap(way -> Stream.of("task " + way, "stranger " + way))
+                        .map(way -> "stranger " + way)
                         .toList());
     }
 

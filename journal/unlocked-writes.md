@@ -54,6 +54,8 @@ a frame at their first change. Wrapping the stream's spliterator would have cost
 
 ### A worker that serves strangers
 
+This design was later given up: [only a hold is undone](only-a-hold-is-undone.md).
+
 At first a thread that a holder started was its task in all that it did, and only work that came as a future or through the JDK's executors
 left the hold. A bare lambda in a worker's queue was undone after its sender had seen it end. Three holds were torn in the other
 direction. All four came from knowing tasks one hand-over at a time, with "the hold's" as the default.

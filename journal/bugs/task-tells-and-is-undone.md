@@ -16,7 +16,9 @@ A `StringBuffer` counts as a concurrent object does: a change to one tells, unle
 Before, a direct `append` never told, and one through `Appendable` always did; `DetoursTest` failed on both. It costs a weak entry for each buffer that a holder or its task makes: a million took 1.03 s in place of 0.14 s, in one run. A task that fills a buffer from before the hold now saves at each change.
 So does one that the JDK has made and hands to woven code, as to a subclass of `Format`; the task's writes up to there then outlast a failed hold (`recheck5/04`, by a model's test). That stays open, since the other default loses a write.
 
-**Open.** `racy-flag`: a plain object that another thread watches, also a `StringWriter`, or a `StringBuffer` that only the JDK's code fills. `signal-passed-on`: a holder that hands its task's latch, buffer, result or future to another thread.
+**Since then** [only a hold is undone](../only-a-hold-is-undone.md), so a task's write always stays. That closes all of this, and the fix above is gone. The rest of this note is about the earlier rule.
+
+**It left open** `racy-flag`: a plain object that another thread watches, also a `StringWriter`, or a `StringBuffer` that only the JDK's code fills. `signal-passed-on`: a holder that hands its task's latch, buffer, result or future to another thread.
 To close that, the holder itself must tell, which is the save in the middle of a hold that broke `recheck3/03`. To tell when the other thread first looks is too late once the hold has been undone.
 
 **Two attempts at those failed.** The first let every change in a task tell unless its target was known to be made in the hold, and had a holder tell when it passed on an object that led to a task's result.

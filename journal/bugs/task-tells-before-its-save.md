@@ -25,7 +25,7 @@ updaters were taken for signals, though they lead only into the state.
 Letting tasks belong to no hold would have deleted 700 lines, but would keep the writes of every executor that a failed holder had waited for.
 
 **Left.** A holder that passes its task's latch or result on before the release (`signal-passed-on`). A task that takes from a queue made
-outside the hold leaves the hold, and so outlives it (`task-outlives-its-hold`).
+outside the hold leaves the hold, and so outlives it (`task-outlives-its-hold`). Since [only a hold is undone](../only-a-hold-is-undone.md), the first is right and the second is the rule.
 
 **Test.** `TellingTasksTest`.
 

@@ -10,7 +10,7 @@ The same went for an array's setter handle, and for `Collections.fill` and its k
 **Fix.** A proxy is made around a handle that reports as a woven `invoke` does. When reflection first sets a field of a class with only final ones, the objects of that class in all watched states are claimed, and so are
 later ones. To claim every immutable object from the start would cost each state a table entry for each of them.
 
-**Left.** A change with no woven call near it at all: by native code, or through a proxy that was itself asked for by reflection. The name stays in the known issues for that. Such a change could be found only by comparing every state
+**Left.** A change with no woven call near it at all: by native code, or through a proxy that was itself asked for by reflection. That is [a limit](../only-a-hold-is-undone.md#two-neighbours-that-stay-limits), but for a task that is handed the part, whose change is now saved. Such a change could be found only by comparing every state
 that has escaped after every step of every thread, and it could then not be refused.
 
 **Tests.** `UnseenChangesTest.aStrangerIsRefused`, which has four new ways, and `aStrangerMayNotSetAFinalFieldByReflection`. The tests that used a proxy to get past the weaver now ask for it by reflection.

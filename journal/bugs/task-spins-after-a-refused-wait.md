@@ -9,6 +9,6 @@ and the task waited for its holder to hear how the hold had ended.
 
 **Fix.** A hold that goes on after an undoing gets a new token. A call that names a void one is refused by the owner at once.
 
-**Test.** `TellingTasksTest.aBlockCanStartTasksAfterItsWaitWasRefused`.
+**Test.** `TasksWritesTest.aBlockCanStartTasksAfterItsWaitWasRefused`.
 
 **Cost.** None.

@@ -27,7 +27,7 @@ Letting tasks belong to no hold would have deleted 700 lines, but would keep the
 **Left.** A holder that passes its task's latch or result on before the release (`signal-passed-on`). A task that takes from a queue made
 outside the hold leaves the hold, and so outlives it (`task-outlives-its-hold`). Since [only a hold is undone](../only-a-hold-is-undone.md), the first is right and the second is the rule.
 
-**Test.** `TellingTasksTest`.
+**Test.** `TasksWritesTest`.
 
 **Cost.** A holder's task that writes and then logs, takes a library's lock or signals through a static keeps that write when the hold is
 undone, and pays a save. If the holder had used the same field, the object is saved whole. A task's calls name their holds, which changes a message of wire version 5.

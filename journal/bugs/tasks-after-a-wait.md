@@ -8,6 +8,6 @@ Find `core/03`, found by a model's test.
 
 **Fix.** A block asks for the token again if it has made any call since it last asked.
 
-**Test.** `TellingTasksTest.aBlocksTasksAreUndoneAlsoAfterAWaitInAMethod`.
+**Test.** `TasksWritesTest.aBlocksStreamsAreUndoneAlsoAfterAWaitInAMethod`.
 
 **Cost.** A round trip for each task that follows a call.

@@ -11,6 +11,6 @@ and the read then went on and overwrote it.
 looked only at the hold's tasks, and missed the find's own case: a task that reads a socket has just left its hold. The task is left
 with orphans. Waiting for it would keep the object out of service for as long as some server is silent.
 
-**Test.** `TellingTasksTest.aReadThatOutlastsItsHoldDoesNotReachTheState`.
+**Test.** `TasksWritesTest.aReadThatOutlastsItsHoldDoesNotReachTheState`.
 
 **Cost.** Other threads that have used those fields fail too, as at any replacement.

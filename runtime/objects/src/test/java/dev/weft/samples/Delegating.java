@@ -267,6 +267,18 @@ public final class Delegating {
             POOL.execute(() -> FLAG.set(this, 1));
         }
 
+        synchronized void locked(Runnable work) {
+            work.run();
+        }
+
+        void byACallback() {
+            locked(() -> POOL.execute(this::bump));
+        }
+
+        void writesInACallback() {
+            locked(this::bump);
+        }
+
         @OnTimer
         void byAHook(String name) {
             POOL.execute(this::bump);

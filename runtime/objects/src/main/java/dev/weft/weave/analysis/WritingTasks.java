@@ -21,6 +21,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.lang.classfile.instruction.InvokeInstruction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,13 +63,28 @@ public final class WritingTasks {
         List<Finding> findings = new ArrayList<>();
         for (String name : own) {
             for (Code code : methods.of(name).values()) {
-                heldTypes(code).stream()
+                Stream.concat(heldTypes(code).stream(), heldAroundCallbacks(code)).distinct()
                         .flatMap(held -> new TaskFlow(this, held).evidence(code).stream())
                         .findFirst()
-                        .ifPresent(evidence -> findings.add(new Finding(Names.dotted(name) + "." + code.name(), evidence)));
+                        .ifPresent(evidence -> findings.add(new Finding(title(code), evidence)));
             }
         }
         return findings;
+    }
+
+    /** A lambda of Java's goes by the name of the method that it is written in. */
+    private static String title(Code code) {
+        return Names.dotted(code.owner()) + "." + code.name().replaceFirst("^lambda\\$([^$]+)\\$.*", "$1");
+    }
+
+    /** The types that are held by the methods to which this one passes a function, as in {@code locked(() -> ...)}. */
+    private Stream<String> heldAroundCallbacks(Code code) {
+        return code.listing().elements.stream()
+                .flatMap(element -> element instanceof InvokeInstruction call ? Stream.of(Callee.of(call)) : Stream.empty())
+                .filter(callee -> isOwn(callee.owner())
+                        && IntStream.range(0, callee.operands().parameterCount()).anyMatch(i -> callee.takesFunction(hierarchy, i)))
+                .flatMap(callee -> methods.find(callee.owner(), callee.signature()).stream())
+                .flatMap(target -> heldTypes(target).stream());
     }
 
     private Set<String> heldTypes(Code code) {

@@ -10,11 +10,10 @@ import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.OnCluster;
 import dev.weft.tests.harness.Unwoven;
-import java.lang.invoke.MethodHandles;
-import java.util.concurrent.Future;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.io.StringWriter;
+import java.lang.invoke.MethodHandles;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -27,6 +26,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.Phaser;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -197,7 +197,9 @@ class DetoursTest {
         synchronized void holdBesideTheTask(Step step, Notes notes, LogicalThread<?> sleeper) throws Exception {
             Runnable meet = Unwoven.proxy(
                     Runnable.class,
-                    MethodHandles.lookup().unreflect(Phaser.class.getMethod("arriveAndAwaitAdvance")).bindTo(Outside.MEETING));
+                    MethodHandles.lookup()
+                            .unreflect(Phaser.class.getMethod("arriveAndAwaitAdvance"))
+                            .bindTo(Outside.MEETING));
             Outside.task = POOL.submit(() -> {
                 booked++;
                 step.take(notes, sleeper);
@@ -311,7 +313,8 @@ class DetoursTest {
             try {
                 depot.holdBesideTheTask(step, notes, sleeper);
             } finally {
-                assertThat(Weft.get(Box.class, Weft.keyOf(depot)).call(Outside::letTheTaskGoOn)).isEqualTo("ThreadFailedError");
+                assertThat(Weft.get(Box.class, Weft.keyOf(depot)).call(Outside::letTheTaskGoOn))
+                        .isEqualTo("ThreadFailedError");
             }
         });
     }

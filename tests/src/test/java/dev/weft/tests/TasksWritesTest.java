@@ -5,7 +5,6 @@ import static dev.weft.tests.harness.Promises.retrying;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.weft.RefusedError;
 import dev.weft.Shared;
@@ -437,7 +436,9 @@ class TasksWritesTest {
                     })
                     .hasMessageContaining("Yard.spoiler");
             yards.putAll(Map.of(signal.name(), local, signal + " in a block", remote));
-            yards.keySet().forEach(name -> expected.putIfAbsent(name, signal == Signal.OUTPUT_IN_A_STREAM ? "[] []" : "[] [job]"));
+            yards.keySet()
+                    .forEach(name ->
+                            expected.putIfAbsent(name, signal == Signal.OUTPUT_IN_A_STREAM ? "[] []" : "[] [job]"));
         }
         Map<String, String> found = new TreeMap<>();
         yards.forEach((name, yard) -> found.put(name, yard.show()));
@@ -468,7 +469,9 @@ class TasksWritesTest {
                 })
                 .hasMessageContaining("Yard.spoiler");
         undone.complete(null);
-        assertThatThrownBy(tasks.getFirst()::get).hasCauseInstanceOf(RefusedError.class).hasMessageContaining("start it after the release");
+        assertThatThrownBy(tasks.getFirst()::get)
+                .hasCauseInstanceOf(RefusedError.class)
+                .hasMessageContaining("start it after the release");
         assertThat(yard.show()).isEqualTo("[] [job]");
     }
 
@@ -536,8 +539,10 @@ class TasksWritesTest {
 
     @Test
     void aParallelStreamInATaskIsThatTasks() throws Exception {
-        assertUndoneTo("[] " + Collections.nCopies(20, "job"), yard ->
-                POOL.submit(() -> IntStream.range(0, 20).parallel().forEach(_ -> yard.bookUnderALock())).get());
+        assertUndoneTo(
+                "[] " + Collections.nCopies(20, "job"),
+                yard -> POOL.submit(() -> IntStream.range(0, 20).parallel().forEach(_ -> yard.bookUnderALock()))
+                        .get());
     }
 
     @Test
@@ -560,7 +565,8 @@ class TasksWritesTest {
             Gate gate = Weft.get(Gate.class, UUID.randomUUID().toString());
             Callable<Integer> task = i == 0 ? gate::lanes : () -> Box.fresh().call(gate::lanes);
             synchronized (gate) {
-                assertThat(POOL.submit(task).get(EVENTUALLY.toSeconds(), TimeUnit.SECONDS)).isOne();
+                assertThat(POOL.submit(task).get(EVENTUALLY.toSeconds(), TimeUnit.SECONDS))
+                        .isOne();
             }
         }
     }

@@ -15,7 +15,6 @@ import dev.weft.Shared;
 import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Faults;
-import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
 import dev.weft.tests.harness.Unwoven;
 import java.io.ObjectOutputStream;

@@ -4,8 +4,6 @@ import dev.weft.cli.common.AppOption;
 import dev.weft.cli.common.DirOption;
 import dev.weft.local.UserError;
 import dev.weft.weave.AppCode;
-import dev.weft.weave.AppLoader;
-import dev.weft.weave.analysis.ContestedFields.Finding;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

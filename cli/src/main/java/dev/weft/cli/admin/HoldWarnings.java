@@ -34,9 +34,10 @@ final class HoldWarnings {
                     + finding.evidence() + ".");
         }
         if (!findings.isEmpty()) {
-            System.out.println("A task writes without the monitor, so its changes stay if the hold is undone. If it changes"
-                    + " a field that the holder has changed, the holder's writes so far stay too. Where a hold must be all or"
-                    + " nothing, have the tasks return results that the holder stores, or use a parallel stream.");
+            System.out.println(
+                    "A task writes without the monitor, so its changes stay if the hold is undone. If it changes"
+                            + " a field that the holder has changed, the holder's writes so far stay too. Where a hold must be all or"
+                            + " nothing, have the tasks return results that the holder stores, or use a parallel stream.");
         }
     }
 }

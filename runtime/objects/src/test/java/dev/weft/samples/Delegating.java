@@ -27,7 +27,8 @@ import java.util.stream.Collectors;
 @SuppressWarnings({"FutureReturnValueIgnored", "UnusedVariable", "UnusedMethod", "serial"})
 public final class Delegating {
     private static final ExecutorService POOL = Executors.newCachedThreadPool();
-    private static final AtomicIntegerFieldUpdater<Depot> FLAG = AtomicIntegerFieldUpdater.newUpdater(Depot.class, "flag");
+    private static final AtomicIntegerFieldUpdater<Depot> FLAG =
+            AtomicIntegerFieldUpdater.newUpdater(Depot.class, "flag");
 
     private Delegating() {}
 
@@ -181,12 +182,14 @@ public final class Delegating {
         }
 
         synchronized void byATimer(Timer timer) {
-            timer.schedule(new TimerTask() {
-                @Override
-                public void run() {
-                    Collections.reverse(legs);
-                }
-            }, 1);
+            timer.schedule(
+                    new TimerTask() {
+                        @Override
+                        public void run() {
+                            Collections.reverse(legs);
+                        }
+                    },
+                    1);
         }
 
         synchronized void byAFork() {
@@ -221,7 +224,9 @@ public final class Delegating {
         }
 
         synchronized void byAListOfTasks() throws InterruptedException {
-            POOL.invokeAll(legs.stream().<Callable<Integer>>map(leg -> () -> leg.price++).toList());
+            POOL.invokeAll(legs.stream()
+                    .<Callable<Integer>>map(leg -> () -> leg.price++)
+                    .toList());
         }
 
         synchronized void byAReferenceToThePool() {
@@ -299,7 +304,10 @@ public final class Delegating {
         }
 
         synchronized void storesAllResults() throws InterruptedException {
-            count = POOL.invokeAll(legs.stream().<Callable<Integer>>map(leg -> leg::quote).toList()).size();
+            count = POOL.invokeAll(legs.stream()
+                            .<Callable<Integer>>map(leg -> leg::quote)
+                            .toList())
+                    .size();
         }
 
         synchronized void fillsScratch() {

@@ -86,9 +86,11 @@ public final class Tasks {
         any = true;
         Frame frame = threads.frame();
         List<Object> held = frame == null ? List.of() : held(task);
-        List<Object> changeable = held.stream().filter(it -> !Immutables.isAtom(it)).toList();
+        List<Object> changeable =
+                held.stream().filter(it -> !Immutables.isAtom(it)).toList();
         if (frame != null
-                && (!changeable.isEmpty() || held.stream().map(Identity::of).anyMatch(it -> it != null && it.mayBeLive()))) {
+                && (!changeable.isEmpty()
+                        || held.stream().map(Identity::of).anyMatch(it -> it != null && it.mayBeLive()))) {
             tie(Constructions.identityIn(frame));
         }
         // A task that works for nobody is wrapped too, since the JDK may run it in the middle of a holder's task.
@@ -218,8 +220,7 @@ public final class Tasks {
 
     /** A step that waits for a fork/join task may run any other meanwhile, so it waits outside its holds. */
     public static @Nullable Object helping(@Nullable Object awaited) {
-        if (awaited != null
-                && !(awaited instanceof ForkJoinTask || awaited instanceof ForkJoinPool)) {
+        if (awaited != null && !(awaited instanceof ForkJoinTask || awaited instanceof ForkJoinPool)) {
             return null;
         }
         TaskRun run = TaskRun.current();

@@ -89,7 +89,9 @@ final class AbstractHeap {
 
     void store(Set<Node> objects, String field, Set<Node> values) {
         for (Node object : objects) {
-            grown |= fieldsOf(object).computeIfAbsent(field, _ -> new LinkedHashSet<>()).addAll(values);
+            grown |= fieldsOf(object)
+                    .computeIfAbsent(field, _ -> new LinkedHashSet<>())
+                    .addAll(values);
             if (object.inState) {
                 values.forEach(this::putInState);
             }

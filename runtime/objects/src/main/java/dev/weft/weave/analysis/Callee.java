@@ -30,7 +30,8 @@ record Callee(Opcode opcode, String owner, String name, MethodTypeDesc type) {
     private static final Pattern COPYING = Pattern.compile("(to[A-Z]|copy).*|clone|collect|stream|parallelStream");
 
     static Callee of(InvokeInstruction call) {
-        String owner = call.owner().asSymbol().isArray() ? Names.OBJECT : call.owner().asInternalName();
+        String owner =
+                call.owner().asSymbol().isArray() ? Names.OBJECT : call.owner().asInternalName();
         return new Callee(call.opcode(), owner, call.name().stringValue(), call.typeSymbol());
     }
 
@@ -41,7 +42,10 @@ record Callee(Opcode opcode, String owner, String name, MethodTypeDesc type) {
             default -> Opcode.INVOKESPECIAL;
         };
         return new Callee(
-                opcode, Names.of(target.owner()), target.methodName(), MethodTypeDesc.ofDescriptor(target.lookupDescriptor()));
+                opcode,
+                Names.of(target.owner()),
+                target.methodName(),
+                MethodTypeDesc.ofDescriptor(target.lookupDescriptor()));
     }
 
     boolean isStatic() {
@@ -86,7 +90,8 @@ record Callee(Opcode opcode, String owner, String name, MethodTypeDesc type) {
 
     /** Whether it is the method of a function, whose code the receiver decides. */
     boolean runsFunction(Hierarchy hierarchy) {
-        return (hierarchy.isWoven(owner) || FUNCTION.matcher("L" + owner + ";").matches()) && hierarchy.isFunction(owner, name);
+        return (hierarchy.isWoven(owner) || FUNCTION.matcher("L" + owner + ";").matches())
+                && hierarchy.isFunction(owner, name);
     }
 
     /** Whether that operand is an argument that the method may run. */
@@ -98,7 +103,8 @@ record Callee(Opcode opcode, String owner, String name, MethodTypeDesc type) {
         String face = Names.of(parameter);
         return FUNCTION.matcher(parameter.descriptorString()).matches()
                 || (hierarchy.isWoven(face)
-                        && hierarchy.info(face).abstractMethods().stream().anyMatch(it -> hierarchy.isFunction(face, it)));
+                        && hierarchy.info(face).abstractMethods().stream()
+                                .anyMatch(it -> hierarchy.isFunction(face, it)));
     }
 
     /** Whether another thread may run that operand, or the tasks in it. */

@@ -9,24 +9,18 @@ import dev.weft.weave.hierarchy.ClassInfo;
 import dev.weft.weave.hierarchy.ClassInfo.FieldInfo;
 import dev.weft.weave.hierarchy.Hierarchy;
 import java.lang.classfile.ClassFile;
-import java.lang.classfile.ClassModel;
-import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.ArrayLoadInstruction;
 import java.lang.classfile.instruction.ArrayStoreInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
-import java.lang.classfile.instruction.MonitorInstruction;
 import java.lang.classfile.instruction.StoreInstruction;
 import java.lang.classfile.instruction.TypeCheckInstruction;
 import java.lang.constant.DirectMethodHandleDesc;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -95,7 +89,8 @@ public final class ContestedFields {
             }
             for (int next = 0; next < code.listing().size(); next++) {
                 int i = next;
-                boolean held = whole || code.isInBlock(i, enter -> code.operands().input(enter, 0).isThis);
+                boolean held =
+                        whole || code.isInBlock(i, enter -> code.operands().input(enter, 0).isThis);
                 switch (code.listing().at(i)) {
                     case FieldInstruction access
                     when isOwn(code, i, access) && changes(code, i, access, held) ->
@@ -143,7 +138,8 @@ public final class ContestedFields {
         if (value == null || (value.type != null && hierarchy.isImmutable(value.type)) || !followed.add(producer)) {
             return false;
         }
-        return value.consumers.stream().anyMatch(consumer -> switch (code.listing().at(consumer)) {
+        return value.consumers.stream().anyMatch(consumer -> switch (code.listing()
+                .at(consumer)) {
             case StoreInstruction store ->
                 code.listing().loadsAfter(consumer, store.slot()).stream()
                         .anyMatch(load -> isChanged(code, load, followed));
@@ -163,7 +159,8 @@ public final class ContestedFields {
             Code code, int index, InvokeInstruction call, Operands.Value value, Set<Integer> followed) {
         String owner = call.owner().asInternalName();
         String name = call.name().stringValue();
-        boolean receives = call.opcode() != Opcode.INVOKESTATIC && code.operands().input(index, 0) == value;
+        boolean receives =
+                call.opcode() != Opcode.INVOKESTATIC && code.operands().input(index, 0) == value;
         if (hierarchy.isWoven(owner)) {
             // A library that is only given a part, as a serialiser is, changes much, but seldom that part.
             boolean library = !receives && !hierarchy.isBesideShared(owner);

@@ -45,7 +45,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class TaskFlow {
     /** The methods by which a pool or a future runs an object. */
-    private static final Set<String> TASK_METHODS = Names.words("run call get compute exec apply accept invoke invokeSuspend onNext onSuccess onFailure");
+    private static final Set<String> TASK_METHODS =
+            Names.words("run call get compute exec apply accept invoke invokeSuspend onNext onSuccess onFailure");
 
     private enum Role {
         BEFORE_THE_HOLD,
@@ -125,7 +126,8 @@ final class TaskFlow {
                 heap.store(input(at, 0), CONTENTS, input(at, 2));
             }
             case FieldInstruction access when access.opcode() == Opcode.PUTFIELD -> put(at, access);
-            case FieldInstruction access when access.opcode() == Opcode.PUTSTATIC -> heap.add(nameOf(access), input(at, 0));
+            case FieldInstruction access
+            when access.opcode() == Opcode.PUTSTATIC -> heap.add(nameOf(access), input(at, 0));
             case null, default -> {
                 return evaluate(at);
             }
@@ -135,9 +137,11 @@ final class TaskFlow {
 
     private Set<Node> evaluate(Place at) {
         return switch (at.run.code.listing().at(at.index)) {
-            case TypeCheckInstruction cast when cast.opcode() == Opcode.CHECKCAST -> ifChangeable(cast.type().asSymbol(), input(at, 0));
+            case TypeCheckInstruction cast
+            when cast.opcode() == Opcode.CHECKCAST -> ifChangeable(cast.type().asSymbol(), input(at, 0));
             case ArrayLoadInstruction load when load.opcode() == Opcode.AALOAD -> heap.load(input(at, 0), CONTENTS);
-            case NewObjectInstruction made -> Set.of(heap.made(at, made.className().asInternalName()));
+            case NewObjectInstruction made ->
+                Set.of(heap.made(at, made.className().asInternalName()));
             case NewPrimitiveArrayInstruction _, NewReferenceArrayInstruction _ -> Set.of(heap.made(at, null));
             case NewMultiArrayInstruction _ -> Set.of(heap.unknown(at));
             case FieldInstruction access -> ifChangeable(access.typeSymbol(), get(at, access));
@@ -158,7 +162,11 @@ final class TaskFlow {
 
     private void assign(Place store, int slot, Set<Node> values) {
         if (!values.isEmpty()) {
-            store.run.code.listing().loadsAfter(store.index, slot).forEach(load -> heap.add(new Place(store.run, load), values));
+            store.run
+                    .code
+                    .listing()
+                    .loadsAfter(store.index, slot)
+                    .forEach(load -> heap.add(new Place(store.run, load), values));
         }
     }
 
@@ -192,9 +200,11 @@ final class TaskFlow {
     private Role roleAt(Place at) {
         Code code = at.run.code;
         boolean locks = app.heldThroughout(code).filter(this::mayBeHeld).isPresent()
-                || code.isInBlock(at.index, enter -> app.heldByBlock(code, enter)
-                        .filter(type -> type.equals(held) || isHeldClass(type))
-                        .isPresent());
+                || code.isInBlock(
+                        at.index,
+                        enter -> app.heldByBlock(code, enter)
+                                .filter(type -> type.equals(held) || isHeldClass(type))
+                                .isPresent());
         return switch (at.run.role) {
             case BEFORE_THE_HOLD -> locks ? Role.HOLDER : Role.BEFORE_THE_HOLD;
             case TASK -> locks ? Role.AFTER_THE_HOLD : Role.TASK;
@@ -215,7 +225,8 @@ final class TaskFlow {
     }
 
     private boolean isSaved(FieldInstruction access) {
-        FieldInfo field = hierarchy.field(access.owner().asInternalName(), access.name().stringValue());
+        FieldInfo field =
+                hierarchy.field(access.owner().asInternalName(), access.name().stringValue());
         return field == null ? access.opcode() != Opcode.GETSTATIC : field.isState();
     }
 
@@ -249,7 +260,8 @@ final class TaskFlow {
     /** A lambda keeps what it captures in fields that are named by their positions. */
     private Set<Node> capture(Place at, InvokeDynamicInstruction instruction, DirectMethodHandleDesc body) {
         List<Set<Node>> captured = arguments(at, instruction.typeSymbol());
-        Set<Node> lambda = Set.of(heap.lambda(at, new AbstractHeap.Lambda(instruction.name().stringValue(), Callee.of(body), captured.size())));
+        Set<Node> lambda = Set.of(heap.lambda(
+                at, new AbstractHeap.Lambda(instruction.name().stringValue(), Callee.of(body), captured.size())));
         for (int i = 0; i < captured.size(); i++) {
             heap.store(lambda, String.valueOf(i), captured.get(i));
         }
@@ -309,7 +321,8 @@ final class TaskFlow {
         if (body.constructs()) {
             operands.add(Set.of(heap.made(function, body.owner())));
         }
-        IntStream.range(0, lambda.captures()).forEach(i -> operands.add(heap.load(Set.of(function), String.valueOf(i))));
+        IntStream.range(0, lambda.captures())
+                .forEach(i -> operands.add(heap.load(Set.of(function), String.valueOf(i))));
         Set<Node> results = call(at, role, body, padded(operands, body.operands(), arguments));
         entered.remove(function);
         return body.constructs() ? operands.getFirst() : results;
@@ -330,7 +343,8 @@ final class TaskFlow {
         for (int i = 0; i < operands.size(); i++) {
             // A field updater or the like may be given the held object itself, for which no node of the state stands.
             boolean mayBeState = anyInState(operands.get(i))
-                    || (JdkEffects.isAccessor(callee.owner()) && operands.get(i).stream().anyMatch(node -> node.unknown));
+                    || (JdkEffects.isAccessor(callee.owner())
+                            && operands.get(i).stream().anyMatch(node -> node.unknown));
             if (role == Role.TASK && mayBeState && callee.changes(hierarchy, i)) {
                 report(at, "calls " + simple(callee.owner()) + "." + callee.name());
             }
@@ -362,7 +376,8 @@ final class TaskFlow {
                 results.addAll(callLambda(at, role, function, arguments));
             } else if (seen.add(function)) {
                 for (Code code : taskMethods(function)) {
-                    results.addAll(enter(new Run(code, role), padded(List.of(Set.of(function)), parameters(code), arguments)));
+                    results.addAll(
+                            enter(new Run(code, role), padded(List.of(Set.of(function)), parameters(code), arguments)));
                 }
                 results.addAll(runAll(at, role, wrapped(function), arguments, seen));
             }

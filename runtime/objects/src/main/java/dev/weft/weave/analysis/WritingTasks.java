@@ -8,6 +8,7 @@ import dev.weft.weave.hierarchy.Hierarchy;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.nio.charset.StandardCharsets;
@@ -23,7 +24,6 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import java.lang.classfile.instruction.InvokeInstruction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,7 +53,8 @@ public final class WritingTasks {
         shared.stream().filter(hierarchy::isBesideShared).forEach(own::add);
         for (String name : names) {
             String text = new String(Objects.requireNonNull(classes.apply(name)), StandardCharsets.ISO_8859_1);
-            if (hierarchy.isWoven(name) && (hierarchy.isBesideShared(name) || shared.stream().anyMatch(text::contains))) {
+            if (hierarchy.isWoven(name)
+                    && (hierarchy.isBesideShared(name) || shared.stream().anyMatch(text::contains))) {
                 own.add(name);
             }
         }
@@ -63,7 +64,8 @@ public final class WritingTasks {
         List<Finding> findings = new ArrayList<>();
         for (String name : own) {
             for (Code code : methods.of(name).values()) {
-                Stream.concat(heldTypes(code).stream(), heldAroundCallbacks(code)).distinct()
+                Stream.concat(heldTypes(code).stream(), heldAroundCallbacks(code))
+                        .distinct()
                         .flatMap(held -> new TaskFlow(this, held).evidence(code).stream())
                         .findFirst()
                         .ifPresent(evidence -> findings.add(new Finding(title(code), evidence)));
@@ -80,9 +82,11 @@ public final class WritingTasks {
     /** The types that are held by the methods to which this one passes a function, as in {@code locked(() -> ...)}. */
     private Stream<String> heldAroundCallbacks(Code code) {
         return code.listing().elements.stream()
-                .flatMap(element -> element instanceof InvokeInstruction call ? Stream.of(Callee.of(call)) : Stream.empty())
+                .flatMap(element ->
+                        element instanceof InvokeInstruction call ? Stream.of(Callee.of(call)) : Stream.empty())
                 .filter(callee -> isOwn(callee.owner())
-                        && IntStream.range(0, callee.operands().parameterCount()).anyMatch(i -> callee.takesFunction(hierarchy, i)))
+                        && IntStream.range(0, callee.operands().parameterCount())
+                                .anyMatch(i -> callee.takesFunction(hierarchy, i)))
                 .flatMap(callee -> methods.find(callee.owner(), callee.signature()).stream())
                 .flatMap(target -> heldTypes(target).stream());
     }
@@ -101,7 +105,8 @@ public final class WritingTasks {
     /** The type of the shared object whose monitor the whole method has, if any. */
     Optional<String> heldThroughout(Code code) {
         boolean locks = code.is(ClassFile.ACC_SYNCHRONIZED) || ClassInfo.hasAnnotation(code.method(), OnTimer.class);
-        return Optional.of(code.owner()).filter(type -> locks && !code.is(ClassFile.ACC_STATIC) && hierarchy.isShareable(type));
+        return Optional.of(code.owner())
+                .filter(type -> locks && !code.is(ClassFile.ACC_STATIC) && hierarchy.isShareable(type));
     }
 
     /** The type of what this {@code monitorenter} locks, if that may be shared. A field of type Object is a private lock. */
@@ -119,6 +124,9 @@ public final class WritingTasks {
     /** The application's own classes that are of this type. */
     List<String> subtypes(String type) {
         return subtypes.computeIfAbsent(
-                type, _ -> own.stream().filter(name -> hierarchy.isSubtype(name, type)).toList());
+                type,
+                _ -> own.stream()
+                        .filter(name -> hierarchy.isSubtype(name, type))
+                        .toList());
     }
 }

@@ -1,9 +1,9 @@
 package dev.weft.weave.rewrite;
 
+import dev.weft.weave.analysis.HandOvers;
 import dev.weft.weave.analysis.JdkEffects;
 import dev.weft.weave.analysis.PrivateLocals;
 import dev.weft.weave.analysis.Purity;
-import dev.weft.weave.analysis.HandOvers;
 import dev.weft.weave.code.Names;
 import dev.weft.weave.hierarchy.ClassInfo.FieldInfo;
 import java.lang.classfile.ClassFile;

@@ -1,7 +1,7 @@
 package dev.weft.weave.rewrite;
 
-import dev.weft.weave.code.Names;
 import dev.weft.weave.analysis.HandOvers;
+import dev.weft.weave.code.Names;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;

@@ -38,7 +38,9 @@ class WritingTasksTest {
                 .toList();
         List<Finding> findings = findings();
 
-        assertThat(findings).filteredOn(found -> !expected.contains(found.method())).isEmpty();
+        assertThat(findings)
+                .filteredOn(found -> !expected.contains(found.method()))
+                .isEmpty();
         assertThat(findings).map(Finding::method).isNotEmpty().containsExactlyInAnyOrderElementsOf(expected);
     }
 

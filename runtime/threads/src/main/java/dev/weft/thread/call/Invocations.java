@@ -14,7 +14,6 @@ import dev.weft.thread.state.TaskGroup;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
 import dev.weft.wire.Bytes;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

@@ -130,7 +130,11 @@ public final class TaskCalls {
 
         /** The thread's own groups with the named ones. A name of this object's hold gives way to that hold's group. */
         private static @Nullable List<TaskGroup> merge(
-                List<TaskGroup> own, List<TaskGroup> named, ResidentObject resident, ThreadSegments segments, Monitors monitors) {
+                List<TaskGroup> own,
+                List<TaskGroup> named,
+                ResidentObject resident,
+                ThreadSegments segments,
+                Monitors monitors) {
             List<TaskGroup> groups = new ArrayList<>(own);
             for (TaskGroup group : named) {
                 Name name = Objects.requireNonNull(group.remote);

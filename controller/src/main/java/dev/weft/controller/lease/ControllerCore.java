@@ -80,7 +80,7 @@ public final class ControllerCore {
                 random,
                 new StateListener());
         watch = new Watch(loop);
-        grants = new Grants(seating, watch);
+        grants = new Grants(loop, random.nextInt(1, Integer.MAX_VALUE), seating, watch);
         proofs = new CrashProofs(loop, settings.process(), processes, seating, watch, this::submit);
         admission = new Admission(watch, proofs, this::submit);
         desk = new AdminDesk(peers, watch, grants, proofs, random, this::submit);
@@ -226,11 +226,6 @@ public final class ControllerCore {
             case ToController.Report report -> toLeader(new PeerMessage.Reported(from, report));
             case ToController.Complain complain -> toLeader(new PeerMessage.Complained(from, complain.peer()));
             case ToController.Place place -> submit(new Command.Place(from, place.before(), place.reports()));
-            case ToController.Condemn condemn -> {
-                for (long thread : condemn.threads()) {
-                    submit(new Command.Condemn(new ThreadId(from, thread), "its origin has given it up"));
-                }
-            }
             case ToController.Leave leave ->
                 submit(
                         leave.threadsAbroad() || member.profile().isNode()

@@ -1,5 +1,8 @@
 package dev.weft.controller.lease;
 
+import dev.weft.membership.protocol.ClusterTime;
+import dev.weft.membership.Timing;
+import dev.weft.loop.Loop;
 import dev.weft.controller.quorum.Seating;
 import dev.weft.controller.state.ClusterState;
 import dev.weft.controller.state.Registration;
@@ -18,6 +21,9 @@ final class Grants {
     private static final int HISTORY_BYTES = 4 << 20;
     private static final int HISTORY_DELTAS = 512;
 
+    private final Loop loop;
+    private final int clockName;
+    private final NoticedFences noticed = new NoticedFences();
     private final Seating seating;
     private final Watch watch;
     private final Map<Long, Session> sessions = new LinkedHashMap<>();
@@ -31,7 +37,10 @@ final class Grants {
     private long historyBytes;
     private byte @Nullable [] whole;
 
-    Grants(Seating seating, Watch watch) {
+    /** @param clockName see {@link ClusterTime} */
+    Grants(Loop loop, int clockName, Seating seating, Watch watch) {
+ this.loop = loop;
+ this.clockName = clockName;
         this.seating = seating;
         this.watch = watch;
     }
@@ -66,13 +75,30 @@ final class Grants {
             push(state, session);
             boolean counted = watch.grant(member, renew.grantTick());
             session.send(new FromController.Grant(
-                    renew.sentAt(),
+                    renew.sentAt(), ClusterTime.of(clockName, Math.floorDiv(loop.nanoTime(), Timing.MILLI)),
                     watch.now(),
                     state.view().epoch(),
                     member.placed(),
                     seating.leads(),
                     counted,
                     watch.isEvictionOverdue()));
+            if (noticed.heard(incarnation, renew.noticed())) {
+                advanceNoticed(state);
+            }
+            pushNoticed(session);
+        }
+    }
+
+    private void advanceNoticed(ClusterState state) {
+        if (noticed.advance(state)) {
+            sessions.values().forEach(this::pushNoticed);
+        }
+    }
+
+    private void pushNoticed(Session session) {
+        if (session.sentNoticed < noticed.byAll()) {
+            session.sentNoticed = noticed.byAll();
+            session.send(new FromController.Noticed(noticed.byAll()));
         }
     }
 
@@ -94,6 +120,7 @@ final class Grants {
         delta.left().forEach(incarnation -> dismiss(incarnation, "it left"));
         delta.evicted().forEach(departure -> dismiss(departure.incarnation(), departure.toString()));
         sessions.values().forEach(session -> push(state, session));
+        advanceNoticed(state);
         Map<Session, ToController.Renew> waiting = new LinkedHashMap<>(early);
         early.clear();
         waiting.forEach((session, renew) -> renew(state, session, renew));

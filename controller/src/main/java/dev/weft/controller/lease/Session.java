@@ -19,6 +19,9 @@ final class Session {
     /** A follower sends changes until it has sent this epoch. The leader sends them all. */
     long wantedEpoch;
 
+    /** The last {@link FromController.Noticed} that was sent. */
+    long sentNoticed;
+
     Session(Network.Connection connection) {
         this.connection = connection;
     }

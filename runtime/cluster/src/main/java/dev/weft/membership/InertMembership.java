@@ -40,7 +40,23 @@ public abstract class InertMembership implements Membership {
     public void report(long epoch, List<View.Stuck> stuck) {}
 
     @Override
-    public void condemn(List<Long> threads) {}
+    public void notice(long epoch) {}
+
+    @Override
+    public long noticedEpoch() {
+        return view().epoch();
+    }
+
+    /** All members are in one process, and share its clock. */
+    @Override
+    public long toClusterTime(long nanos) {
+        return nanos;
+    }
+
+    @Override
+    public long nanosUntil(long clusterTime, long nowNanos) {
+        return clusterTime - nowNanos;
+    }
 
     @Override
     public void place(byte[] report) {}

@@ -42,8 +42,17 @@ public interface Membership {
      */
     void report(long epoch, List<View.Stuck> stuck);
 
-    /** Asks for these threads of this member's, by their numbers, to be {@linkplain View#condemned condemned}. The caller repeats it. */
-    void condemn(List<Long> threads);
+    /** Says that this node has declared dead every thread that the fences up to this epoch kill. Retried until heard. */
+    void notice(long epoch);
+
+    /** Every node has {@linkplain #notice noticed} this epoch. Unlike the barrier, that waits for no thread, lease or log. */
+    long noticedEpoch();
+
+    /** A time of the loop's clock, as a <em>cluster time</em> that other members can read. It errs early. */
+    long toClusterTime(long nanos);
+
+    /** How long after {@code nowNanos} the cluster time comes, at the least. Not positive if this member cannot tell. */
+    long nanosUntil(long clusterTime, long nowNanos);
 
     /** Gives the shard map a node's report. Each is applied once and in order, unless the incarnation ends first. */
     void place(byte[] report);
@@ -55,6 +64,9 @@ public interface Membership {
 
         /** A newer view has been applied. Epochs may be skipped. */
         default void viewChanged(View before, View now) {}
+
+        /** {@link #noticedEpoch} has risen. */
+        default void noticed() {}
 
         /** The lease had run out, and runs again under the same incarnation. */
         default void leaseRegained() {}

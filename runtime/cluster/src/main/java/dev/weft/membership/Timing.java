@@ -24,4 +24,9 @@ public final class Timing {
     public static final long EXPEL = 4_000 * MILLI;
 
     private Timing() {}
+
+    /** The least that another clock advances while one advances by this much, which may be negative. */
+    public static long atLeast(long nanos) {
+        return nanos >= 0 ? nanos - nanos / 11 : nanos + nanos / 10;
+    }
 }

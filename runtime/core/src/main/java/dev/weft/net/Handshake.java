@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Handshake {
     /** Of everything that members and controllers send each other. */
-    static final int WIRE_VERSION = 6;
+    static final int WIRE_VERSION = 7;
 
     private static final int MAGIC = 0x57454654;
     private static final int NONCE_BYTES = 16;

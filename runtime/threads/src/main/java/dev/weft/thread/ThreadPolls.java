@@ -94,12 +94,8 @@ public final class ThreadPolls {
                 || segment.callChain().size() > 0
                 || segment.isStarted()
                 || segment.locks().anchors().length > 0;
-        if (counts && segment.death() == null && (keptOut || segment.hasLeaseLapsed() || segment.lacksOriginsLease())) {
-            try {
-                segment.await(() -> true);
-            } catch (ThreadFailedError _) {
-                Objects.requireNonNull(segment.death()).postponeError();
-            }
+        if (counts && segment.death() == null && (keptOut || segment.hasLeaseLapsed() || segment.voucher.holdsAtPolls())) {
+ segment.holdAtPoll();
         }
     }
 

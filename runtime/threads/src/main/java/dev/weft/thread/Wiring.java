@@ -1,5 +1,7 @@
 package dev.weft.thread;
 
+import dev.weft.thread.deadline.Vouchers;
+import dev.weft.thread.deadline.Visitors;
 import dev.weft.inspect.Query;
 import dev.weft.inspect.Witness;
 import dev.weft.link.Links;
@@ -122,6 +124,7 @@ final class Wiring implements Upcalls {
     private final Saves saves;
     private final PauseDetector pauses;
     private final Deadlines deadlines;
+    private final Vouchers vouchers;
     private final Heartbeats heartbeats;
     private final Fencing fencing;
     private final Repairs repairs;
@@ -173,7 +176,9 @@ final class Wiring implements Upcalls {
 
         pauses = new PauseDetector(loop.nanoTime());
         deadlines = new Deadlines(local, segments, pauses);
-        heartbeats = new Heartbeats(local, segments, residents, pauses, deadlines);
+        Visitors visitors = new Visitors();
+        vouchers = new Vouchers(local, segments, visitors, restorer.lateChanges);
+        heartbeats = new Heartbeats(local, segments, residents, pauses, deadlines, visitors, vouchers);
         interrupts = new Interrupts(local, segments, deadlines, meters::interrupted);
 
         Rollbacks rollbacks = new Rollbacks(local, residents, monitors, restorer, kept, origin);
@@ -229,6 +234,10 @@ final class Wiring implements Upcalls {
 
     // Events
 
+    void fencesNoticed() {
+ joins.fencesNoticed();
+}
+
     void leaseRegained() {
         local.wakeStalled();
     }
@@ -269,7 +278,8 @@ final class Wiring implements Upcalls {
             case Message.PieceTaken _ -> transfers.taken(from);
             case Message.Heartbeat heartbeat -> deadlines.heard(from, heartbeat);
             case Message.Ping _ -> heartbeats.asked(from);
-            case Message.Lease lease -> deadlines.lease(from, lease);
+            case Message.AskVouchers question -> deadlines.asked(from, question);
+            case Message.Vouched answer -> vouchers.answered(from, answer);
             case Message.Unserved unserved -> deadlines.told(unserved);
             case Message.Queued queued -> origin.queued(queued.millis());
             case AskSaved ask -> saveTracker.asked(from, ask);
@@ -283,9 +293,7 @@ final class Wiring implements Upcalls {
             case Raised raised -> interrupts.acknowledged(raised.number());
             case Message.Probe probe -> bodyWaits.follow(probe);
             case Dead dead -> fencing.told(from, dead);
-            case Message.GivenUp news -> fencing.told(news);
-            case Message.Relay relay -> local.givenUp.relay(from, relay.end());
-            case Message.Relayed relayed -> local.givenUp.relayed(relayed.end());
+            case Message.Heard heard -> fencing.heard(from, heard.thread());
             case Message.Reclaim reclaim -> fencing.asked(from, reclaim);
             case Message.Reclaimed reclaimed -> fencing.answered(reclaimed);
             case Stopped stopped -> fencing.confirmed(from, stopped);
@@ -340,6 +348,7 @@ final class Wiring implements Upcalls {
     void expel(String reason) {
         local.expel(reason);
         fencing.expelled(reason);
+        vouchers.forgetDead();
         interrupts.expelled(reason);
         joins.expelled(reason);
         local.wakeStalled();
@@ -364,6 +373,8 @@ final class Wiring implements Upcalls {
         saveTracker.tick();
         lostRecords.tick();
         deadlines.tick(pauses.tick(local.loop.nanoTime(), local.loop.isOverloaded()));
+        vouchers.expire();
+        vouchers.forgetDead();
         heartbeats.tick();
         loans.retry();
         origin.tick();
@@ -394,6 +405,11 @@ final class Wiring implements Upcalls {
     public void kill(ThreadSegment segment, String reason) {
         fencing.kill(segment, reason);
     }
+
+    @Override
+    public void expireVouchers() {
+ vouchers.expire();
+}
 
     @Override
     public boolean mayResume(Frame frame) {

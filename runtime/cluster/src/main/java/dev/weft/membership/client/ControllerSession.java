@@ -38,6 +38,8 @@ final class ControllerSession {
         /** The lease now runs until then, which is later than before and still to come. */
         void leased(long end, ClusterView newest);
 
+        void noticedByAll();
+
         void evicted(String reason);
 
         /** It has had no lease for too long. */
@@ -46,6 +48,7 @@ final class ControllerSession {
 
     final long number;
     final PendingRequests requests;
+    final ControllerClocks clocks;
 
     private final long session;
     private final Loop loop;
@@ -56,6 +59,8 @@ final class ControllerSession {
 
     private ClusterView view = ClusterView.EMPTY;
     private long wantedEpoch;
+    private long noticedHere;
+    private long noticedByAll;
     private long leaseStart = Lease.NEVER;
     private boolean ended;
 
@@ -76,6 +81,7 @@ final class ControllerSession {
         this.controllers = controllers;
         this.owner = owner;
         lease = new Lease(controllers.size());
+        clocks = new ControllerClocks(controllers.size());
         requests = new PendingRequests(loop, this::sendToBest);
         deadline = clock.getAsLong() + FIRST_LEASE_LIMIT;
     }
@@ -106,7 +112,19 @@ final class ControllerSession {
 
     void renew(ControllerConnection controller) {
         long grantTick = controller.grant == null ? 0 : controller.grant.tick();
-        controller.request(new ToController.Renew(number, session, clock.getAsLong(), grantTick, view.epoch()));
+        controller.request(new ToController.Renew(number, session, clock.getAsLong(), grantTick, view.epoch(), noticedHere));
+    }
+
+    /** Errors wait for this news, so it does not wait for the next tick. */
+    void notice(long epoch) {
+        if (epoch > Math.max(noticedHere, number)) {
+            noticedHere = epoch;
+            controllers.forEach(this::renew);
+        }
+    }
+
+    long noticedByAll() {
+        return noticedByAll;
     }
 
     /** Renews ahead of the next tick, once at most. */
@@ -136,6 +154,12 @@ final class ControllerSession {
             case Changes changes -> changed(changes.deltas());
             case Whole whole -> adopt(ClusterView.read(new In(whole.view())));
             case Evicted evicted -> owner.evicted(evicted.reason());
+            case FromController.Noticed(long epoch) -> {
+                if (epoch > noticedByAll) {
+                    noticedByAll = epoch;
+                    owner.noticedByAll();
+                }
+            }
             case Wait _ -> controller.grant = null;
             case Welcome _, Refuse _, Probe _, Answer _ -> {}
         }
@@ -164,6 +188,7 @@ final class ControllerSession {
     private void granted(ControllerConnection controller, Grant grant) {
         boolean newLeader = grant.leads() && (controller.grant == null || !controller.grant.leads());
         controller.grant = grant;
+        clocks.granted(controller.index, grant.time(), grant.sentAt(), clock.getAsLong());
         lease.add(controller.index, grant.sentAt(), grant.epoch());
         requests.placed(grant.placed());
         if (!grant.counted()) {

@@ -1,5 +1,6 @@
 package dev.weft.membership.client;
 
+import dev.weft.membership.protocol.ClusterTime;
 import dev.weft.loop.Loop;
 import dev.weft.loop.log.LoopLog;
 import dev.weft.membership.Membership;
@@ -201,8 +202,25 @@ public final class MembershipClient implements Membership {
     }
 
     @Override
-    public void condemn(List<Long> threads) {
-        ask(requests -> requests.saySparingly(new ToController.Condemn(threads)));
+    public void notice(long epoch) {
+        if (phase == Phase.MEMBER && held != null && profile.isNode()) {
+            held.notice(epoch);
+        }
+    }
+
+    @Override
+    public long noticedEpoch() {
+        return Math.max(view.stableEpoch(), held == null ? 0 : held.noticedByAll());
+    }
+
+    @Override
+    public long toClusterTime(long nanos) {
+        return held == null ? ClusterTime.UNKNOWN : held.clocks.toClusterTime(nanos - origin);
+    }
+
+    @Override
+    public long nanosUntil(long clusterTime, long nowNanos) {
+        return held == null ? 0 : held.clocks.nanosUntil(clusterTime, nowNanos - origin);
     }
 
     @Override
@@ -335,6 +353,13 @@ public final class MembershipClient implements Membership {
                 listeners.forEach(Listener::joined);
             } else if (oldEnd <= now()) {
                 listeners.forEach(Listener::leaseRegained);
+            }
+        }
+
+        @Override
+        public void noticedByAll() {
+            if (phase == Phase.MEMBER) {
+                listeners.forEach(Listener::noticed);
             }
         }
 

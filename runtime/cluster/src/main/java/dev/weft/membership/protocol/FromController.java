@@ -14,12 +14,13 @@ public sealed interface FromController extends Writable {
             case 1 -> new Welcome(in.varint());
             case 2 -> new Wait(in.string(), Encodings.list(in, Peer::read));
             case 3 -> new Refuse(in.string());
-            case 4 -> new Grant(in.varint(), in.varint(), in.varint(), in.varint(), in.bool(), in.bool(), in.bool());
+            case 4 -> new Grant(in.varint(), in.i64(), in.varint(), in.varint(), in.varint(), in.bool(), in.bool(), in.bool());
             case 5 -> new Evicted(in.string());
             case 6 -> new Whole(in.bytes());
             case 7 -> new Changes(Encodings.list(in, In::bytes));
             case 8 -> new Probe(ProcessId.read(in));
             case 9 -> new Answer(in.bytes());
+            case 10 -> new Noticed(in.varint());
             default -> throw new IllegalArgumentException("malformed input: message type " + tag);
         };
     }
@@ -54,22 +55,31 @@ public sealed interface FromController extends Writable {
     /**
      * One controller's share of a lease. It may be used once the member has applied the epoch.
      *
+     * @param time the controller's {@link ClusterTime} when it granted
      * @param placed how many of the member's reports the shard map has applied
      * @param counted false if the renewal acknowledged no recent grant, so that the member still counts as silent
      * @param overdue whether some member should have been evicted for its silence by now
      */
-    record Grant(long sentAt, long tick, long epoch, long placed, boolean leads, boolean counted, boolean overdue)
+    record Grant(long sentAt, long time, long tick, long epoch, long placed, boolean leads, boolean counted, boolean overdue)
             implements FromController {
         @Override
         public void write(Out out) {
             Encodings.tag(out, 4)
-                    .varint(sentAt)
+                    .varint(sentAt).i64(time)
                     .varint(tick)
                     .varint(epoch)
                     .varint(placed)
                     .bool(leads)
                     .bool(counted)
                     .bool(overdue);
+        }
+    }
+
+    /** Every node has noticed the epoch; see {@code Membership.noticedEpoch}. */
+    record Noticed(long epoch) implements FromController {
+        @Override
+        public void write(Out out) {
+            Encodings.tag(out, 10).varint(epoch);
         }
     }
 

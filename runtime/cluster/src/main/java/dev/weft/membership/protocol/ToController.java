@@ -17,7 +17,7 @@ public sealed interface ToController extends Writable {
     static ToController read(int tag, In in) {
         return switch (tag) {
             case 1 -> Join.read(in);
-            case 2 -> new Renew(in.varint(), in.i64(), in.varint(), in.varint(), in.varint());
+            case 2 -> new Renew(in.varint(), in.i64(), in.varint(), in.varint(), in.varint(), in.varint());
             case 3 -> new Fetch(in.varint(), in.varint());
             case 4 -> Report.read(in);
             case 5 -> new Complain(in.varint());
@@ -26,7 +26,6 @@ public sealed interface ToController extends Writable {
             case 9 -> new Place(in.varint(), Encodings.list(in, In::bytes));
             case 10 -> new Leave(in.bool());
             case 11 -> new Ask(Ask.Verb.of(in.u8()), in.string(), in.string());
-            case 12 -> new Condemn(Encodings.numbers(in));
             default -> throw new IllegalArgumentException("malformed input: message type " + tag);
         };
     }
@@ -61,16 +60,16 @@ public sealed interface ToController extends Writable {
      * @param sentAt by the member's clock; the grant echoes it
      * @param grantTick from the last grant on this connection, or 0: proves that the member hears as well as speaks
      * @param epoch of the member's view
+     * @param noticed see {@link Membership#notice}
      */
-    record Renew(long incarnation, long session, long sentAt, long grantTick, long epoch) implements ToController {
+    record Renew(long incarnation, long session, long sentAt, long grantTick, long epoch, long noticed) implements ToController {
         @Override
         public void write(Out out) {
             Encodings.tag(out, 2)
                     .varint(incarnation)
                     .i64(session)
                     .varint(sentAt)
-                    .varint(grantTick)
-                    .varint(epoch);
+                    .varint(grantTick).varint(epoch).varint(noticed);
         }
     }
 
@@ -112,13 +111,6 @@ public sealed interface ToController extends Writable {
         }
     }
 
-    /** See {@link Membership#condemn}. */
-    record Condemn(List<Long> threads) implements ToController {
-        @Override
-        public void write(Out out) {
-            Encodings.numbers(Encodings.tag(out, 12), threads);
-        }
-    }
 
     /** Answers {@link FromController.Probe}. There is no answer for a process that may still run. */
     record Gone(ProcessId process) implements ToController {

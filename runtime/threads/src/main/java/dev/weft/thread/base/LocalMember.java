@@ -30,10 +30,6 @@ public final class LocalMember implements Messenger {
     public final Membership membership;
     public final MonitorNames monitorNames;
     public final long self;
-    public final GivenUpThreads givenUp = new GivenUpThreads(this);
-
-    /** For each origin: a time here, and a time there that came no earlier. */
-    public final java.util.Map<Long, long[]> originClocks = new java.util.concurrent.ConcurrentHashMap<>();
 
     private final @Nullable Shards shards;
     private Set<Sleeper> stalled = new LinkedHashSet<>();
@@ -79,6 +75,11 @@ public final class LocalMember implements Messenger {
         return view().member(member) == null;
     }
 
+    /** Whether every node has declared dead the threads that this member's view kills. */
+    public boolean areFencesNoticed() {
+        return membership.noticedEpoch() >= view().fenceEpoch();
+    }
+
     public String nameOf(long member) {
         View.Member found = view().member(member);
         return found == null ? view().describeGone(member) : found.name();
@@ -101,9 +102,6 @@ public final class LocalMember implements Messenger {
     @Override
     public void send(long to, Links.Lane lane, Message message) {
         if (expelled == null) {
-            if (!(message instanceof Message.GivenUp || message instanceof Message.Dead)) {
-                givenUp.tell(to, lane);
-            }
             links.send(to, lane, message);
         }
     }

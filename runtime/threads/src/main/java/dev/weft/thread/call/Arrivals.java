@@ -49,7 +49,6 @@ public final class Arrivals {
         ThreadSegment known = segments.get(call.thread());
         if ((known != null && known.death() != null)
                 || heads.hasLostMember(call.callChain())
-                || local.givenUp.has(call.thread())
                 || local.view().condemned().containsKey(call.thread())) {
             return; // the caller will hear of the same death or eviction
         }

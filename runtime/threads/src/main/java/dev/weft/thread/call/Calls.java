@@ -223,21 +223,13 @@ public final class Calls {
         }
     }
 
-    /** A step for a thread that leaves a call unanswered. Its head may live on, so the nodes must hear first. */
-    private boolean mayHearOfDeath(ThreadSegment segment) {
-        if (segment.isDeathUntold()) {
-            local.retryLater(segment);
-            return false;
-        }
-        return true;
-    }
 
     /** The wait for its saves is part of the operation, and counts towards its {@linkplain Deadlines deadline}. */
     private void end(Outgoing call) {
         ThreadSegment segment = call.segment;
         try {
             if (call.away != null) {
-                segment.block(() -> mayHearOfDeath(segment));
+                segment.block(() -> !segment.isDeathUntold());
                 try (var _ = local.loop.lock()) {
                     unstack(call, false);
                 }

@@ -92,9 +92,6 @@ public final class HeadMoves {
 
     private Baggage depart(ThreadSegment segment) {
         segment.headLeaves();
-        if (segment.lifetime() != null) {
-            heartbeats.grant(segment);
-        }
         interrupts.reports.left(segment);
         int progressMillis = heartbeats.leaving(segment);
         return new Baggage(
@@ -110,7 +107,7 @@ public final class HeadMoves {
                 segment.deps(),
                 segment.locks().anchors(),
                 segment.calls.context(),
-                segment.leaseNanos);
+                segment.voucher.clusterTime());
     }
 
     /** The head arrives on this member, which has a Java thread for it. */

@@ -1,5 +1,8 @@
 package dev.weft.thread.deadline;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import dev.weft.thread.message.Message.Vouched;
+import dev.weft.thread.message.Message.AskVouchers;
 import dev.weft.link.Links;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.base.Limits;
@@ -35,6 +38,8 @@ import org.jspecify.annotations.Nullable;
  * and the thread has not waited to join or for a shard that is out of service. Threads that queue for a lock would each
  * wait their 4 s for such a shard in turn. So after a {@linkplain OutageLength#LONG long outage} the call fails 4 s
  * after it began.
+ *
+ * <p>The origin vouches for each call until just after that deadline, so the head knows it too; see {@link Vouchers}.
  */
 public final class Deadlines {
     /** A busy member says so once a period, and may be late with that. */
@@ -152,41 +157,60 @@ public final class Deadlines {
         }
     }
 
-    /** The head may run until the earliest time at which this origin could give it up. */
-    public void grant(ThreadSegment segment) {
-        PendingCall call = segment.calls.pending();
-        while (call != null && call.outer != null) {
-            call = call.outer;
-        }
-        Watch watch = watches.get(segment);
-        long used = call == null ? 0 : age(call);
-        if (watch != null && watch.call == call) {
-            used = clock() - watch.progressAt;
-            for (long member : watch.chain) {
-                used = Math.max(used, peers.containsKey(member) ? clock() - peers.get(member).heardAt : 0);
-            }
-        }
-        long until = local.loop.nanoTime() + Math.max(Limits.FAULT_TIMEOUT_NANOS - used, 500 * Limits.MILLI);
-        segment.leaseNanos = segment.leaseNanos == 0 || until - segment.leaseNanos > 0 ? until : segment.leaseNanos;
+    /** Promises what keeps the error in time: the slack, from the earliest time at which this origin could give up. */
+    void vouchFor(ThreadSegment segment) {
+        long now = local.loop.heldNanos();
+        long until = now + Math.max(0, Limits.FAULT_TIMEOUT_NANOS - heldUpNanos(segment, now)) + Limits.VOUCHER_SLACK_NANOS;
+        segment.voucher.extend(until, local.membership.toClusterTime(until));
     }
 
-    public void lease(long from, dev.weft.thread.message.Message.Lease lease) {
-        ThreadSegment segment = segments.get(lease.thread());
-        if (lease.thread().origin() != local.self) {
-            local.originClocks.put(from, new long[] {lease.asked(), lease.now()});
-            if (segment != null) {
-                segment.leaseNanos = lease.until();
-                segment.askedForLease = false;
-                segment.wake();
-            }
-        } else if (segment != null && segment.death() == null) {
-            grant(segment);
-            local.send(
-                    from,
-                    Links.Lane.URGENT,
-                    new dev.weft.thread.message.Message.Lease(
-                            lease.thread(), lease.asked(), local.loop.nanoTime(), segment.leaseNanos));
+    /** How much of its 4 s the thread's call has used. */
+    private long heldUpNanos(ThreadSegment segment, long realNow) {
+        PendingCall call = outermostCall(segment);
+        if (call == null) {
+            return 0;
         }
+        long age = realNow - call.sinceNanos;
+        Watch watch = age < Limits.TICK_NANOS ? null : watch(segment);
+        if (watch == null) {
+            return age;
+        }
+        long now = clock();
+        boolean excused = isExcused(watch);
+        long used = excused ? 0 : now - watch.progressAt;
+        for (long member : watch.chain) {
+            Peer peer = peers.get(member);
+            if (peer != null && !(excused && local.isGone(member))) {
+                used = Math.max(used, now - peer.heardAt);
+            }
+        }
+        return used;
+    }
+
+    public void asked(long by, AskVouchers question) {
+        LongArrayList triples = new LongArrayList(3 * question.threads().length);
+        for (long number : question.threads()) {
+            ThreadSegment segment = segments.get(new ThreadId(local.self, number));
+            if (segment != null && segment.death() == null) {
+                vouchFor(segment);
+                triples.add(number);
+                triples.add(Math.max(0, segment.voucher.nanosLeft(local.loop.nanoTime())) / Limits.MILLI);
+                triples.add(segment.voucher.clusterTime());
+            }
+        }
+        local.send(by, Links.Lane.URGENT, new Vouched(question.askedNanos(), triples.toLongArray()));
+    }
+
+    private static @Nullable PendingCall outermostCall(ThreadSegment segment) {
+        PendingCall outermost = segment.calls.pending();
+        while (outermost != null && outermost.outer != null) {
+            outermost = outermost.outer;
+        }
+        return outermost;
+    }
+
+    private boolean isExcused(Watch watch) {
+        return loadExcuses && watch.outage == OutageLength.NONE;
     }
 
     public void told(Unserved unserved) {
@@ -205,10 +229,7 @@ public final class Deadlines {
         if (segment == null || segment.lifetime() == null || segment.death() != null) {
             return null;
         }
-        PendingCall call = segment.calls.pending();
-        while (call != null && call.outer != null) {
-            call = call.outer;
-        }
+        PendingCall call = outermostCall(segment);
         if (call == null) {
             return null;
         }
@@ -303,7 +324,7 @@ public final class Deadlines {
         if (watch == null) {
             return false;
         }
-        boolean excused = loadExcuses && watch.outage == OutageLength.NONE;
+        boolean excused = isExcused(watch);
         long used = watch.outage == OutageLength.LONG ? age(watch.call) : clock() - watch.progressAt;
         String reason = !excused && used > Limits.FAULT_TIMEOUT_NANOS ? whyLate(watch) : silence(watch, excused);
         if (reason != null) {

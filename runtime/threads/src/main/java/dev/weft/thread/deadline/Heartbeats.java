@@ -37,7 +37,7 @@ public final class Heartbeats {
     static final long PERIOD_NANOS = 1_000 * Limits.MILLI;
 
     /** A longer message would delay the interrupts that share its lane. */
-    private static final int MOST_NUMBERS = 4_096;
+    static final int MOST_NUMBERS = 4_096;
 
     /** A call or return that has this much ahead of it on its link, its own bytes included, is slow but not lost. */
     private static final long LONG_TRANSFER_BYTES = 1 << 20;
@@ -48,7 +48,8 @@ public final class Heartbeats {
     private final PauseDetector pauses;
     private final Deadlines deadlines;
     private final Outages outages;
-    private final VisitingHeads visiting = new VisitingHeads();
+    private final Visitors visitors;
+    private final Vouchers vouchers;
     private final SlicedScan<ThreadSegment> scan;
 
     /** After a lengthy outage, a head that has got through to the application cannot wait for the next scan. */
@@ -68,12 +69,14 @@ public final class Heartbeats {
             ThreadSegments segments,
             ResidentObjects residents,
             PauseDetector pauses,
-            Deadlines deadlines) {
+            Deadlines deadlines, Visitors visitors, Vouchers vouchers) {
         this.local = local;
         this.segments = segments;
         this.residents = residents;
         this.pauses = pauses;
         this.deadlines = deadlines;
+        this.visitors = visitors;
+ this.vouchers = vouchers;
         outages = new Outages(local.loop.nanoTime());
         newcomers = new SlicedScan<>(local.loop, this::examineIfUnreported, this::flush);
         scan = new SlicedScan<>(local.loop, this::examine, this::flush);
@@ -81,9 +84,6 @@ public final class Heartbeats {
         viewChanged();
     }
 
-    public void grant(ThreadSegment segment) {
-        deadlines.grant(segment);
-    }
 
     public void viewChanged() {
         outages.viewChanged(local.view().shards(), local.loop.nanoTime());
@@ -91,7 +91,8 @@ public final class Heartbeats {
 
     public void arrived(ThreadSegment segment, Baggage baggage, boolean returning) {
         if (segment.lifetime() == null) {
-            visiting.add(segment);
+            visitors.add(segment);
+ vouchers.arrived(segment, baggage.vouchedUntil());
         }
         long now = local.loop.heldNanos();
         if (returning) {
@@ -117,7 +118,11 @@ public final class Heartbeats {
 
     /** Returns the progress to send along. */
     public int leaving(ThreadSegment segment) {
-        visiting.remove(segment);
+        if (segment.lifetime() == null) {
+            visitors.headLeaves(segment);
+        } else {
+            deadlines.vouchFor(segment);
+        }
         endStretch(segment);
         if (segment.lifetime() != null
                 && segment.frame() == null
@@ -194,13 +199,13 @@ public final class Heartbeats {
     }
 
     private List<ThreadSegment> headsAndOwn() {
-        List<ThreadSegment> some = visiting.living();
+        List<ThreadSegment> some = visitors.living();
         some.addAll(segments.own());
         return some;
     }
 
     public boolean isIdle() {
-        return visiting.isEmpty() && due.isEmpty() && transfers.isEmpty();
+        return visitors.isEmpty() && due.isEmpty() && transfers.isEmpty();
     }
 
     private void examine(ThreadSegment segment) {
@@ -221,7 +226,9 @@ public final class Heartbeats {
         }
         if (segment.lifetime() != null) {
             deadlines.examine(segment);
-        }
+        } else if (Visitors.has(segment)) {
+ vouchers.renewIfDue(segment, now);
+}
     }
 
     private void examineIfUnreported(ThreadSegment segment) {
@@ -255,7 +262,7 @@ public final class Heartbeats {
 
     private static boolean waitsForCluster(@Nullable ThreadSegment segment, long now) {
         return segment != null
-                && (awaitsSave(segment, now) || segment.progress.isStalled(now) || awaitsItsTurn(segment));
+                && (awaitsSave(segment, now) || segment.progress.isStalled(now) || segment.voucher.hasLapsed() || awaitsItsTurn(segment));
     }
 
     private static boolean awaitsSave(ThreadSegment segment, long now) {
@@ -319,6 +326,7 @@ public final class Heartbeats {
         while (!due.isEmpty() && local.membership.leased()) {
             send(due.firstLongKey(), due.removeFirst());
         }
+        vouchers.ask(); // after the heartbeats, which earn the time
     }
 
     /** A member without a lease says nothing, since its threads do not run. */

@@ -49,6 +49,7 @@ final class DeadThread {
     final ThreadSegment segment;
     final Death death;
     final TerminationEcho echo;
+    final NoticeEcho notices;
     final LostMonitors lostMonitors;
 
     /** A head that died here was waiting on no other member. */
@@ -90,6 +91,8 @@ final class DeadThread {
         boolean entering = call != null && call.enters && call.reply() != null;
         echo = new TerminationEcho(cluster, segment.id, death.reason);
         echo.begin(segment.callChain(), callees);
+        notices = new NoticeEcho(cluster, segment.id, echo.awaited());
+        death.setUntold(segment.lifetime() != null && call != null && (call.reply() == null || call.outer != null));
         boolean hasHead = segment.hasHead() && !entering;
         lostMonitors = new LostMonitors(cluster, segment.id, death.reason, segment.callChain(), callees, hasHead);
         segment.locks().anchorMembers().forEach(lostMonitors::alsoUses);

@@ -116,6 +116,7 @@ final class DeadThreads {
 
     /** Comes before the member reports the eviction. */
     void memberLost(DeadThread thread) {
+        thread.notices.advance();
         if (thread.lostMonitors.askIfNeeded() && thread.state() == State.STOPPED) {
             beginUnwinding(thread);
             reviewSoon(thread);
@@ -220,8 +221,8 @@ final class DeadThreads {
 
         // A started thread that goes on outside all shared calls stays watched, so that its polls can end it.
         boolean runs = inside || ThreadSegments.runs(segment);
-        boolean mustWait = inside && segment.isDeathUntold();
-        if (segment.lifetime() != null && (!runs || graceIsOver) && !mustWait) {
+        tellIfDue(thread);
+        if (segment.lifetime() != null && (!runs || graceIsOver) && !thread.death.isUntold()) {
             origin.failed(segment);
         }
         if (runs) {
@@ -230,12 +231,22 @@ final class DeadThreads {
         anyRuns |= runs;
         updateState(thread);
         if (inside) {
-            anyUnwinds |= thread.state() != State.STUCK;
+            anyUnwinds |= thread.state() != State.STUCK && !(thread.death.isUntold() && graceIsOver);
         } else {
             clearUp(thread);
         }
         if (!runs && thread.state() != State.UNWINDING) {
             watched.remove(thread);
+        }
+    }
+
+    /** The origin gives the error once every segment knows of the death, or can tell that its voucher has lapsed. */
+    private void tellIfDue(DeadThread thread) {
+        if (thread.death.isUntold()
+                && (thread.segment.voucher.nanosLeft(local.loop.nanoTime()) <= 0
+                        || (local.areFencesNoticed() && thread.notices.advance()))) {
+            thread.death.setUntold(false);
+            thread.segment.wake();
         }
     }
 
@@ -275,7 +286,6 @@ final class DeadThreads {
         if (thread.state() == State.STOPPED && (local.expelled() != null || thread.echo.advance(holdsAnything))) {
             report.move(thread, State.FENCED);
             unfenced.remove(segment);
-            local.givenUp.fenced(segment.id);
             segments.remove(segment);
         }
         if (thread.state() == State.FENCED) {

@@ -62,6 +62,7 @@ final class EvictionScan {
     private void searchEnded() {
         searchedEpoch = local.view().fenceEpoch();
         reasons.clear();
+        local.membership.notice(searchedEpoch);
         fencing.report();
     }
 

@@ -73,18 +73,10 @@ public final class Fencing implements TerminationEcho.Cluster {
 
     /** Gives up on the thread. */
     public void kill(ThreadSegment segment, String reason) {
-        kill(segment, reason, !segment.hasHead());
-    }
-
-    /** @param headMayLive whether the head is elsewhere, and no view will tell it */
-    private void kill(ThreadSegment segment, String reason, boolean headMayLive) {
         if (segment.death() == null) {
-            if (headMayLive && segment.lifetime() != null) {
-                local.givenUp.add(segment.id);
-            }
             DeadThread thread = declareDead(segment, reason);
-            if (headMayLive || !thread.lostMonitors.hasToldOrigin()) {
-                thread.echo.tellOrigin(headMayLive ? Dead.Answer.NONE_BUT_PUBLISH : Dead.Answer.NONE);
+            if (!thread.lostMonitors.hasToldOrigin()) {
+                thread.echo.tellOrigin();
             }
         }
     }
@@ -107,7 +99,7 @@ public final class Fencing implements TerminationEcho.Cluster {
         CallChain callChain = segment.callChain();
         if (segment.hasHead()
                 || TerminationEcho.indexOf(callChain, member) > TerminationEcho.indexOf(callChain, local.self)) {
-            kill(segment, reason, false);
+            kill(segment, reason);
         } else {
             declareDead(segment, reason);
         }
@@ -146,9 +138,6 @@ public final class Fencing implements TerminationEcho.Cluster {
     public void told(long from, Dead notice) {
         notices.add(() -> {
             DeadThread thread = ensureDead(segments.get(notice.thread()), notice.reason());
-            if (thread != null && notice.answer() == Dead.Answer.NONE_BUT_PUBLISH) {
-                local.givenUp.add(notice.thread());
-            }
             if (thread == null) {
                 TerminationEcho.answerAtOnce(this, from, notice.thread(), notice.answer());
             } else if (notice.answer() == Dead.Answer.WHEN_STOPPED_THERE) {
@@ -156,14 +145,17 @@ public final class Fencing implements TerminationEcho.Cluster {
                 dead.reviewSoon(thread);
             } else {
                 thread.echo.asked(from, notice.answer());
+                if (notice.answer() == Dead.Answer.WHEN_STOPPED) {
+                    thread.notices.asked(from);
+                }
             }
         });
     }
 
-    /** Unlike a notice it does not wait its turn, since the next message may follow from the thread's error. */
-    public void told(Message.GivenUp news) {
-        for (ThreadId thread : local.givenUp.hear(news)) {
-            ensureDead(segments.get(thread), "its origin has given it up");
+    public void heard(long from, ThreadId id) {
+        DeadThread thread = dead.get(segments.get(id));
+        if (thread != null) {
+            thread.notices.answered(from);
         }
     }
 
@@ -202,26 +194,23 @@ public final class Fencing implements TerminationEcho.Cluster {
     }
 
     public void confirmed(long from, Stopped answer) {
+        if (!answer.local()) {
+ heard(from, answer.thread());
+}
         DeadThread thread = dead.get(segments.get(answer.thread()));
         if (thread != null && (answer.local() ? thread.lostMonitors.answered(from) : thread.echo.answered(from))) {
-            thread.segment.headHasStopped |= !answer.local();
-            thread.segment.wake();
             dead.reviewSoon(thread);
         }
     }
 
     public void viewChanged(View view) {
         view.condemned().forEach((thread, reason) -> {
-            local.givenUp.condemned(thread);
             ThreadSegment segment = segments.get(thread);
             if (segment != null) {
-                kill(segment, reason, false);
+                kill(segment, reason);
             }
         });
         boolean anyGone = evictionScan.viewChanged(view);
-        if (anyGone) {
-            local.givenUp.forgetGone();
-        }
         boolean listsChanged = readStuck(view);
         if (listsChanged) {
             shareLists();

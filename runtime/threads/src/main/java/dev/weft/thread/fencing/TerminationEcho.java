@@ -1,5 +1,6 @@
 package dev.weft.thread.fencing;
 
+import it.unimi.dsi.fastutil.longs.LongList;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.message.CallChain;
 import dev.weft.thread.message.Message;
@@ -107,6 +108,11 @@ final class TerminationEcho {
         }
     }
 
+    /** The members that owe an answer. */
+    LongList awaited() {
+ return awaited;
+}
+
     /** Where the call chain first names the member, or else its size. */
     static int indexOf(CallChain callChain, long member) {
         int index = 0;
@@ -117,9 +123,9 @@ final class TerminationEcho {
     }
 
     /** Makes the origin begin its echo, and give the thread's callers their error. */
-    void tellOrigin(Dead.Answer answer) {
+    void tellOrigin() {
         if (thread.origin() != cluster.self()) {
-            cluster.send(thread.origin(), new Dead(thread, answer, 0, reason));
+            cluster.send(thread.origin(), new Dead(thread, Dead.Answer.NONE, 0, reason));
         }
     }
 
@@ -140,7 +146,7 @@ final class TerminationEcho {
 
     /** Also serves a member that has no part of the thread: it had none, or forgot it after it had stopped. */
     static void answerAtOnce(Cluster cluster, long to, ThreadId thread, Dead.Answer answer) {
-        if (answer != Dead.Answer.NONE && answer != Dead.Answer.NONE_BUT_PUBLISH) {
+        if (answer != Dead.Answer.NONE) {
             cluster.send(to, new Stopped(thread, answer == Dead.Answer.WHEN_STOPPED_THERE));
         }
     }

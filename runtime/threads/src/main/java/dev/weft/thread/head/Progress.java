@@ -62,7 +62,7 @@ public final class Progress {
     /** A shard that was out of service when the head waited for it in the present stretch, or -1. */
     int unservedShard = -1;
 
-    /** Its segment's place among the {@code VisitingHeads}, or -1. */
+    /** Its segment's place among the {@code Visitors}, or -1. */
     int slot = -1;
 
     public Progress(long now) {

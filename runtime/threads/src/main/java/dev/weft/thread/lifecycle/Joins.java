@@ -35,6 +35,9 @@ public final class Joins {
     /** The questions that {@link #watch} has asked. */
     private final Map<ThreadSegment, Query> watches = new HashMap<>();
 
+    /** Completes when every node has next noticed all fences. */
+    private CompletableFuture<Boolean> noticed = new CompletableFuture<>();
+
     private long lastNumber;
 
     public Joins(LocalMember local, ThreadSegments segments) {
@@ -45,11 +48,29 @@ public final class Joins {
     /** A process that has joined again still knows how the threads of its earlier incarnations ended. */
     public Query ask(ThreadId thread, boolean probe) {
         long successor = !probe && local.isGone(thread.origin()) ? local.view().successorOf(thread.origin()) : 0;
-        return ask(
+        Query asked = ask(
                 successor != 0 ? successor : thread.origin(),
                 thread,
                 probe,
                 number -> new Join(number, thread, probe, true));
+        return new Query(asked.number, asked.member, thread, probe, asked.reply.thenCompose(reply -> whenSafe(thread, reply)));
+    }
+
+    /** An evicted origin cannot keep an error back until its thread has heard. Only the view tells the nodes. */
+    private CompletableFuture<Reply> whenSafe(ThreadId thread, Reply reply) {
+        return reply.kind() == Reply.Kind.FAILED
+                        && local.isGone(thread.origin())
+                        && !local.view().isFenced(thread.origin())
+                        && !local.areFencesNoticed()
+                ? noticed.thenApply(_ -> reply)
+                : CompletableFuture.completedFuture(reply);
+    }
+
+    public void fencesNoticed() {
+        if (local.areFencesNoticed()) {
+            noticed.complete(true);
+            noticed = new CompletableFuture<>();
+        }
     }
 
     /** As a join, but the thread's result is not sent. */
@@ -112,6 +133,7 @@ public final class Joins {
     }
 
     public void viewChanged() {
+        fencesNoticed();
         for (Query query : List.copyOf(open.values())) {
             if (needsNoAnswer(query)) {
                 answered(new Joined(query.number, originGone(query)));
@@ -122,6 +144,7 @@ public final class Joins {
     public void expelled(String reason) {
         open.values().forEach(query -> query.reply.completeExceptionally(new ThreadFailedError(reason)));
         open.clear();
+        noticed.completeExceptionally(new ThreadFailedError(reason));
     }
 
     /**

@@ -19,6 +19,7 @@ import dev.weft.wire.Writable;
  * @param deps the unsaved records that the thread has seen
  * @param anchors where the thread holds an application lock between calls; see {@code AppLocks}
  * @param context see {@code ThreadContext}
+ * @param vouchedUntil a cluster time; see {@code Voucher}
  */
 public record Baggage(
         boolean interrupted,
@@ -33,7 +34,7 @@ public record Baggage(
         Deps deps,
         long[] anchors,
         byte[] context,
-        long leaseNanos)
+        long vouchedUntil)
         implements Writable {
     public static final long[] NONE = {};
 
@@ -71,7 +72,7 @@ public record Baggage(
         if (context.length > 0) {
             out.bytes(context);
         }
-        out.i64(leaseNanos);
+        out.i64(vouchedUntil);
     }
 
     static long[] readNumbers(In in) {

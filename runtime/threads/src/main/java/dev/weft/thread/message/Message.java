@@ -42,19 +42,18 @@ public sealed interface Message extends Writable {
             case 16 -> new LoanClaimed(in.count(), in.count(), in.bool());
             case 29 -> new Heartbeat(in.bool(), Baggage.readNumbers(in));
             case 30 -> new Ping();
-            case 90 -> new Lease(ThreadId.read(in), in.i64(), in.i64(), in.i64());
             case 31 -> new Unserved(ThreadId.read(in), in.count(), OutageLength.values()[in.u8()]);
+            case 32 -> new AskVouchers(in.i64(), Baggage.readNumbers(in));
+            case 33 -> new Vouched(in.i64(), Baggage.readNumbers(in));
             case 40 -> new Report(ThreadId.read(in), in.count());
             case 41 -> new Retract(Baggage.readNumbers(in));
             case 42 -> new Redirect(in.varint(), in.varint());
             case 43 -> new ToHead(ThreadId.read(in), in.varint(), in.varint());
             case 44 -> new HeadStatus(in.varint(), Thread.State.values()[in.u8()], in.bool());
             case 50 -> new Probe(ThreadId.read(in), ThreadId.read(in), in.count(), in.i64(), in.i64());
-            case 70 -> new GivenUp(in.varint(), in.varint(), Baggage.readNumbers(in));
+            case 70 -> new Heard(ThreadId.read(in));
             case 71 -> new Reclaim(ThreadId.read(in), in.i64(), in.string());
             case 72 -> new Reclaimed(ThreadId.read(in), in.i64(), in.bool());
-            case 73 -> new Relay(in.varint());
-            case 74 -> new Relayed(in.varint());
             case 60 -> new Piece(ThreadId.read(in), in.bool(), in.bytes());
             case 61 -> new PieceTaken();
             default -> throw new IllegalArgumentException("unknown thread message " + tag);
@@ -103,12 +102,27 @@ public sealed interface Message extends Writable {
         }
     }
 
-    /** A head's question to its origin, and the answer. The first time is the asker's, and the others the origin's. */
-    record Lease(ThreadId thread, long asked, long now, long until) implements Message {
+    /**
+     * To an origin: the vouchers of these threads, by their numbers, are running out; see {@code Vouchers}.
+     *
+     * @param askedNanos by the sender's clock
+     */
+    record AskVouchers(long askedNanos, long[] threads) implements Message {
         @Override
         public void write(Out out) {
-            thread.write(out.u8(90));
-            out.i64(asked).i64(now).i64(until);
+            Baggage.writeNumbers(out.u8(32).i64(askedNanos), threads);
+        }
+    }
+
+    /**
+     * Answers {@link AskVouchers}.
+     *
+     * @param triples for each thread that is alive: its number, and its voucher's milliseconds left and cluster time
+     */
+    record Vouched(long askedNanos, long[] triples) implements Message {
+        @Override
+        public void write(Out out) {
+            Baggage.writeNumbers(out.u8(33).i64(askedNanos), triples);
         }
     }
 
@@ -271,9 +285,7 @@ public sealed interface Message extends Writable {
             NONE,
             AT_ONCE,
             WHEN_STOPPED_THERE,
-            WHEN_STOPPED,
-            /** As NONE, to the origin. The head may still be alive somewhere, and no view will tell it. */
-            NONE_BUT_PUBLISH
+            WHEN_STOPPED
         }
 
         @Override
@@ -292,32 +304,11 @@ public sealed interface Message extends Writable {
         }
     }
 
-    /**
-     * News of the threads that an origin has given up; see {@code GivenUpThreads}.
-     *
-     * @param floor the threads of all earlier entries are fenced
-     * @param entries pairs of a place on the origin's list and a thread's number
-     */
-    record GivenUp(long origin, long floor, long[] entries) implements Message {
+    /** The sender and all later members of the chain know that the thread is dead; see {@code NoticeEcho}. */
+    record Heard(ThreadId thread) implements Message {
         @Override
         public void write(Out out) {
-            Baggage.writeNumbers(out.u8(70).varint(origin).varint(floor), entries);
-        }
-    }
-
-    /** Asks a node to send the sender's {@link GivenUp} list, which has gone ahead, to every node. */
-    record Relay(long end) implements Message {
-        @Override
-        public void write(Out out) {
-            out.u8(73).varint(end);
-        }
-    }
-
-    /** The entries before that place have been sent to every node. */
-    record Relayed(long end) implements Message {
-        @Override
-        public void write(Out out) {
-            out.u8(74).varint(end);
+            thread.write(out.u8(70));
         }
     }
 

@@ -39,6 +39,9 @@ public final class Death {
     /** The Java thread was interrupted only to wake it. */
     boolean interruptedToWake;
 
+    /** On the origin: segments elsewhere may still take the thread for alive, so nobody may have its error yet. */
+    private boolean untold;
+
     Death(String reason, long atNanos) {
         this.reason = reason;
         this.atNanos = atNanos;
@@ -98,6 +101,14 @@ public final class Death {
     /** The next error will be a new one. */
     public void forgetError() {
         error = null;
+    }
+
+    public boolean isUntold() {
+        return untold;
+    }
+
+    public void setUntold(boolean keptBack) {
+        untold = keptBack;
     }
 
     public boolean wasThrown() {

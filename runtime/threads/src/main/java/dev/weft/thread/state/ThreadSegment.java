@@ -1,5 +1,6 @@
 package dev.weft.thread.state;
 
+import dev.weft.thread.head.Voucher;
 import dev.weft.ThreadFailedError;
 import dev.weft.loop.Loop;
 import dev.weft.loop.SocketWaits;
@@ -113,6 +114,10 @@ public final class ThreadSegment implements Loop.Gate, SocketWaits.Waiter, Local
     private boolean named;
 
     public final Progress progress;
+    public final Voucher voucher;
+
+    /** Its thread is in {@link #holdAtPoll}. Own thread only. */
+    private boolean atPoll;
 
     /** Its thread runs an observer's code, which must not see it; see {@code Threads.aside}. Own thread only. */
     boolean aside;
@@ -157,6 +162,7 @@ public final class ThreadSegment implements Loop.Gate, SocketWaits.Waiter, Local
         this.id = id;
         this.callChain = callChain;
         this.progress = new Progress(local.loop.heldNanos());
+        this.voucher = new Voucher(local.loop.heldNanos());
     }
 
     // Its member
@@ -253,7 +259,6 @@ public final class ThreadSegment implements Loop.Gate, SocketWaits.Waiter, Local
         head = Head.HERE;
         hurried = returning && !Arrays.equals(interrupts.raised(), baggage.raised());
         deps = baggage.deps();
-        leaseNanos = lifetime != null ? leaseNanos : baggage.leaseNanos();
         insideLoad = baggage.loading();
         if (baggage.named()) {
             markNamed();
@@ -298,7 +303,7 @@ public final class ThreadSegment implements Loop.Gate, SocketWaits.Waiter, Local
     // Waiting in the runtime
 
     /**
-     * Runs the step under the lock, while the lease runs, until it gives true; parks between tries. Whoever changes
+     * Runs the step under the lock, while the lease and the voucher run, until it gives true; parks between tries. Whoever changes
      * what the step looks at calls {@link #wake}. Interrupts do not end the wait, and are not lost. Before each try the
      * segment exchanges dependencies with the object of its innermost frame, which it may be about to run in.
      *
@@ -394,7 +399,7 @@ public final class ThreadSegment implements Loop.Gate, SocketWaits.Waiter, Local
     private boolean tryStep(BooleanSupplier step, boolean alive) {
         boolean done = tryLocked(step, alive);
         if (done) {
-            keepOut();
+            Activity.keepOut(this);
         }
         return done;
     }
@@ -426,28 +431,34 @@ public final class ThreadSegment implements Loop.Gate, SocketWaits.Waiter, Local
         }
     }
 
-    public long leaseNanos;
-    public boolean headHasStopped;
-    public boolean askedForLease;
-
-    public boolean lacksOriginsLease() {
-        if (lifetime != null || !hasHead()) {
-            return false;
+    /** Waits until the thread may run. If it dies meanwhile, its next poll or call throws the error. */
+    private void hold() {
+        try {
+            await(() -> true);
+        } catch (ThreadFailedError _) {
+            Objects.requireNonNull(death).postponeError();
         }
-        long[] clocks = local.originClocks.get(id.origin());
-        return clocks == null || local.loop.nanoTime() - clocks[0] > (leaseNanos - clocks[1]) / 10 * 9;
+    }
+
+    /** The same at a poll, where an interrupt ends the wait for a voucher. */
+    public void holdAtPoll() {
+        atPoll = true;
+        try {
+            hold();
+        } finally {
+            atPoll = false;
+        }
+    }
+
+    /** An interrupted thread may pass a poll, and take back the monitor that it has waited on. */
+    private boolean needsVoucher() {
+        return atPoll || monitors.released() != null ? voucher.holdsAtPolls() : voucher.hasLapsed();
     }
 
     private boolean mayRun() {
         checkAlive();
-        if (lacksOriginsLease()) {
-            if (!askedForLease) {
-                askedForLease = true;
-                local.send(
-                        id.origin(),
-                        dev.weft.link.Links.Lane.URGENT,
-                        new Message.Lease(id, local.loop.nanoTime(), 0, 0));
-            }
+        upcalls.expireVouchers();
+        if (needsVoucher()) {
             return false;
         }
         if (local.membership.leasedAt(local.loop.heldNanos())) {
@@ -460,6 +471,7 @@ public final class ThreadSegment implements Loop.Gate, SocketWaits.Waiter, Local
     // Its interrupt status
 
     public void interruptJavaThread() {
+        voucher.interruptRaised();
         if (waitsForLock()) {
             interrupted = true;
             return;
@@ -626,7 +638,7 @@ public final class ThreadSegment implements Loop.Gate, SocketWaits.Waiter, Local
                         || (frame.resident.exposed && (!deps.isEmpty() || frame.resident.borrowed))) {
             await(() -> frame != null || upcalls.allSaved(this));
         }
-        keepOut(); // a saver may have begun while the segment was in another object
+        Activity.keepOut(this); // a saver may have begun while the segment was in another object
     }
 
     /** The thread has made, seen or followed these records. */
@@ -665,8 +677,15 @@ public final class ThreadSegment implements Loop.Gate, SocketWaits.Waiter, Local
 
     // The scheduler, and the savers of its object
 
-    /** Waits while another thread has frozen the object that this one runs in. Returns whether it had to. */
+    /**
+     * Comes before a change. Waits while the voucher has lapsed, or another thread has frozen the object that this one runs
+     * in. Returns whether it had to.
+     */
     public boolean keepOut() {
+        if (voucher.hasLapsed() && death == null && snapshots == 0) {
+            hold();
+            return true;
+        }
         return Activity.keepOut(this);
     }
 
@@ -822,13 +841,8 @@ public final class ThreadSegment implements Loop.Gate, SocketWaits.Waiter, Local
 
     /** Whether this is the origin of a failed thread, and must not tell of that yet. */
     public boolean isDeathUntold() {
-        return death != null
-                && local.givenUp.has(id)
-                && lifetime != null
-                && local.expelled() == null
-                && !headHasStopped
-                && leaseNanos != 0
-                && leaseNanos - local.loop.nanoTime() > 0;
+        Death dead = death;
+        return dead != null && dead.isUntold();
     }
 
     public @Nullable ResidentObject activeIn() {

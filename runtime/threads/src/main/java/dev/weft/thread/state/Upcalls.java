@@ -14,6 +14,9 @@ public interface Upcalls {
     /** Declares the thread dead, unless it is already. */
     void kill(ThreadSegment segment, String reason);
 
+    /** Lets the vouchers lapse whose time is over, of all segments here. */
+    void expireVouchers();
+
     /** A step: done once the frame's thread may go on in it, as far as unsaved records are concerned. */
     boolean mayResume(Frame frame);
 

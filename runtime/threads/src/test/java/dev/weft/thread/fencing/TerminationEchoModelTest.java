@@ -425,7 +425,7 @@ class TerminationEchoModelTest {
                     here.lostMonitors.askIfNeeded();
                     mustReview = true;
                     if (discovered && !here.lostMonitors.hasToldOrigin()) {
-                        here.echo.tellOrigin(Dead.Answer.NONE);
+                        here.echo.tellOrigin();
                     }
                 }
                 return here.echo;

@@ -1,24 +1,39 @@
 package dev.weft.thread.deadline;
 
+import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.ThreadSegment;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The segments that have their thread's head here, and whose origin is another member. {@link Heartbeats} looks only at
- * these, since most segments on a node just wait for a call to return.
+ * The segments of other members' threads that could still make a change that stays: those that have the head, and those
+ * with a frame outside its object's monitor, whose handlers no undoing covers. {@link Heartbeats} and {@link Vouchers}
+ * look only at these, since most segments on a node just wait in a monitor for a call to return.
  */
-final class VisitingHeads {
+public final class Visitors {
     private final List<ThreadSegment> segments = new ArrayList<>();
 
     void add(ThreadSegment segment) {
-        if (segment.progress.slot() < 0) {
+        if (!has(segment)) {
             segment.progress.setSlot(segments.size());
             segments.add(segment);
         }
     }
 
-    void remove(ThreadSegment segment) {
+    static boolean has(ThreadSegment segment) {
+ return segment.progress.slot() >= 0;
+}
+
+    void headLeaves(ThreadSegment segment) {
+        for (Frame frame = segment.frame(); frame != null; frame = frame.outer) {
+            if (frame.resident.holder() != segment) {
+                return;
+            }
+        }
+        remove(segment);
+    }
+
+    private void remove(ThreadSegment segment) {
         int slot = segment.progress.slot();
         if (slot >= 0) {
             ThreadSegment last = segments.removeLast();

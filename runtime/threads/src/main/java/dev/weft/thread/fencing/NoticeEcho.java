@@ -1,0 +1,47 @@
+package dev.weft.thread.fencing;
+
+import dev.weft.model.ThreadId;
+import dev.weft.thread.message.Message.Heard;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+
+/**
+ * Tells a dead thread's origin when all its segments know of the death, so that the error need not wait for the voucher to
+ * run out. It follows the notices of the {@link TerminationEcho}, but a member answers without waiting for its own part to
+ * stop. An evicted member's answer is not awaited: those behind it hear from the view, which the origin waits for.
+ */
+final class NoticeEcho {
+    private final TerminationEcho.Cluster cluster;
+    private final ThreadId thread;
+    private final LongList awaited;
+    private final LongList askers = new LongArrayList();
+
+    /** @param told the members to which this one has passed the death on */
+    NoticeEcho(TerminationEcho.Cluster cluster, ThreadId thread, LongList told) {
+        this.cluster = cluster;
+        this.thread = thread;
+        awaited = new LongArrayList(told);
+    }
+
+    void asked(long by) {
+        if (thread.origin() != cluster.self()) {
+            askers.add(by);
+            advance();
+        }
+    }
+
+    void answered(long by) {
+        awaited.rem(by);
+        advance();
+    }
+
+    /** Returns whether all later members have answered or are gone. Call after each eviction. */
+    boolean advance() {
+        awaited.removeIf((long member) -> cluster.isGone(member));
+        if (awaited.isEmpty()) {
+            askers.forEach((long asker) -> cluster.send(asker, new Heard(thread)));
+            askers.clear();
+        }
+        return awaited.isEmpty();
+    }
+}

@@ -26,6 +26,7 @@ enum Scenario {
     ERROR_MISSES_A_LONE_HEAD(5, Scripts::errorMissesALoneHead),
     ERROR_MISSES_AN_UNHEARD_HEAD(5, Scripts::errorMissesAnUnheardHead),
     ERROR_REACHES_AN_ISLAND(5, Scripts::errorReachesAnIsland),
+    EVICTION_MISSES_AN_ISLAND(5, Scripts::evictionMissesAnIsland),
     LAPSE_THEN_LOSS(5, Scripts::lapseThenLoss),
     BUSY_WITHOUT_EVICTIONS(5, Scripts::busyWithoutEvictions),
     FREEZES_IN_TURN(5, Scripts::freezesInTurn),

@@ -26,10 +26,7 @@ class SimulationTest {
     void everyPromiseHoldsThroughRandomFaults() throws InterruptedException {
         List<Result> results = sweep(500, Scenario.RANDOM);
         assertThat(results).filteredOn(result -> result.violation() != null).isEmpty();
-        assertThat(results)
-                .filteredOn(result -> result.knownBug() != null)
-                .allMatch(result -> result.seed() == 317
-                        && String.valueOf(result.knownBug()).startsWith("unheard-origin"));
+        assertThat(results).filteredOn(result -> result.knownBug() != null).isEmpty();
         assertThat(results).hasSize(500).allMatch(result -> result.faults() >= 3 && result.succeeded() > 0);
     }
 
@@ -79,21 +76,10 @@ class SimulationTest {
         assertPasses(60, Scenario.ERROR_LEAVES_A_LONE_ORIGIN);
     }
 
-    /** The error that waits instead is the open bug {@code unheard-origin}. */
+    /** unheard-origin */
     @Test
-    void norIfItReachesNoControllerEither() throws InterruptedException {
-        assertThat(sweep(150, Scenario.ERROR_LEAVES_AN_UNHEARD_ORIGIN))
-                .hasSize(150)
-                .allSatisfy(result -> assertThat(result.violation()).isNull());
-    }
-
-    /** The open bug {@code unheard-origin}. It is reported as skipped while it shows, and fails once it does not. */
-    @Test
-    void suchAnOriginsErrorIsInTime() throws InterruptedException {
-        assertThat(sweep(10, Scenario.ERROR_LEAVES_AN_UNHEARD_ORIGIN))
-                .as("if unheard-origin is fixed, let no invariant know of it, and take its line from the README")
-                .anyMatch(result -> String.valueOf(result.knownBug()).startsWith("unheard-origin"));
-        Assumptions.abort("the known bug unheard-origin shows");
+    void norIfItReachesNoControllerEitherAndTheErrorIsInTime() throws InterruptedException {
+        assertPasses(150, Scenario.ERROR_LEAVES_AN_UNHEARD_ORIGIN);
     }
 
     /** lone-head */
@@ -103,15 +89,15 @@ class SimulationTest {
         assertPasses(45, Scenario.ERROR_MISSES_AN_UNHEARD_HEAD);
     }
 
-    /** The open bug {@code cut-off-together}. It is reported as skipped while it shows, and fails once it does not. */
+    /** cut-off-together */
     @Test
     void norIfThatClientIsCutOffWithIt() throws InterruptedException {
-        assertThat(sweep(45, Scenario.ERROR_REACHES_AN_ISLAND))
-                .as("if cut-off-together is fixed, require these seeds to pass, and take its line from the README")
-                .filteredOn(result -> result.violation() != null)
-                .isNotEmpty()
-                .allMatch(result -> String.valueOf(result.violation()).endsWith("which followed its error"));
-        Assumptions.abort("the known bug cut-off-together shows");
+        assertPasses(45, Scenario.ERROR_REACHES_AN_ISLAND);
+    }
+
+    @Test
+    void norIfItDiedOfAnEvictionThatItsNodeHasNotSeen() throws InterruptedException {
+        assertPasses(20, Scenario.EVICTION_MISSES_AN_ISLAND);
     }
 
     /** history/12 */

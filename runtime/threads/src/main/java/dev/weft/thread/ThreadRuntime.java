@@ -95,6 +95,11 @@ public final class ThreadRuntime implements Threads {
             }
 
             @Override
+            public void noticed() {
+ current.ifPresent(Wiring::fencesNoticed);
+}
+
+@Override
             public void leaseRegained() {
                 current.ifPresent(Wiring::leaseRegained);
             }

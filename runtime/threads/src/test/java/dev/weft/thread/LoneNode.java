@@ -54,7 +54,10 @@ final class LoneNode implements AutoCloseable {
     static final long SELF = 1;
     static final long PEER = 2;
     static final Ref COUNTER = Ref.of("Counter", "only");
-    static final Baggage NO_BAGGAGE = Baggage.read(new In(new byte[16]));
+    static final Baggage NO_BAGGAGE = baggage(0, Deps.NONE);
+
+ /** The cluster time of a voucher that outlasts any test. All others are unknown here. */
+ static final long FOR_EVER = 1;
     private static final long LIMIT_SECONDS = 30;
 
     /** The counter's body. */
@@ -77,8 +80,8 @@ final class LoneNode implements AutoCloseable {
     /** The epochs that the node has reported to the barrier. */
     final BlockingQueue<Long> reports = new LinkedBlockingQueue<>();
 
-    /** The numbers of the threads that it has asked the controllers to condemn. */
-    final BlockingQueue<List<?>> condemnRequests = new LinkedBlockingQueue<>();
+    /** Whether every node has noticed the last fence. */
+    volatile boolean noticed = true;
 
     private final CompletableFuture<Throwable> bug = new CompletableFuture<>();
     private final CarrierLoop loop = CarrierLoop.start(bug::complete);
@@ -94,16 +97,6 @@ final class LoneNode implements AutoCloseable {
     private byte @Nullable [] stored;
 
     LoneNode() {
-        this(0);
-    }
-
-    /** {@code nodes} is how many the view lists. */
-    LoneNode(int nodes) {
-        View.Member someNode = fake(View.Member.class, (name, _) -> switch (name) {
-            case "isNode" -> (Object) true;
-            case "machine" -> "another machine";
-            default -> PEER;
-        });
         ShardMap map = fake(ShardMap.class, (name, _) -> switch (name) {
             case "primary" -> (Object) primary;
             case "isRecovering" -> recovering;
@@ -118,8 +111,7 @@ final class LoneNode implements AutoCloseable {
             case "isFenced" -> isEvicted(arguments[0]) && stableUpTo >= epoch;
             case "describeGone" -> "evicted by the test";
             case "condemned" -> condemned;
-            case "stuck" -> List.of();
-            case "members" -> Collections.nCopies(nodes, someNode);
+            case "stuck", "members" -> List.of();
             case "stableEpoch" -> Math.min(epoch, stableUpTo);
             case "hasUnclaimedLoans" -> false;
             default -> epoch;
@@ -130,7 +122,9 @@ final class LoneNode implements AutoCloseable {
             case "view" -> view;
             case "leased", "leasedAt", "evictsInTime" -> leased;
             case "listen" -> listeners.add((Membership.Listener) arguments[0]);
-            case "condemn" -> condemnRequests.add((List<?>) arguments[0]);
+            case "noticedEpoch" -> noticed ? epoch : 0L;
+            case "toClusterTime" -> FOR_EVER;
+            case "nanosUntil" -> arguments[0].equals(FOR_EVER) ? TimeUnit.HOURS.toNanos(1) : 0L;
             case "report" -> reports.add((Long) arguments[0]);
             default -> true;
         });
@@ -343,8 +337,12 @@ final class LoneNode implements AutoCloseable {
     }
 
     static Baggage baggage(int contended, Deps deps) {
+ return baggage(contended, deps, FOR_EVER);
+}
+
+    static Baggage baggage(int contended, Deps deps, long vouchedUntil) {
         return new Baggage(
-                false, false, false, false, false, 0, contended, Baggage.NONE, 0, deps, Baggage.NONE, Reply.EMPTY, 0);
+                false, false, false, false, false, 0, contended, Baggage.NONE, 0, deps, Baggage.NONE, Reply.EMPTY, vouchedUntil);
     }
 
     void hear(Message message) {

@@ -6,6 +6,17 @@ import static dev.weft.thread.LoneNode.ended;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weft.thread.message.CallChain;
+import dev.weft.model.Ref;
+import java.util.concurrent.TimeUnit;
+import java.util.ArrayList;
+import dev.weft.thread.state.Frame;
+import dev.weft.thread.message.Message.AskVouchers;
+import dev.weft.thread.message.Op;
+import dev.weft.thread.message.Deps;
+import dev.weft.thread.message.Baggage;
+import dev.weft.thread.jvm.WriteBarrier;
+import dev.weft.thread.base.Limits;
 import dev.weft.ThreadFailedError;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.message.Message;
@@ -25,91 +36,115 @@ import org.junit.jupiter.api.Timeout;
 /** Once anybody may have been told that a thread has failed, it neither writes nor succeeds (history/05, history/12). */
 @Timeout(60)
 class ToldDeadTest {
+    private static final ThreadId VISITOR = new ThreadId(PEER, 1);
+
     @Test
-    void theNewsOfAGivenUpCallGoesAheadOfTheNextCallUntilItIsFenced() throws Exception {
+    void anOrdinaryThreadGetsItsErrorOnlyOnceItsChainHasHeard() throws Exception {
         try (LoneNode node = new LoneNode()) {
-            node.handOver();
-            Outcome failed = node.call();
-            node.next(Call.class);
-            node.kill(failed.thread());
-            ended(failed);
-
-            node.call();
-            GivenUp news = (GivenUp) node.next(GivenUp.class, Call.class);
-            assertThat(news.origin()).isEqualTo(SELF);
-            assertThat(news.entries()).containsExactly(0, failed.thread().number());
-
-            node.hear(new Message.Stopped(failed.thread(), false));
-            node.awaitTicks(3);
-            node.underLock(wiring ->
-                    assertThat(wiring.local.givenUp.has(failed.thread())).isFalse());
-        }
-    }
-
-    @Test
-    void aThirdOriginsNewsTurnsItsThreadAwayAndIsPassedOn() throws Exception {
-        try (LoneNode node = new LoneNode()) {
-            ThreadId givenUp = new ThreadId(3, 7);
-            node.hear(new GivenUp(3, 0, new long[] {0, 7}));
-            node.hearCall(givenUp, 0);
-            node.underLock(wiring -> assertThat(wiring.segments.get(givenUp)).isNull());
-
-            ThreadId living = new ThreadId(PEER, 1);
-            node.hearCall(living, 0);
-            assertThat(((GivenUp) node.next(GivenUp.class, Return.class)).entries())
-                    .containsExactly(0, 7);
-            assertThat(((Return) node.next(Return.class)).thread()).isEqualTo(living);
-
-            node.hear(new GivenUp(3, 1, new long[0]));
-            node.hear(new GivenUp(3, 0, new long[] {0, 7}));
-            node.underLock(wiring -> assertThat(wiring.local.givenUp.has(givenUp))
-                    .as("late news of a fenced thread")
-                    .isFalse());
-        }
-    }
-
-    @Test
-    void aRelaySendsTheNewsToANodeThatItHasNothingElseToSayTo() throws Exception {
-        try (LoneNode node = new LoneNode(1)) {
-            node.hear(new GivenUp(3, 0, new long[] {0, 7}));
-            node.hear(new Relay(1));
-            assertThat(((GivenUp) node.next(GivenUp.class, Relayed.class)).entries())
-                    .containsExactly(0, 7);
-            assertThat(node.next(Relayed.class)).isEqualTo(new Relayed(1));
-        }
-    }
-
-    /** lone-origin */
-    @Test
-    void anOrdinaryThreadGetsItsErrorOnlyOnceARelayHasPassedTheNewsOn() throws Exception {
-        try (LoneNode node = new LoneNode(1)) {
             node.handOver();
             FutureTask<byte[]> call = new FutureTask<>(() -> node.threads.call(LoneNode.COUNTER, Reply.EMPTY));
             Thread.ofPlatform().start(call);
-            node.kill(((Call) node.next(Call.class)).thread());
-            node.awaitTicks(6);
+            ThreadId thread = ((Call) node.next(Call.class)).thread();
+            node.kill(thread);
+            node.awaitTicks(4);
             assertThat(call.isDone()).isFalse();
 
-            node.hear(new Relayed(((Relay) node.next(Relay.class)).end()));
-            assertThatThrownBy(call::get).hasCauseInstanceOf(ThreadFailedError.class);
+            node.hear(new Message.Heard(thread));
+            assertThatThrownBy(() -> call.get(3, TimeUnit.SECONDS)).hasCauseInstanceOf(ThreadFailedError.class);
         }
     }
 
-    /** lone-origin */
     @Test
-    void withNoRelayAJoinerGetsTheErrorOnlyOnceTheViewHasIt() throws Exception {
-        try (LoneNode node = new LoneNode(1)) {
+    void aMiddleConfirmsANoticeOnlyOnceItsCalleeHas() throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            node.method = _ -> {
+                node.handOver();
+                return node.threads.call(Ref.of("Counter", "elsewhere"), Reply.EMPTY)[0];
+            };
+            ThreadId thread = new ThreadId(3, 1);
+            CallChain chain = new CallChain(1);
+            chain.push(3, 0);
+            node.hear(new Call(thread, 1, 0, chain, LoneNode.NO_BAGGAGE, Op.INVOKE, LoneNode.COUNTER, Reply.EMPTY));
+            node.next(Call.class);
+            node.hear(new Message.Dead(thread, Message.Dead.Answer.WHEN_STOPPED, 0, "by the test"));
+            node.awaitTicks(2);
+            assertThat(node.hasSent(Message.Heard.class)).isFalse();
+
+            node.hear(new Message.Heard(thread));
+            assertThat(node.next(Message.Heard.class)).isEqualTo(new Message.Heard(thread));
+        }
+    }
+
+    /** unheard-origin */
+    @Test
+    void withNoAnswerAJoinerGetsTheErrorWhenTheVoucherIsOver() throws Exception {
+        try (LoneNode node = new LoneNode()) {
             node.handOver();
+            long before = System.nanoTime();
             Outcome failed = node.call();
             node.next(Call.class);
-            node.kill(failed.thread());
-            assertThat(node.condemnRequests.take())
-                    .isEqualTo(List.of(failed.thread().number()));
-            node.awaitTicks(4);
-            assertThat(failed.isDone()).isFalse();
+            node.underLock(wiring -> wiring.expel("evicted by the test"));
 
-            node.condemn(failed.thread());
             assertThat(ended(failed).thrown()).isInstanceOf(ThreadFailedError.class);
+            assertThat(System.nanoTime() - before).isGreaterThan(Limits.FAULT_TIMEOUT_NANOS + Limits.VOUCHER_SLACK_NANOS);
+        }
+    }
+
+    @Test
+    void theThreadOfAnEvictedOriginIsJoinedOnlyOnceEveryNodeHasNoticed() {
+        try (LoneNode node = new LoneNode()) {
+            List<CompletableFuture<Reply>> replies = new ArrayList<>();
+            node.underLock(wiring -> replies.add(wiring.threadParts().joins().ask(VISITOR, false).reply()));
+            node.noticed = false;
+            node.evictPeer();
+            assertThat(replies.getFirst()).isNotDone();
+
+            node.noticed = true;
+            node.underLock(Wiring::fencesNoticed);
+            assertThat(replies.getFirst()).isCompletedWithValueMatching(reply -> reply.kind() == Reply.Kind.FAILED);
+        }
+    }
+
+    /** The call comes on a clock that the node does not know, so it must ask. */
+    private static void callWithVoucher(LoneNode node, long millis) throws InterruptedException {
+        Baggage baggage = LoneNode.baggage(0, Deps.NONE, 0);
+        node.hear(new Call(VISITOR, 1, 0, LoneNode.fromPeer(), baggage, Op.INVOKE, LoneNode.COUNTER, Reply.EMPTY));
+        vouch(node, millis);
+    }
+
+    private static void vouch(LoneNode node, long millis) throws InterruptedException {
+        AskVouchers question = (AskVouchers) node.next(AskVouchers.class);
+        assertThat(question.threads()).containsExactly(VISITOR.number());
+        node.hear(new Message.Vouched(question.askedNanos(), new long[] {VISITOR.number(), millis, 0}));
+    }
+
+    /** cut-off-together. The head is in library code, with no poll before its store. */
+    @Test
+    void aRunningHeadWhoseTimeIsOverIsArmedAndWaitsAtItsNextStore() throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            CompletableFuture<Frame> inside = new CompletableFuture<>();
+            CompletableFuture<Byte> value = new CompletableFuture<>();
+            CompletableFuture<Boolean> armed = new CompletableFuture<>();
+            CompletableFuture<Boolean> stored = new CompletableFuture<>();
+            node.method = frame -> {
+                inside.complete(frame);
+                Byte result = value.join();
+                armed.complete(WriteBarrier.isArmed());
+                frame.assigning(1L);
+                stored.complete(true);
+                return result;
+            };
+            callWithVoucher(node, 2_000);
+            while (!inside.get().segment.voucher.hasLapsed()) {
+                node.awaitTicks(1);
+            }
+            value.complete((byte) 7);
+            assertThat(armed.get()).isTrue();
+            node.awaitTicks(3);
+            assertThat(stored).isNotDone();
+
+            vouch(node, 60_000);
+            assertThat(((Return) node.next(Return.class)).thread()).isEqualTo(VISITOR);
         }
     }
 
@@ -126,7 +161,7 @@ class ToldDeadTest {
     }
 
     @Test
-    void theNewsKillsAHeadThatIsHereAlready() throws Exception {
+    void aNoticeKillsARunningHeadAndIsConfirmedBeforeThatStops() throws Exception {
         try (LoneNode node = new LoneNode()) {
             CompletableFuture<Boolean> inside = new CompletableFuture<>();
             CompletableFuture<Byte> result = new CompletableFuture<>();
@@ -139,7 +174,8 @@ class ToldDeadTest {
             };
             node.hearCall(new ThreadId(PEER, 1), 0);
             inside.join();
-            node.hear(new GivenUp(PEER, 0, new long[] {0, 1}));
+            node.hear(new Message.Dead(VISITOR, Message.Dead.Answer.WHEN_STOPPED, 0, "by the test"));
+ assertThat(node.next(Message.Heard.class, Message.Stopped.class)).isEqualTo(new Message.Heard(VISITOR));
             result.complete((byte) 0);
             assertThat(dead.join()).isTrue();
         }

@@ -3,6 +3,7 @@ package dev.weft.sim.fault;
 import static dev.weft.sim.world.Timeline.MILLI;
 import static dev.weft.sim.world.Timeline.SECOND;
 
+import java.util.function.BiConsumer;
 import dev.weft.membership.Membership;
 import dev.weft.membership.View;
 import dev.weft.model.Ref;
@@ -266,6 +267,47 @@ public final class Scripts {
         });
     }
 
+    /** The middle of a chain is killed. Only the origin hears of the eviction at once, and it tells another client. */
+    public void evictionMissesAnIsland() {
+        MemberHost origin = cluster.clients.getFirst();
+        behindAMiddle(timeline.between(SECOND, 2 * SECOND), (middle, _) -> {
+            List<Host> island = new ArrayList<>(cluster.members);
+            island.removeAll(List.of(origin, middle));
+            faults.strike(
+                    Fault.LINK,
+                    Stream.<Host>concat(cluster.members.stream(), cluster.controllers.stream()).toList(),
+                    2 * SECOND,
+                    () -> cluster.wires.cut((from, to) -> island.contains(from) != island.contains(to)));
+            kill(middle, 8 * SECOND);
+        });
+    }
+
+
+    /** A thread sleeps that long on the second node of its chain, and then writes there. The fault gets both nodes. */
+    private void behindAMiddle(long nanos, BiConsumer<MemberHost, MemberHost> fault) {
+        workload.stop();
+        faults.after(20 * SECOND, () -> {
+            Ref target = workload.hotObject();
+            Ref middle = objectsApart(2).stream().filter(ref -> owner(ref) != owner(target)).findFirst().orElseThrow();
+            writeAfterErrorOf(workload.writeFromEndOf(List.of(middle, target), nanos, target, cluster.clients.getFirst()), target);
+            faults.after(500 * MILLI, () -> fault.accept(owner(middle), owner(target)));
+        });
+    }
+
+    /** The last client hears of the plan's error from outside the cluster. */
+    private void writeAfterErrorOf(Plan plan, Ref target) {
+        workload.observe(new Observer() {
+            @Override
+            public void ended(Plan ended, @Nullable Throwable failure) {
+                if (ended == plan && failure != null) {
+                    faults.after(
+                            10 * MILLI,
+                            () -> workload.writeFromEndOf(List.of(), 0, target, cluster.clients.getLast()).toldOf = plan);
+                }
+            }
+        });
+    }
+
     private void tellAnotherClient(boolean reachesNoNode) {
         Ref target = workload.hotObject();
         MemberHost origin = cluster.clients.getFirst();
@@ -275,17 +317,7 @@ public final class Scripts {
         faults.after(20 * SECOND, () -> {
             Plan plan =
                     workload.writeFromEndOf(List.of(target), timeline.between(4 * SECOND, 6 * SECOND), target, origin);
-            workload.observe(new Observer() {
-                @Override
-                public void ended(Plan ended, @Nullable Throwable failure) {
-                    if (ended == plan && failure != null) {
-                        faults.after(
-                                10 * MILLI,
-                                () -> workload.writeFromEndOf(List.of(), 0, target, cluster.clients.getLast()).toldOf =
-                                        plan);
-                    }
-                }
-            });
+            writeAfterErrorOf(plan, target);
             long untilCut = timeline.between(100 * MILLI, 2 * SECOND);
             if (reachesNoNode) {
                 faults.after(untilCut, () -> workload.timeAsProbe(plan));

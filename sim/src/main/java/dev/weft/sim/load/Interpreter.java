@@ -36,9 +36,6 @@ final class Interpreter {
 
     /** What is inside the step's braces. */
     void body(Step step) {
-        if (step.parent == null && step.plan.atOrigin == null) {
-            step.plan.atOrigin = ThreadSegments.of(Thread.currentThread());
-        }
         observer.began(step, place);
         try {
             if (step.hold == step) {

@@ -18,8 +18,6 @@ public final class Plan {
 
     public @Nullable Place origin;
 
-    /** The thread's segment on its origin, once it runs. */
-    public @Nullable ThreadSegment atOrigin;
 
     public long startedAt;
     public boolean ended;

@@ -33,6 +33,11 @@ public record JoinHistory(long since, List<Line> lines) implements Writable {
             return term > entry.term() || lineup > entry.lineup() || generation > entry.generation();
         }
 
+        /** Whether the present voters cannot have followed these. */
+        boolean contradicts(Line present) {
+            return lineup > present.lineup || (lineup == present.lineup && !voters.equals(present.voters));
+        }
+
         /** Whether a recovery under way has a number that the node may know from a forgotten one. */
         public boolean mayClashWith(Entry entry) {
             boolean recovering = !entry.serving() && entry.giver() == Node.NONE;

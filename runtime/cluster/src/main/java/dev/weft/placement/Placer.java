@@ -81,8 +81,7 @@ public final class Placer {
 
     /** Join bytes that cannot be read are an IllegalArgumentException, and change nothing. */
     public void joined(long incarnation, String name, String machine, byte[] joinBytes) {
-        JoinHistory history =
-                joinBytes.length == 0 ? new JoinHistory(0, List.of()) : JoinHistory.read(new In(joinBytes));
+        JoinHistory history = historyIn(joinBytes);
         if (history.lines().stream().anyMatch(line -> line.shard() >= entries.length)) {
             throw new IllegalArgumentException("node " + name + " has data from a cluster of more than "
                     + entries.length + " shards: restore the cluster's original shard count");
@@ -108,6 +107,27 @@ public final class Placer {
                 set(shard, entry.cancelled()); // it was planned around this voter's absence
             }
         }
+    }
+
+    /**
+     * How many shards are being served although the joiner remembers a change of their voters that this map never made.
+     * Their histories have forked, and recovery would overwrite one with the other.
+     */
+    public long forkedShards(byte[] joinBytes) {
+        List<JoinHistory.Line> lines;
+        try {
+            lines = historyIn(joinBytes).lines();
+        } catch (IllegalArgumentException _) {
+            return 0; // the join itself refuses such bytes, with the reason
+        }
+        return lines.stream()
+                .filter(line -> line.shard() < layout.count() && layout.entry(line.shard()).serving())
+                .filter(line -> line.contradicts(JoinHistory.Line.of(line.shard(), layout)))
+                .count();
+    }
+
+    private static JoinHistory historyIn(byte[] joinBytes) {
+        return joinBytes.length == 0 ? new JoinHistory(0, List.of()) : JoinHistory.read(new In(joinBytes));
     }
 
     /** The incarnation was evicted, or left. */

@@ -3,6 +3,8 @@ package dev.weft.tests.lifecycle;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.regex.Pattern;
+import java.io.IOException;
 import dev.weft.ThreadFailedError;
 import dev.weft.Weft;
 import dev.weft.local.LocalCluster;
@@ -90,11 +92,10 @@ class LostDisksTest {
         }
     }
 
-    /** The new node has the write, but is down. Nothing that runs has heard of that node. */
+    /** The new node has the write, but is down. Nothing that runs has heard of that node, so the older state is served. */
     @Test
     @Tag("long")
-    @KnownBug("all-witnesses-old")
-    void oldControllersAndAnOldNodeServeNothingThatALaterNodeHasOverwritten(@TempDir Path folder) throws Exception {
+    void oldControllersAndAnOldNodeServeTheirStateButRefuseALaterNodeAndSpareItsData(@TempDir Path folder) throws Exception {
         try (TestCluster cluster = TestCluster.start("old-witnesses", 1)) {
             LocalCluster local = cluster.local();
             List<LocalProcess> first = local.processes();
@@ -111,7 +112,30 @@ class LostDisksTest {
                 Folders.copy(folder.resolve(process.name()), process.dataDir());
                 local.start(process.name());
             }
-            assertThat(cluster.run(Add.class).awaitSuccess()).doesNotContain("found 1");
+            assertThat(cluster.run(Add.class).awaitSuccess()).contains("found 1");
+            assertThat(cluster.run(Add.class).awaitSuccess()).contains("found 2");
+
+            local.start("node-2");
+            awaitInLog(cluster, "the cluster has gone back to old disks");
+
+            local.down();
+            for (LocalProcess process : first) {
+                Folders.delete(process.dataDir());
+                if (process.role() == Role.CONTROLLER) {
+                    local.start(process.name());
+                }
+            }
+            local.start("node-2");
+            awaitInLog(cluster, "(?s)gone back to old disks.*Joined as");
+            local.start("node-1");
+            cluster.awaitBalance(2);
+            assertThat(cluster.run(Add.class).awaitSuccess()).as("the old node had 3").contains("found 2");
+        }
+    }
+
+    private static void awaitInLog(TestCluster cluster, String regex) throws IOException, InterruptedException {
+        while (!Pattern.compile(regex).matcher(Files.readString(cluster.dir().resolve("logs/node-2.log"))).find()) {
+            Thread.sleep(100);
         }
     }
 

@@ -80,6 +80,7 @@ class CleanUpTest {
         Function<Frame, Byte> read = node.method;
         node.restoreFails = true;
         node.method = frame -> {
+            node.threads.enter(COUNTER);
             increment(frame);
             node.kill(node.threads.current());
             return 0;

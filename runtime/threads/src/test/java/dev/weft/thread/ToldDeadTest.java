@@ -54,6 +54,7 @@ class ToldDeadTest {
     @Test
     void aMiddleConfirmsANoticeOnlyOnceItsCalleeHas() throws Exception {
         try (LoneNode node = new LoneNode()) {
+            ended(node.call());
             node.method = _ -> {
                 node.handOver();
                 return node.threads.call(Ref.of("Counter", "elsewhere"), Reply.EMPTY)[0];

@@ -13,3 +13,5 @@ The rest of find `history/05`. A model's test found it in the simulation; it has
 **Cost.** Three more messages to each node for each batch of such deaths.
 
 **Later.** The origin now picks its relays, and waits for one; see [lone-origin](lone-origin.md).
+
+**Since.** [Vouchers](../vouching.md) have replaced the lists and their relays. The scenarios stay.

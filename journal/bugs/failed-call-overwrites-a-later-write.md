@@ -15,3 +15,5 @@ Find `history/05`. A model's test found it.
 **Not chosen.** A term for each head, renewed by its origin, fails for a call that is itself held up in a link: nobody knows how long it travelled. Deaths in the baggage alone miss joins.
 
 **Left.** If the error reaches a writer by way of the outside, only the origin's message to that node protects the write, and nobody waits for it.
+
+**Since.** [Vouchers](../vouching.md) have replaced the lists and their relays. The scenarios stay.

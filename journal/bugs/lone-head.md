@@ -13,12 +13,12 @@ A got its error at 4 s and told client B, which wrote on node 1. The failed call
 
 **Cost.** Each relay sends each client one message for a batch of such failures. That uses links which may have been idle, so a client with a broken link to a relay can be found and evicted sooner. No format changes.
 
-## Open: `cut-off-together`
+## `cut-off-together`
 
 If B too is cut off from the relays, and still reaches node 1, neither hears. On real processes that lost 32 of 32 writes. By the code, the same holds if the later writer is a thread of node 1 itself, or a client that has only just joined.
-`SimulationTest.norIfThatClientIsCutOffWithIt` shows it.
+`SimulationTest.norIfThatClientIsCutOffWithIt` showed it.
 
 **Tried, and undone.** The origin had the controllers condemn every such thread, and kept the error back until that epoch was stable. That lost the write in none of 80 seeds, instead of 10.
 But the error came after 5 s in all 5 seeds of `freezes_in_turn` and all 20 of `busy_without_evictions`, since the origin cannot tell a paused node from one that runs behind a cut.
 
-**Not tried.** A head could need a lease from its origin in order to save. That might keep both promises, but is a new protocol. Waiting for the view as well as a relay would narrow the gap, at an epoch for each such failure.
+**Fix.** [Vouchers](../vouching.md), which replaced the relays. That test now requires its seeds to pass.

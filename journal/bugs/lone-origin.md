@@ -26,7 +26,7 @@ If they grant leases but cannot write their log, and no node answers, it waits f
 The first version of this fix gave the error after 0.4 s, to keep the 5 s, and `error_leaves_an_unheard_origin` lost the write in 7 seeds of 120. That was the wrong way round.
 The origin now waits until it has lost its membership, which is the first row above, and none of 150 seeds loses the write.
 
-**Open: `unheard-origin`.** That error can be late. The simulation counts it apart, as `known`, while the origin is keeping it back and for 0.4 s more (`ErrorDeadline`). The test of 500 random seeds used to allow no late error, and now allows that of seed 317. It was not wrong: the product has traded that error for the write.
-`weft check` does not excuse it. `SimulationTest.suchAnOriginsErrorIsInTime` shows it.
+**`unheard-origin`.** That error could be late, in 500 of 100,000 seeds. The argument above was wrong: the nodes need not tell silence from a pause, if they stop the call in both cases.
+[Vouchers](../vouching.md) do that, and replaced the relays. No invariant excuses a late error now.
 
 **Not tried.** Nobody waits for each node's own answer, since one paused node would then make every error late. So a node that neither the origin nor its relays reach hears late; see `lone-head.md`.

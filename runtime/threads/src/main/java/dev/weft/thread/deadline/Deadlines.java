@@ -51,6 +51,9 @@ public final class Deadlines {
     /** The least time that a member has to answer when a heartbeat first names it. */
     private static final long FIRST_ANSWER_NANOS = Heartbeats.PERIOD_NANOS / 2;
 
+    /** Busy members are slow to renew, so an excused call's voucher has this much more. The excuse may end at any time. */
+    private static final long EXCUSED_NANOS = 250 * Limits.MILLI;
+
     /** What the origin knows of one thread's present call. Times are by {@link #clock}. */
     private static final class Watch {
         private final PendingCall call;
@@ -176,15 +179,12 @@ public final class Deadlines {
             return age;
         }
         long now = clock();
-        boolean excused = isExcused(watch);
-        long used = excused ? 0 : now - watch.progressAt;
+        long used = now - watch.progressAt;
         for (long member : watch.chain) {
             Peer peer = peers.get(member);
-            if (peer != null && !(excused && local.isGone(member))) {
-                used = Math.max(used, now - peer.heardAt);
-            }
+            used = peer == null ? used : Math.max(used, now - peer.heardAt);
         }
-        return used;
+        return isExcused(watch) ? Math.min(used, Limits.FAULT_TIMEOUT_NANOS - EXCUSED_NANOS) : used;
     }
 
     public void asked(long by, AskVouchers question) {

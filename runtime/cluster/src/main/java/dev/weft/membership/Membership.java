@@ -18,6 +18,11 @@ public interface Membership {
         return leased();
     }
 
+    /** How long before that time the lease should have been renewed. Negative while renewals are on time. */
+    default long renewalOverdueNanos(long nanos) {
+        return 0;
+    }
+
     /**
      * Whether a member that is lost now can be expected to leave the view in time. It cannot while this member has no lease,
      * or while a majority of the controllers say that an eviction is overdue.

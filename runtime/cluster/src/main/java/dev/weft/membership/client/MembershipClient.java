@@ -166,6 +166,11 @@ public final class MembershipClient implements Membership {
     }
 
     @Override
+    public long renewalOverdueNanos(long nanos) {
+        return nanos - origin - (leaseEnd - Timing.LEASE + Timing.RENEW);
+    }
+
+    @Override
     public boolean evictsInTime() {
         int overdue = 0;
         for (ControllerConnection controller : controllers) {

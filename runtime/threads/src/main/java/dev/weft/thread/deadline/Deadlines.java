@@ -163,7 +163,9 @@ public final class Deadlines {
     /** Promises what keeps the error in time: the slack, from the earliest time at which this origin could give up. */
     void vouchFor(ThreadSegment segment) {
         long now = local.loop.heldNanos();
-        long until = now + Math.max(0, Limits.FAULT_TIMEOUT_NANOS - heldUpNanos(segment, now)) + Limits.VOUCHER_SLACK_NANOS;
+        // An origin that loses its membership gives up all its calls.
+        long used = Math.max(heldUpNanos(segment, now), local.membership.renewalOverdueNanos(now));
+        long until = now + Math.max(0, Limits.FAULT_TIMEOUT_NANOS - used) + Limits.VOUCHER_SLACK_NANOS;
         segment.voucher.extend(until, local.membership.toClusterTime(until));
     }
 

@@ -118,12 +118,16 @@ final class Admission {
         }
         long forked = state.placer().forkedShards(joiner.join.joinBytes());
         if (forked > 0) {
-            String reason = "the cluster has gone back to old disks: it serves " + forked + " shards without the later writes that node "
-                    + profile.name() + " may have. To keep the cluster's data, empty this node's data folder. To keep this node's,"
+            String reason = "the cluster has gone back to old disks: it serves " + forked
+                    + " shards without the later writes that node "
+                    + profile.name()
+                    + " may have. To keep the cluster's data, empty this node's data folder. To keep this node's,"
                     + " stop everything, empty the data folders of the controllers and of the nodes that went back,"
                     + " and start this node before those";
             // A controller that is behind the joiner may only be slow.
-            return joiner.join.floor() > state.view().epoch() ? new FromController.Wait(reason) : new FromController.Refuse(reason);
+            return joiner.join.floor() > state.view().epoch()
+                    ? new FromController.Wait(reason)
+                    : new FromController.Refuse(reason);
         }
         List<Peer> accusers = state.unreachedAccusers(joiner.join);
         if (!accusers.isEmpty()) {

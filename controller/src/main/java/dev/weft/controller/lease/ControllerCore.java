@@ -21,7 +21,6 @@ import dev.weft.membership.protocol.FromController;
 import dev.weft.membership.protocol.ToController;
 import dev.weft.membership.protocol.ViewDelta;
 import dev.weft.model.Address;
-import dev.weft.model.ThreadId;
 import dev.weft.net.Network;
 import dev.weft.wire.In;
 import java.util.List;

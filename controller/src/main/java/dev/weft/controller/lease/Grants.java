@@ -1,11 +1,11 @@
 package dev.weft.controller.lease;
 
-import dev.weft.membership.protocol.ClusterTime;
-import dev.weft.membership.Timing;
-import dev.weft.loop.Loop;
 import dev.weft.controller.quorum.Seating;
 import dev.weft.controller.state.ClusterState;
 import dev.weft.controller.state.Registration;
+import dev.weft.loop.Loop;
+import dev.weft.membership.Timing;
+import dev.weft.membership.protocol.ClusterTime;
 import dev.weft.membership.protocol.Encodings;
 import dev.weft.membership.protocol.FromController;
 import dev.weft.membership.protocol.ToController;
@@ -39,8 +39,8 @@ final class Grants {
 
     /** @param clockName see {@link ClusterTime} */
     Grants(Loop loop, int clockName, Seating seating, Watch watch) {
- this.loop = loop;
- this.clockName = clockName;
+        this.loop = loop;
+        this.clockName = clockName;
         this.seating = seating;
         this.watch = watch;
     }
@@ -75,7 +75,8 @@ final class Grants {
             push(state, session);
             boolean counted = watch.grant(member, renew.grantTick());
             session.send(new FromController.Grant(
-                    renew.sentAt(), ClusterTime.of(clockName, Math.floorDiv(loop.nanoTime(), Timing.MILLI)),
+                    renew.sentAt(),
+                    ClusterTime.of(clockName, Math.floorDiv(loop.nanoTime(), Timing.MILLI)),
                     watch.now(),
                     state.view().epoch(),
                     member.placed(),

@@ -121,7 +121,8 @@ public final class Placer {
             return 0; // the join itself refuses such bytes, with the reason
         }
         return lines.stream()
-                .filter(line -> line.shard() < layout.count() && layout.entry(line.shard()).serving())
+                .filter(line -> line.shard() < layout.count()
+                        && layout.entry(line.shard()).serving())
                 .filter(line -> line.contradicts(JoinHistory.Line.of(line.shard(), layout)))
                 .count();
     }

@@ -1,12 +1,10 @@
 package dev.weft.thread;
 
-import dev.weft.ThreadFailedError;
 import dev.weft.thread.jvm.ClassInits;
 import dev.weft.thread.state.Death;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -94,8 +92,10 @@ public final class ThreadPolls {
                 || segment.callChain().size() > 0
                 || segment.isStarted()
                 || segment.locks().anchors().length > 0;
-        if (counts && segment.death() == null && (keptOut || segment.hasLeaseLapsed() || segment.voucher.holdsAtPolls())) {
- segment.holdAtPoll();
+        if (counts
+                && segment.death() == null
+                && (keptOut || segment.hasLeaseLapsed() || segment.voucher.holdsAtPolls())) {
+            segment.holdAtPoll();
         }
     }
 

@@ -96,10 +96,10 @@ public final class ThreadRuntime implements Threads {
 
             @Override
             public void noticed() {
- current.ifPresent(Wiring::fencesNoticed);
-}
+                current.ifPresent(Wiring::fencesNoticed);
+            }
 
-@Override
+            @Override
             public void leaseRegained() {
                 current.ifPresent(Wiring::leaseRegained);
             }

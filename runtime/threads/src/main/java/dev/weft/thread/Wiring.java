@@ -1,7 +1,5 @@
 package dev.weft.thread;
 
-import dev.weft.thread.deadline.Vouchers;
-import dev.weft.thread.deadline.Visitors;
 import dev.weft.inspect.Query;
 import dev.weft.inspect.Witness;
 import dev.weft.link.Links;
@@ -38,6 +36,8 @@ import dev.weft.thread.change.ContainerUpdate;
 import dev.weft.thread.deadline.Deadlines;
 import dev.weft.thread.deadline.Heartbeats;
 import dev.weft.thread.deadline.PauseDetector;
+import dev.weft.thread.deadline.Visitors;
+import dev.weft.thread.deadline.Vouchers;
 import dev.weft.thread.fencing.Failovers;
 import dev.weft.thread.fencing.Fencing;
 import dev.weft.thread.fencing.Repairs;
@@ -235,8 +235,8 @@ final class Wiring implements Upcalls {
     // Events
 
     void fencesNoticed() {
- joins.fencesNoticed();
-}
+        joins.fencesNoticed();
+    }
 
     void leaseRegained() {
         local.wakeStalled();
@@ -408,8 +408,8 @@ final class Wiring implements Upcalls {
 
     @Override
     public void expireVouchers() {
- vouchers.expire();
-}
+        vouchers.expire();
+    }
 
     @Override
     public boolean mayResume(Frame frame) {

@@ -95,7 +95,8 @@ class InheritedWritesTest {
                 0,
                 Deps.of(0, UNSAVED),
                 Baggage.NONE,
-                Reply.EMPTY, LoneNode.FOR_EVER);
+                Reply.EMPTY,
+                LoneNode.FOR_EVER);
         CallChain holding = new CallChain(1);
         holding.push(PEER, 77); // a return to a caller that holds a monitor waits for no save
         return new Call(VISITOR, 1, 0, holding, baggage, Op.INVOKE, COUNTER, Reply.EMPTY);

@@ -32,7 +32,6 @@ import dev.weft.wire.In;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -56,8 +55,9 @@ final class LoneNode implements AutoCloseable {
     static final Ref COUNTER = Ref.of("Counter", "only");
     static final Baggage NO_BAGGAGE = baggage(0, Deps.NONE);
 
- /** The cluster time of a voucher that outlasts any test. All others are unknown here. */
- static final long FOR_EVER = 1;
+    /** The cluster time of a voucher that outlasts any test. All others are unknown here. */
+    static final long FOR_EVER = 1;
+
     private static final long LIMIT_SECONDS = 30;
 
     /** The counter's body. */
@@ -338,12 +338,24 @@ final class LoneNode implements AutoCloseable {
     }
 
     static Baggage baggage(int contended, Deps deps) {
- return baggage(contended, deps, FOR_EVER);
-}
+        return baggage(contended, deps, FOR_EVER);
+    }
 
     static Baggage baggage(int contended, Deps deps, long vouchedUntil) {
         return new Baggage(
-                false, false, false, false, false, 0, contended, Baggage.NONE, 0, deps, Baggage.NONE, Reply.EMPTY, vouchedUntil);
+                false,
+                false,
+                false,
+                false,
+                false,
+                0,
+                contended,
+                Baggage.NONE,
+                0,
+                deps,
+                Baggage.NONE,
+                Reply.EMPTY,
+                vouchedUntil);
     }
 
     void hear(Message message) {

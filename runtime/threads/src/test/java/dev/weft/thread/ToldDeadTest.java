@@ -1,32 +1,31 @@
 package dev.weft.thread;
 
 import static dev.weft.thread.LoneNode.PEER;
-import static dev.weft.thread.LoneNode.SELF;
 import static dev.weft.thread.LoneNode.ended;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.weft.thread.message.CallChain;
-import dev.weft.model.Ref;
-import java.util.concurrent.TimeUnit;
-import java.util.ArrayList;
-import dev.weft.thread.state.Frame;
-import dev.weft.thread.message.Message.AskVouchers;
-import dev.weft.thread.message.Op;
-import dev.weft.thread.message.Deps;
-import dev.weft.thread.message.Baggage;
-import dev.weft.thread.jvm.WriteBarrier;
-import dev.weft.thread.base.Limits;
 import dev.weft.ThreadFailedError;
+import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
+import dev.weft.thread.base.Limits;
+import dev.weft.thread.jvm.WriteBarrier;
+import dev.weft.thread.message.Baggage;
+import dev.weft.thread.message.CallChain;
+import dev.weft.thread.message.Deps;
 import dev.weft.thread.message.Message;
+import dev.weft.thread.message.Message.AskVouchers;
 import dev.weft.thread.message.Message.Call;
 import dev.weft.thread.message.Message.Return;
+import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
+import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.Outcome;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -84,7 +83,8 @@ class ToldDeadTest {
             node.underLock(wiring -> wiring.expel("evicted by the test"));
 
             assertThat(ended(failed).thrown()).isInstanceOf(ThreadFailedError.class);
-            assertThat(System.nanoTime() - before).isGreaterThan(Limits.FAULT_TIMEOUT_NANOS + Limits.VOUCHER_SLACK_NANOS);
+            assertThat(System.nanoTime() - before)
+                    .isGreaterThan(Limits.FAULT_TIMEOUT_NANOS + Limits.VOUCHER_SLACK_NANOS);
         }
     }
 
@@ -92,7 +92,8 @@ class ToldDeadTest {
     void theThreadOfAnEvictedOriginIsJoinedOnlyOnceEveryNodeHasNoticed() {
         try (LoneNode node = new LoneNode()) {
             List<CompletableFuture<Reply>> replies = new ArrayList<>();
-            node.underLock(wiring -> replies.add(wiring.threadParts().joins().ask(VISITOR, false).reply()));
+            node.underLock(wiring ->
+                    replies.add(wiring.threadParts().joins().ask(VISITOR, false).reply()));
             node.noticed = false;
             node.evictPeer();
             assertThat(replies.getFirst()).isNotDone();
@@ -173,7 +174,7 @@ class ToldDeadTest {
             node.hearCall(new ThreadId(PEER, 1), 0);
             inside.join();
             node.hear(new Message.Dead(VISITOR, Message.Dead.Answer.WHEN_STOPPED, 0, "by the test"));
- assertThat(node.next(Message.Heard.class, Message.Stopped.class)).isEqualTo(new Message.Heard(VISITOR));
+            assertThat(node.next(Message.Heard.class, Message.Stopped.class)).isEqualTo(new Message.Heard(VISITOR));
             result.complete((byte) 0);
             assertThat(dead.join()).isTrue();
         }

@@ -88,7 +88,8 @@ class WholeSaveTest {
                 0,
                 holdersReleases,
                 Baggage.NONE,
-                Reply.EMPTY, LoneNode.FOR_EVER);
+                Reply.EMPTY,
+                LoneNode.FOR_EVER);
         CallChain holding = new CallChain(1);
         holding.push(PEER, 77);
         node.hear(new Call(new ThreadId(PEER, 1), 1, 0, holding, baggage, Op.INVOKE, COUNTER, Reply.EMPTY));

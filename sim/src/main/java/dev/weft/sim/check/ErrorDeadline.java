@@ -1,6 +1,5 @@
 package dev.weft.sim.check;
 
-import dev.weft.membership.Timing;
 import dev.weft.sim.load.Plan;
 import dev.weft.sim.world.Timeline;
 import java.util.Objects;
@@ -15,7 +14,9 @@ final class ErrorDeadline {
     /** The time starts now. {@code applies} is asked when it is up. */
     static void start(Timeline timeline, Plan plan, BooleanSupplier applies, String complaint) {
         timeline.after(LIMIT_NANOS, () -> {
-            if (!plan.isDone() && Objects.requireNonNull(plan.origin).stack().process.isAlive() && applies.getAsBoolean()) {
+            if (!plan.isDone()
+                    && Objects.requireNonNull(plan.origin).stack().process.isAlive()
+                    && applies.getAsBoolean()) {
                 timeline.fail("P6", complaint);
             }
         });

@@ -3,7 +3,6 @@ package dev.weft.sim.fault;
 import static dev.weft.sim.world.Timeline.MILLI;
 import static dev.weft.sim.world.Timeline.SECOND;
 
-import java.util.function.BiConsumer;
 import dev.weft.membership.Membership;
 import dev.weft.membership.View;
 import dev.weft.model.Ref;
@@ -24,6 +23,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -275,21 +275,26 @@ public final class Scripts {
             island.removeAll(List.of(origin, middle));
             faults.strike(
                     Fault.LINK,
-                    Stream.<Host>concat(cluster.members.stream(), cluster.controllers.stream()).toList(),
+                    Stream.<Host>concat(cluster.members.stream(), cluster.controllers.stream())
+                            .toList(),
                     2 * SECOND,
                     () -> cluster.wires.cut((from, to) -> island.contains(from) != island.contains(to)));
             kill(middle, 8 * SECOND);
         });
     }
 
-
     /** A thread sleeps that long on the second node of its chain, and then writes there. The fault gets both nodes. */
     private void behindAMiddle(long nanos, BiConsumer<MemberHost, MemberHost> fault) {
         workload.stop();
         faults.after(20 * SECOND, () -> {
             Ref target = workload.hotObject();
-            Ref middle = objectsApart(2).stream().filter(ref -> owner(ref) != owner(target)).findFirst().orElseThrow();
-            writeAfterErrorOf(workload.writeFromEndOf(List.of(middle, target), nanos, target, cluster.clients.getFirst()), target);
+            Ref middle = objectsApart(2).stream()
+                    .filter(ref -> owner(ref) != owner(target))
+                    .findFirst()
+                    .orElseThrow();
+            writeAfterErrorOf(
+                    workload.writeFromEndOf(List.of(middle, target), nanos, target, cluster.clients.getFirst()),
+                    target);
             faults.after(500 * MILLI, () -> fault.accept(owner(middle), owner(target)));
         });
     }
@@ -302,7 +307,8 @@ public final class Scripts {
                 if (ended == plan && failure != null) {
                     faults.after(
                             10 * MILLI,
-                            () -> workload.writeFromEndOf(List.of(), 0, target, cluster.clients.getLast()).toldOf = plan);
+                            () -> workload.writeFromEndOf(List.of(), 0, target, cluster.clients.getLast()).toldOf =
+                                    plan);
                 }
             }
         });

@@ -7,7 +7,6 @@ import dev.weft.sim.cluster.Stack;
 import dev.weft.sim.world.Timeline;
 import dev.weft.thread.api.Threads;
 import dev.weft.thread.state.Frame;
-import dev.weft.thread.state.ThreadSegments;
 import dev.weft.wire.In;
 import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;

@@ -2,7 +2,6 @@ package dev.weft.sim.load;
 
 import dev.weft.model.ThreadId;
 import dev.weft.thread.state.Outcome;
-import dev.weft.thread.state.ThreadSegment;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +16,6 @@ public final class Plan {
     public final boolean ordinary;
 
     public @Nullable Place origin;
-
 
     public long startedAt;
     public boolean ended;

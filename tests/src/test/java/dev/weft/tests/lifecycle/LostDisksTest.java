@@ -3,8 +3,6 @@ package dev.weft.tests.lifecycle;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.regex.Pattern;
-import java.io.IOException;
 import dev.weft.ThreadFailedError;
 import dev.weft.Weft;
 import dev.weft.local.LocalCluster;
@@ -13,14 +11,15 @@ import dev.weft.local.Role;
 import dev.weft.local.os.Folders;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Command;
-import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.Promises;
 import dev.weft.tests.harness.TestCluster;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -95,7 +94,8 @@ class LostDisksTest {
     /** The new node has the write, but is down. Nothing that runs has heard of that node, so the older state is served. */
     @Test
     @Tag("long")
-    void oldControllersAndAnOldNodeServeTheirStateButRefuseALaterNodeAndSpareItsData(@TempDir Path folder) throws Exception {
+    void oldControllersAndAnOldNodeServeTheirStateButRefuseALaterNodeAndSpareItsData(@TempDir Path folder)
+            throws Exception {
         try (TestCluster cluster = TestCluster.start("old-witnesses", 1)) {
             LocalCluster local = cluster.local();
             List<LocalProcess> first = local.processes();
@@ -129,12 +129,16 @@ class LostDisksTest {
             awaitInLog(cluster, "(?s)gone back to old disks.*Joined as");
             local.start("node-1");
             cluster.awaitBalance(2);
-            assertThat(cluster.run(Add.class).awaitSuccess()).as("the old node had 3").contains("found 2");
+            assertThat(cluster.run(Add.class).awaitSuccess())
+                    .as("the old node had 3")
+                    .contains("found 2");
         }
     }
 
     private static void awaitInLog(TestCluster cluster, String regex) throws IOException, InterruptedException {
-        while (!Pattern.compile(regex).matcher(Files.readString(cluster.dir().resolve("logs/node-2.log"))).find()) {
+        while (!Pattern.compile(regex)
+                .matcher(Files.readString(cluster.dir().resolve("logs/node-2.log")))
+                .find()) {
             Thread.sleep(100);
         }
     }

@@ -112,7 +112,8 @@ final class ControllerSession {
 
     void renew(ControllerConnection controller) {
         long grantTick = controller.grant == null ? 0 : controller.grant.tick();
-        controller.request(new ToController.Renew(number, session, clock.getAsLong(), grantTick, view.epoch(), noticedHere));
+        controller.request(
+                new ToController.Renew(number, session, clock.getAsLong(), grantTick, view.epoch(), noticedHere));
     }
 
     /** Errors wait for this news, so it does not wait for the next tick. */

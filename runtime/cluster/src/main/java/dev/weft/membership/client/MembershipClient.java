@@ -1,6 +1,5 @@
 package dev.weft.membership.client;
 
-import dev.weft.membership.protocol.ClusterTime;
 import dev.weft.loop.Loop;
 import dev.weft.loop.log.LoopLog;
 import dev.weft.membership.Membership;
@@ -8,6 +7,7 @@ import dev.weft.membership.Timing;
 import dev.weft.membership.View;
 import dev.weft.membership.process.ProcessId;
 import dev.weft.membership.process.Processes;
+import dev.weft.membership.protocol.ClusterTime;
 import dev.weft.membership.protocol.ClusterView;
 import dev.weft.membership.protocol.FromController;
 import dev.weft.membership.protocol.FromController.Evicted;

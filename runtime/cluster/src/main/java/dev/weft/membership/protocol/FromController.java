@@ -14,7 +14,9 @@ public sealed interface FromController extends Writable {
             case 1 -> new Welcome(in.varint());
             case 2 -> new Wait(in.string(), Encodings.list(in, Peer::read));
             case 3 -> new Refuse(in.string());
-            case 4 -> new Grant(in.varint(), in.i64(), in.varint(), in.varint(), in.varint(), in.bool(), in.bool(), in.bool());
+            case 4 ->
+                new Grant(
+                        in.varint(), in.i64(), in.varint(), in.varint(), in.varint(), in.bool(), in.bool(), in.bool());
             case 5 -> new Evicted(in.string());
             case 6 -> new Whole(in.bytes());
             case 7 -> new Changes(Encodings.list(in, In::bytes));
@@ -60,12 +62,14 @@ public sealed interface FromController extends Writable {
      * @param counted false if the renewal acknowledged no recent grant, so that the member still counts as silent
      * @param overdue whether some member should have been evicted for its silence by now
      */
-    record Grant(long sentAt, long time, long tick, long epoch, long placed, boolean leads, boolean counted, boolean overdue)
+    record Grant(
+            long sentAt, long time, long tick, long epoch, long placed, boolean leads, boolean counted, boolean overdue)
             implements FromController {
         @Override
         public void write(Out out) {
             Encodings.tag(out, 4)
-                    .varint(sentAt).i64(time)
+                    .varint(sentAt)
+                    .i64(time)
                     .varint(tick)
                     .varint(epoch)
                     .varint(placed)

@@ -62,14 +62,17 @@ public sealed interface ToController extends Writable {
      * @param epoch of the member's view
      * @param noticed see {@link Membership#notice}
      */
-    record Renew(long incarnation, long session, long sentAt, long grantTick, long epoch, long noticed) implements ToController {
+    record Renew(long incarnation, long session, long sentAt, long grantTick, long epoch, long noticed)
+            implements ToController {
         @Override
         public void write(Out out) {
             Encodings.tag(out, 2)
                     .varint(incarnation)
                     .i64(session)
                     .varint(sentAt)
-                    .varint(grantTick).varint(epoch).varint(noticed);
+                    .varint(grantTick)
+                    .varint(epoch)
+                    .varint(noticed);
         }
     }
 
@@ -110,7 +113,6 @@ public sealed interface ToController extends Writable {
             Encodings.tag(out, 6).varint(peer);
         }
     }
-
 
     /** Answers {@link FromController.Probe}. There is no answer for a process that may still run. */
     record Gone(ProcessId process) implements ToController {

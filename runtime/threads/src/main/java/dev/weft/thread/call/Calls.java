@@ -223,7 +223,6 @@ public final class Calls {
         }
     }
 
-
     /** The wait for its saves is part of the operation, and counts towards its {@linkplain Deadlines deadline}. */
     private void end(Outgoing call) {
         ThreadSegment segment = call.segment;

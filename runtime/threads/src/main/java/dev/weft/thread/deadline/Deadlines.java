@@ -1,21 +1,21 @@
 package dev.weft.thread.deadline;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import dev.weft.thread.message.Message.Vouched;
-import dev.weft.thread.message.Message.AskVouchers;
 import dev.weft.link.Links;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.head.PendingCall;
 import dev.weft.thread.message.Baggage;
+import dev.weft.thread.message.Message.AskVouchers;
 import dev.weft.thread.message.Message.Heartbeat;
 import dev.weft.thread.message.Message.Ping;
 import dev.weft.thread.message.Message.Unserved;
+import dev.weft.thread.message.Message.Vouched;
 import dev.weft.thread.message.OutageLength;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
 import java.util.Collections;

@@ -69,21 +69,22 @@ public final class Heartbeats {
             ThreadSegments segments,
             ResidentObjects residents,
             PauseDetector pauses,
-            Deadlines deadlines, Visitors visitors, Vouchers vouchers) {
+            Deadlines deadlines,
+            Visitors visitors,
+            Vouchers vouchers) {
         this.local = local;
         this.segments = segments;
         this.residents = residents;
         this.pauses = pauses;
         this.deadlines = deadlines;
         this.visitors = visitors;
- this.vouchers = vouchers;
+        this.vouchers = vouchers;
         outages = new Outages(local.loop.nanoTime());
         newcomers = new SlicedScan<>(local.loop, this::examineIfUnreported, this::flush);
         scan = new SlicedScan<>(local.loop, this::examine, this::flush);
         nextScanNanos = local.loop.nanoTime();
         viewChanged();
     }
-
 
     public void viewChanged() {
         outages.viewChanged(local.view().shards(), local.loop.nanoTime());
@@ -92,7 +93,7 @@ public final class Heartbeats {
     public void arrived(ThreadSegment segment, Baggage baggage, boolean returning) {
         if (segment.lifetime() == null) {
             visitors.add(segment);
- vouchers.arrived(segment, baggage.vouchedUntil());
+            vouchers.arrived(segment, baggage.vouchedUntil());
         }
         long now = local.loop.heldNanos();
         if (returning) {
@@ -227,8 +228,8 @@ public final class Heartbeats {
         if (segment.lifetime() != null) {
             deadlines.examine(segment);
         } else if (Visitors.has(segment)) {
- vouchers.renewIfDue(segment, now);
-}
+            vouchers.renewIfDue(segment, now);
+        }
     }
 
     private void examineIfUnreported(ThreadSegment segment) {
@@ -262,7 +263,10 @@ public final class Heartbeats {
 
     private static boolean waitsForCluster(@Nullable ThreadSegment segment, long now) {
         return segment != null
-                && (awaitsSave(segment, now) || segment.progress.isStalled(now) || segment.voucher.hasLapsed() || awaitsItsTurn(segment));
+                && (awaitsSave(segment, now)
+                        || segment.progress.isStalled(now)
+                        || segment.voucher.hasLapsed()
+                        || awaitsItsTurn(segment));
     }
 
     private static boolean awaitsSave(ThreadSegment segment, long now) {

@@ -21,8 +21,8 @@ public final class Visitors {
     }
 
     static boolean has(ThreadSegment segment) {
- return segment.progress.slot() >= 0;
-}
+        return segment.progress.slot() >= 0;
+    }
 
     void headLeaves(ThreadSegment segment) {
         for (Frame frame = segment.frame(); frame != null; frame = frame.outer) {

@@ -1,8 +1,8 @@
 package dev.weft.thread.deadline;
 
-import dev.weft.membership.Timing;
 import dev.weft.link.Links;
 import dev.weft.loop.Attention;
+import dev.weft.membership.Timing;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;

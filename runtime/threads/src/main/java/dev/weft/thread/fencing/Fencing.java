@@ -195,8 +195,8 @@ public final class Fencing implements TerminationEcho.Cluster {
 
     public void confirmed(long from, Stopped answer) {
         if (!answer.local()) {
- heard(from, answer.thread());
-}
+            heard(from, answer.thread());
+        }
         DeadThread thread = dead.get(segments.get(answer.thread()));
         if (thread != null && (answer.local() ? thread.lostMonitors.answered(from) : thread.echo.answered(from))) {
             dead.reviewSoon(thread);

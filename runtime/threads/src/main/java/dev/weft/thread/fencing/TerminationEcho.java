@@ -1,12 +1,12 @@
 package dev.weft.thread.fencing;
 
-import it.unimi.dsi.fastutil.longs.LongList;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.message.CallChain;
 import dev.weft.thread.message.Message;
 import dev.weft.thread.message.Message.Dead;
 import dev.weft.thread.message.Message.Stopped;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
 
 /**
@@ -110,8 +110,8 @@ final class TerminationEcho {
 
     /** The members that owe an answer. */
     LongList awaited() {
- return awaited;
-}
+        return awaited;
+    }
 
     /** Where the call chain first names the member, or else its size. */
     static int indexOf(CallChain callChain, long member) {

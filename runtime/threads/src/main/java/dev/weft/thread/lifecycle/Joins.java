@@ -53,7 +53,8 @@ public final class Joins {
                 thread,
                 probe,
                 number -> new Join(number, thread, probe, true));
-        return new Query(asked.number, asked.member, thread, probe, asked.reply.thenCompose(reply -> whenSafe(thread, reply)));
+        return new Query(
+                asked.number, asked.member, thread, probe, asked.reply.thenCompose(reply -> whenSafe(thread, reply)));
     }
 
     /** An evicted origin cannot keep an error back until its thread has heard. Only the view tells the nodes. */

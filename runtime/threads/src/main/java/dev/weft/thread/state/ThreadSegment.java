@@ -1,6 +1,5 @@
 package dev.weft.thread.state;
 
-import dev.weft.thread.head.Voucher;
 import dev.weft.ThreadFailedError;
 import dev.weft.loop.Loop;
 import dev.weft.loop.SocketWaits;
@@ -12,6 +11,7 @@ import dev.weft.thread.head.OpenCalls;
 import dev.weft.thread.head.Outcall;
 import dev.weft.thread.head.Progress;
 import dev.weft.thread.head.ReportTrail;
+import dev.weft.thread.head.Voucher;
 import dev.weft.thread.jvm.OutOfMemory;
 import dev.weft.thread.jvm.StackUse;
 import dev.weft.thread.message.Baggage;

@@ -11,8 +11,10 @@ Scala 2 marks lazy vals by their position in `bitmap$N`, which was loaded as a p
 **Fix.** `DefaultArguments` cuts out the default. `LazyValBits` moves the old bits past the added lazy vals. A lazy val that holds a value always counts as worked out,
 and if the old bits do not fit the values, only that counts.
 
-**Open.** A layout has its fields by name, and not their order or which were lazy. So lazy vals that only change places are not noticed, and a removal is not if the old bits still fit the values.
-`UnnoticedEditsTest.lazyValsInAnotherOrder` shows it. Closing that takes a new stored format. A Kotlin default that uses another parameter or a variable is not run, so such a `var` is null or zero, as any field with a setter may be.
+**Second fix.** Lazy vals that only changed places were not noticed. In [format 3](../record-and-compare.md) a layout names each one's bit, which also lets the bitmap change its width. An added Scala parameter that has a default is refused.
+`UnnoticedEditsTest.lazyValsInAnotherOrder`, `aSecondLazyValMayComeAndGo` and `anAddedParameterOfScalasIsRefusedIfItHasADefault` test these.
+
+**Limit.** A Kotlin default that uses another parameter or a variable is not run, so such a `var` is null or zero, as any field with a setter may be.
 
 **Tests.** `MisreadingTest.aTraitsFieldGetsItsInitialisersValue`, `anAddedPropertyGetsItsDefaultArgument`, `lazyValsKeepTheirValuesWhenOneIsAddedOrRemoved`.
 

@@ -14,8 +14,8 @@ the order is only probed: each call is answered from the key's saved state, or n
 
 **Tests.** `ReloadingTest.sharedKeysAreSortedAnewAfterAnEditOfOnlyAHelperClass` and `anUnrelatedEditMakesNoLoadWaitForAKeyOrMakeOneOrRunAViewsPredicate`.
 
-**Limit.** A probe cannot ask a key whose order changes its state, or reads what a load hook sets. If all keys are such, an edit of only a helper is not noticed.
-That is open as `unasked-order`, and `ReloadingTest.soAreThoseThatCannotAnswerFromTheirSavedState` shows it. To call such keys is the first fix again.
+**`unasked-order`.** A probe cannot ask a key whose order changes its state, or reads what a load hook sets, so an edit of only a helper went unnoticed. Since [format 3](../record-and-compare.md) such keys are called, and the head has only the application's hash again.
+`ReloadingTest.soAreThoseThatCannotAnswerFromTheirSavedState` and `soIsALongRingOfThem` test it.
 
 **Tried for `unasked-order`, and undone.** Each ran on a real node, across a restart with the edit.
 

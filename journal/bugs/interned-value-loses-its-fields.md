@@ -1,6 +1,6 @@
 # An interning readResolve drops saved fields
 
-Open, as `interned-value`. A model's test noted it, beside the finds under `field`.
+Find `interned-value`. A model's test noted it, beside the finds under `field`.
 
 **How it shows.** A pooled value whose counter had been set to 3 loads with 0.
 
@@ -15,4 +15,6 @@ It also refused `recheck4/06` and a memo in an `int`, which both work today. And
 **No comparison of values can do it.** A counter and a memo may both take one `int` from 0 to 3, by the same calls. The first must be refused and the second must not, and they differ only in what later code does on finding 0.
 Nor can a load write the field into the pool's instance: a pool may number its values in each process, and another object may have saved its own count in that instance.
 
-**Tests.** `UnnoticedEditsTest.anInternedValueKeepsWhatWasWrittenToIt`, which is expected to fail, and `anInternedValueWithAMemoStaysItself`, which any fix must also pass.
+**Fix.** [The class must say which it is](../record-and-compare.md). A pooled value without `equals` is refused at its save if a field that is not transient can change. One with `equals` loads as a copy where the pool's instance differs.
+
+**Tests.** `UnnoticedEditsTest.anInternedValueThatCanChangeIsRefusedAtItsSave`, `anInternedValueWithAMemoStaysItselfIfThatIsTransient` and `soDoesOneWithEqualsWhichIsOtherwiseItself`.

@@ -10,8 +10,8 @@ Find `connect5/05`. A model's test found it.
 
 **A failed attempt.** I first compared the fields by `equals`. A write that only changed the order of a `LinkedHashSet` was then lost. So order and fields are compared too.
 
-**Open**, as `connect5/05`. One that inherits a `var`, or holds something that has no `equals`, such as a `lazy`, still loads as a copy. So does one whose contents have been changed or edited, since the instance lacks what was saved.
+**Second fix.** One that inherited a `var`, or held a `lazy` or a changed collection, still loaded as a copy. One that can change is now [refused at its save](../record-and-compare.md), and `SameData` does the comparing. One whose contents have been edited loads as a copy.
 
 **Cost.** No format changes. Each read of such an object compares its contents.
 
-**Tests.** `UnnoticedEditsTest.aKotlinObjectWithACollectionStaysItself` and `andKeepsWhatWasWrittenToThat`. `aKotlinObjectStaysItselfWhateverItHolds` shows what is open. Objects that hold each other, keys of maps and arrays were tried with Kotlin 2.1.0.
+**Tests.** `UnnoticedEditsTest.aKotlinObjectThatCannotChangeStaysItselfUnlessItsContentsAreEdited` and the two after it. Objects that hold each other, keys of maps and arrays were tried with Kotlin 2.1.0.

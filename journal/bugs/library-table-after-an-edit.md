@@ -20,11 +20,11 @@ small `ImmutableSet` finds its keys by luck, and keeps the old sum of their hash
 **What the first fix broke.** It listed a `ContiguousSet` of 100 million numbers, which never loaded (`recheck4/02`); a table with more keys than its graph has bytes is now passed over. It refused, after any edit, a map that
 denies an expired key (`recheck4/03`); a key now counts as found if a table inside finds it. One that keeps such keys in arrays of its own is still refused until they are swept.
 
-**Open.** A table with none of a set's or a map's methods cannot be asked. One that cannot be mended, and was saved with no hash, is refused only if a key's layout has changed. Otherwise a key that had
+**Left by that fix.** A table with none of a set's or a map's methods cannot be asked. One that cannot be mended, and was saved with no hash, is refused only if a key's layout has changed. Otherwise a key that had
 been changed in place, under the same classes, would keep released data from opening. An object that has stored its own hash code keeps it.
 
-The other way round, a key that has expired or changed in place looks like one that an edit has lost, and only the old code could tell them apart. That is open as `lost-keys-after-an-edit`.
-`UnnoticedEditsTest.alsoIfOneOfItsKeysHasExpired` shows the refusal, and `LibraryTablesTest.anEditOfOtherCodeLeavesAKeyThatHasChangedInPlaceWhereItWas` the sorting.
+The other way round, a key that has expired or changed in place looks like one that an edit has lost, and only the old code could tell them apart. That was `lost-keys-after-an-edit`, which the checksum of [format 3](../record-and-compare.md) closes.
+`UnnoticedEditsTest.alsoIfOneOfItsKeysHasExpired` and `LibraryTablesTest.anEditOfOtherCodeLeavesAKeyThatHasChangedInPlaceWhereItWas` test it.
 
 **Tried for `lost-keys-after-an-edit`, and undone.** A record whose `hashCode` the compiler has made has no code to edit, so I stopped blaming an edit for such a key. A table with an expired key then opened.
 But so did one whose key's own `hashCode` had been removed, and it missed a live key with no error, where it is refused today. Both ran on the codec alone.

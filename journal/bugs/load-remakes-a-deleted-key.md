@@ -8,4 +8,5 @@ A model's test found it.
 - **Test.** `Lifecycle.aLoadDoesNotMakeADeletedKeyAnew`, seen failing.
 - **Cost.** None measured; the scratch instance is made at each load.
 - **Wrong guess.** Answering by identity is simpler, but a hash that goes by the key would then not find its entry, which one process does.
-- **Open.** If the hash reads fields and the constructor or a load hook has effects, the answer needs the real object, and the key is still made anew. `Lifecycle.aLoadDoesNotRunADeletedKeysConstructor` shows it.
+- **Second fix.** If the hash read fields and the constructor or a load hook had effects, the key was still made anew. In [format 3](../record-and-compare.md) a state has the hashes of such keys, and a deleted one is placed by that. `Lifecycle.aLoadDoesNotRunADeletedKeysConstructor` and `ReloadingTest.noHashCollectionMakesADeletedKeyAnewAndEachFindsItsKeysAfterAnEdit` test it.
+- **Limit.** `Set.of` and `Map.of` keep no hashes, so they still ask.

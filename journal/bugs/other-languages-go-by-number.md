@@ -13,4 +13,4 @@ Finds `connect3/02` and `connect3/06`, by a model's test. A review had suspected
 **Cost.** About 20 bytes in such a layout. Constants' hashes are still taken of the old layouts.
 
 **Limit.** What 0.3.0 saved of Kotlin's or Scala's has no hash, and goes by its number until it is saved again. Its bytes are the same with and without the edit, so no fix is possible from them.
-That is open as `older-numbers`, and two tests in `UnnoticedEditsTest` show it. For `Enumeration`s, see [their entry](scala-enums-by-number.md).
+That was `older-numbers`. The migration to [format 3](../record-and-compare.md) saves each object again before any edit, as two tests in `UnnoticedEditsTest` do. For `Enumeration`s, see [their entry](scala-enums-by-number.md).

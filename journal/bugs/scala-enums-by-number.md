@@ -14,7 +14,7 @@ A `ValueSet` has only ids, but is saved with its `Enumeration`, whose table now 
 **Cost.** Renaming a saved value of an `Enumeration` is refused, as for Java's enums. A state that holds a `ValueSet` or the `Enumeration` itself is refused after any of its values has moved or gone, even one that is not in the set.
 A constant that 0.3.0 saved, and that holds such a case, has other contents now, so it loads as a copy.
 
-**Open**, as part of `older-numbers`. An `Enumeration`'s value that 0.3.0 saved goes by its id. So does one that is in no static field, as in Scala 2.12. A case with parameters is a numbered class.
+**`older-numbers`.** An `Enumeration`'s value that 0.3.0 saved goes by its id until the migration to [format 3](../record-and-compare.md) saves it again. One that is in no static field, as in Scala 2.12, is refused at its save. A case with parameters is a numbered class.
 
 Statics are not saved. So where the values are in static fields, what 0.3.0 saved need not have their names, and no general fix is possible from it.
 

@@ -1,6 +1,7 @@
-# Three cases that stay open: old layouts, a dropped interface, a constant's array
+# Three cases that format 2 left open: old layouts, a dropped interface, a constant's array
 
-A model's review named them. `UnnoticedEditsTest` shows each.
+A model's review named them. `UnnoticedEditsTest` tests each. The first two are closed by [format 3](../record-and-compare.md) and its migration, and the third is a limit.
+What follows is why format 2 could not close them.
 
 **`older-layouts`.** 0.2.0 wrote nothing of a superclass's type arguments or a lambda's jumps, so its state after an edit has the very bytes that it has with none. Refusing all that does not fit would lock out
 states that never fitted, as after an unchecked cast. It ends when the object is next saved. No fix is possible from the bytes, except for [a lambda that was alone in its method](new-code-takes-a-legacy-ones-number.md).

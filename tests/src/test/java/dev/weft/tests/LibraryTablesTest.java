@@ -22,7 +22,6 @@ import com.google.common.collect.Multimaps;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.TreeMultiset;
 import dev.weft.RefusedError;
-import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.NoSharedObjects;
 import dev.weft.values.ValueCodec;
 import dev.weft.values.Values;
@@ -243,16 +242,11 @@ class LibraryTablesTest {
                 .allMatch(copy -> copy.found == 20 && copy.prices.containsKey(new Lane(3)));
     }
 
-    /** No loader is declared here, so the state has no hash of the application, as one of 0.3.0 has none. */
     @Test
-    @KnownBug("tools/02")
-    void aTableThatCannotBeMendedFindsItsKeysOrIsRefused() {
-        try {
-            assertThat(afterTheEdit(() -> io.vavr.collection.HashSet.ofAll(lanes(20))))
-                    .allMatch(copy -> copy.containsAll(lanes(20)));
-        } catch (RefusedError e) {
-            assertThat(e).hasMessageContaining("does not find its key");
-        }
+    void aTableThatCannotBeMendedIsRefused() {
+        assertThatThrownBy(() -> afterTheEdit(() -> io.vavr.collection.HashSet.ofAll(lanes(20))))
+                .isInstanceOf(RefusedError.class)
+                .hasMessageContainingAll("io.vavr.collection.HashSet", "Holder.held", "does not find its key");
     }
 
     @Test
@@ -268,7 +262,6 @@ class LibraryTablesTest {
     }
 
     @Test
-    @KnownBug("lost-keys-after-an-edit")
     void anEditOfOtherCodeLeavesAKeyThatHasChangedInPlaceWhereItWas() {
         for (Set<StringBuilder> copy : afterTheEdit(() -> {
             StringBuilder changing = new StringBuilder("a");

@@ -26,6 +26,7 @@ import dev.weft.thread.base.Stay;
 import dev.weft.thread.jvm.ClassInits;
 import dev.weft.thread.state.Frame;
 import dev.weft.values.Values;
+import dev.weft.values.codec.DeferredOrders;
 import dev.weft.values.jdk.JdkTypes;
 import dev.weft.values.lending.BorrowedValues;
 import dev.weft.values.reflect.JdkLocks;
@@ -109,6 +110,27 @@ final class Bodies implements Application {
     }
 
     @Override
+    public Object loadAsKey(Ref ref, byte[] state, Consumer<Object> bind) {
+        DeferredOrders orders = new DeferredOrders();
+        Object body = orders.collect(() -> load(ref, state, bind));
+        Identity.require(body).deferredOrders = orders.isEmpty() ? null : orders;
+        return body;
+    }
+
+    /** This is the rest of the body's load, so the keys that it loads defer their own checks in turn. */
+    private static void checkOrders(Frame frame, Identity identity, DeferredOrders orders) {
+        var outer = frame.segment.loadingHere();
+        frame.segment.setLoading(outer, true);
+        try {
+            frame.reach(Frame.ALL_FIELDS);
+            orders.check();
+            identity.deferredOrders = null;
+        } finally {
+            frame.segment.setLoading(outer, false);
+        }
+    }
+
+    @Override
     public byte @Nullable [] peek(Ref ref, byte[] state, byte[] request, boolean rather) {
         return new Peeks(catalog, values, messages).peek(ref, state, request, rather);
     }
@@ -143,19 +165,9 @@ final class Bodies implements Application {
             if (identity.hasLent()) {
                 LendingCall.entering(identity);
             }
-            var later = dev.weft.values.codec.Unchecked.BY_BODY;
-            if (!later.isEmpty()
-                    && !frame.segment.isInsideLoad()
-                    && later.get(frame.body()) instanceof List<Runnable> due) {
-                var outer = frame.segment.loadingHere();
-                frame.segment.setLoading(outer, true);
-                try {
-                    frame.reach(Frame.ALL_FIELDS);
-                    due.forEach(Runnable::run);
-                    due.clear();
-                } finally {
-                    frame.segment.setLoading(outer, false);
-                }
+            DeferredOrders orders = identity.deferredOrders;
+            if (orders != null && !frame.segment.isInsideLoad()) {
+                checkOrders(frame, identity, orders);
             }
             Operation operation = identity.type.operation(id);
             if (operation == null) {

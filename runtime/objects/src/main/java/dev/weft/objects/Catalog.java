@@ -149,6 +149,11 @@ final class Catalog implements Values.References {
     }
 
     @Override
+    public <T> @Nullable T withoutCalls(Supplier<@Nullable T> code) {
+        return Peeks.withoutCalls(code);
+    }
+
+    @Override
     public boolean partsMayBeLocked() {
         return Snapshots.isBesidePrivateLocks();
     }

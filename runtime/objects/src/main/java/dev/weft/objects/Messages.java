@@ -36,6 +36,9 @@ final class Messages {
     /** The same, for {@link KeyUse#PROBE}. */
     private static final byte PROBE = Byte.MAX_VALUE;
 
+    /** The same, for {@link KeyUse#EXISTING}. */
+    private static final byte EXISTING = Byte.MAX_VALUE - 1;
+
     private static final byte[] NOTHING_REPLY = {NOTHING};
 
     static final Object[] NO_ARGUMENTS = {};
@@ -88,7 +91,7 @@ final class Messages {
     private Out begin(long id) {
         Out out = scratch.take().i64(id);
         if (KeyUse.current() != KeyUse.NONE) {
-            out.u8(KeyUse.current() == KeyUse.PROBE ? PROBE : FOR_KEYS);
+            out.u8(markOf(KeyUse.current()));
         }
         return out;
     }
@@ -112,6 +115,10 @@ final class Messages {
         }
     }
 
+    private static byte markOf(KeyUse use) {
+        return use == KeyUse.PROBE ? PROBE : use == KeyUse.EXISTING ? EXISTING : FOR_KEYS;
+    }
+
     /** Looks at what follows the ID. */
     static KeyUse keyUse(In request) {
         return request.remaining() == 0
@@ -119,6 +126,7 @@ final class Messages {
                 : switch (request.array()[request.position()]) {
                     case FOR_KEYS -> KeyUse.SEARCH;
                     case PROBE -> KeyUse.PROBE;
+                    case EXISTING -> KeyUse.EXISTING;
                     default -> KeyUse.NONE;
                 };
     }

@@ -1,6 +1,7 @@
 package dev.weft.objects;
 
 import dev.weft.model.Ref;
+import dev.weft.model.UnansweredKeys;
 import dev.weft.objects.shared.Constructions;
 import dev.weft.objects.shared.Identity;
 import dev.weft.objects.shared.Operation;
@@ -11,6 +12,7 @@ import dev.weft.values.codec.KeyUse;
 import dev.weft.wire.In;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,6 +70,13 @@ final class Peeks {
         StateUpgrades.calling(operation);
     }
 
+    /** See {@code SharedReferences.withoutCalls}. */
+    static <T> @Nullable T withoutCalls(Supplier<@Nullable T> code) {
+        Silence silence = new Silence();
+        T result = ScopedValue.where(SILENCE, silence).call(code::get);
+        return silence.any ? null : result;
+    }
+
     /** See {@code Application.peek}. */
     byte @Nullable [] peek(Ref ref, byte[] state, byte[] request, boolean rather) {
         SharedType type = catalog.typeOf(ref);
@@ -80,6 +89,9 @@ final class Peeks {
         Reads reads = operation == null ? null : Reads.maybeOf(type.type, operation);
         KeyUse use = Messages.keyUse(in);
         if (state.length == 0) {
+            if (use == KeyUse.EXISTING && (reads == null || !reads.only() || reads.fields())) {
+                return messages.threw(UnansweredKeys.absent(ref));
+            }
             return operation != null && reads != null && reads.only() && use != KeyUse.NONE
                     ? peekAbsent(new Identity(type, ref), operation, reads, in)
                     : null;
@@ -110,7 +122,7 @@ final class Peeks {
             byte[] reply = use.during(() -> answer(identity, operation, messages.arguments(in), inSilence));
             return before == null || Arrays.equals(before, values.save(copy)) ? reply : null;
         } catch (Throwable e) {
-            if (use == KeyUse.PROBE && String.valueOf(e.getMessage()).endsWith(" does not exist")) {
+            if ((use == KeyUse.PROBE || use == KeyUse.EXISTING) && UnansweredKeys.isAbsent(e)) {
                 return messages.threw(e); // it has met a deleted key
             }
             return null; // the real object meets the same, and knows what to do

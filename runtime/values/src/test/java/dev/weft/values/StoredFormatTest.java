@@ -3,6 +3,7 @@ package dev.weft.values;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weft.values.format.Tag;
 import dev.weft.values.format.TypeLayout;
 import java.io.IOException;
 import java.io.InputStream;
@@ -10,6 +11,7 @@ import java.io.Serializable;
 import java.math.BigDecimal;
 import java.time.ZonedDateTime;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumSet;
@@ -83,6 +85,17 @@ class StoredFormatTest {
             assertThat(state[0]).isEqualTo((byte) 3);
             state[0] = 4;
             assertThatThrownBy(() -> codecs.load(body.getClass(), state)).hasMessageContaining("format 4");
+        }
+    }
+
+    @Test
+    void soIsAStateThatUsesAReservedTag() {
+        byte[] state = codecs.codec.save(new Sample());
+        byte[] patched = Arrays.copyOf(state, state.length + 1);
+        patched[state.length] = Tag.FIRST_RESERVED + 1;
+        state[2] = Tag.FIRST_RESERVED;
+        for (byte[] later : List.of(state, patched)) {
+            assertThatThrownBy(() -> codecs.load(Sample.class, later)).hasMessageContaining("Run the newer Weft");
         }
     }
 

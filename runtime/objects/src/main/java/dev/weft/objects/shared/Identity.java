@@ -6,6 +6,7 @@ import dev.weft.model.ThreadId;
 import dev.weft.spi.SharedClasses;
 import dev.weft.thread.base.Stay;
 import dev.weft.thread.state.Frame;
+import dev.weft.values.codec.DeferredOrders;
 import dev.weft.values.graph.ObjectTable;
 import dev.weft.values.object.Reachable;
 import java.util.ArrayList;
@@ -59,6 +60,9 @@ public final class Identity {
 
     /** Whether the body is a copy that one thread has read to look at, and never the live one. */
     private boolean isScratch;
+
+    /** What its load has left to its first ordinary call; null for nothing. */
+    public volatile @Nullable DeferredOrders deferredOrders;
 
     /** Whether its load has given defaults to fields that the state lacked. */
     private boolean hasAddedFields;

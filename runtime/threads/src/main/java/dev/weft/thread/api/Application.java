@@ -30,6 +30,11 @@ public interface Application {
      */
     Object load(Ref ref, byte[] state, Consumer<Object> bind);
 
+    /** The same, for a load that another load has caused. It leaves calls on its own sorted keys to its first ordinary call. */
+    default Object loadAsKey(Ref ref, byte[] state, Consumer<Object> bind) {
+        return load(ref, state, bind);
+    }
+
     /** The Java thread whose work a thread awaits that is parked on this blocker, where the blocker says so. */
     default @Nullable Thread runnerOf(Object blocker) {
         return null;

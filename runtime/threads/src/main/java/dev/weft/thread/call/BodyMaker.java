@@ -150,16 +150,11 @@ public final class BodyMaker {
         boolean wasLoading = segment.isInsideLoad();
         segment.setLoading(resident, true);
         try {
-            java.util.List<Runnable> later = new java.util.ArrayList<>();
             byte[] state = Objects.requireNonNull(resident.state());
             migration.requireOpenable(resident, state);
-            Object body = !wasLoading
-                    ? app.load(resident.ref, state, resident::setBody)
-                    : ScopedValue.where(dev.weft.values.codec.Unchecked.LATER, later)
-                            .call(() -> app.load(resident.ref, state, resident::setBody));
-            if (!later.isEmpty()) {
-                dev.weft.values.codec.Unchecked.BY_BODY.put(body, later);
-            }
+            Object body = wasLoading
+                    ? app.loadAsKey(resident.ref, state, resident::setBody)
+                    : app.load(resident.ref, state, resident::setBody);
             segment.setLoading(resident, false);
             boolean mayHaveChanged = app.hasComputedFields(body);
             try (var _ = local.loop.lock()) {

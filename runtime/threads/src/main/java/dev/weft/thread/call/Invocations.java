@@ -1,5 +1,6 @@
 package dev.weft.thread.call;
 
+import dev.weft.model.UnansweredKeys;
 import dev.weft.thread.api.Application;
 import dev.weft.thread.jvm.OutOfMemory;
 import dev.weft.thread.message.Op;
@@ -113,8 +114,8 @@ public final class Invocations {
         byte[] reply = state == null ? null : app.peek(resident.ref, state, request, true);
         return reply != null
                 ? reply
-                : app.failure(new IllegalStateException(
-                        resident.ref + (state == null ? " does not exist" : " cannot answer from its saved state")));
+                : app.failure(
+                        state == null ? UnansweredKeys.absent(resident.ref) : UnansweredKeys.needsBody(resident.ref));
     }
 
     /** Gives no bytes, and runs nothing, if the hold is gone. */

@@ -17,6 +17,8 @@ import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.reflect.Field;
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
@@ -63,6 +65,39 @@ public final class DefaultArguments {
             }
         }
         return null;
+    }
+
+    /** Whether the field stores a parameter that has a default in Scala. That is a method of the class's companion, and is not run. */
+    public static boolean hasScalaDefault(ConstructorAnalysis constructors, Field field) {
+        Class<?> owner = field.getDeclaringClass();
+        List<String> methods;
+        try {
+            methods = Stream.of(Class.forName(owner.getName() + "$", false, owner.getClassLoader())
+                            .getDeclaredMethods())
+                    .map(Method::getName)
+                    .toList();
+        } catch (ClassNotFoundException _) {
+            return false;
+        }
+        boolean takesOuter = owner.isMemberClass() && !Modifier.isStatic(owner.getModifiers());
+        for (MethodModel primary : constructors.assigning(field)) {
+            List<CodeElement> code = ClassFiles.code(primary);
+            for (int at = 1; at < code.size(); at++) {
+                if (ClassFiles.assigns(code.get(at), field.getName())
+                        && code.get(at - 1) instanceof LoadInstruction load) {
+                    int number = takesOuter ? -1 : 0;
+                    int slot = 1;
+                    for (ClassDesc parameter : primary.methodTypeSymbol().parameterList()) {
+                        number += slot <= load.slot() ? 1 : 0;
+                        slot += TypeKind.from(parameter).slotSize();
+                    }
+                    if (methods.contains("$lessinit$greater$default$" + number)) {
+                        return true;
+                    }
+                }
+            }
+        }
+        return false;
     }
 
     /** Whether it calls the constructors of the field's class only with this bit in the mask, which comes before the marker. */

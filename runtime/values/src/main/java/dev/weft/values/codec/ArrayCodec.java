@@ -4,6 +4,7 @@ import dev.weft.values.format.Primitive;
 import dev.weft.values.format.TypeLayout;
 import dev.weft.values.format.ValueException;
 import dev.weft.values.reflect.RawMemory;
+import dev.weft.values.reflect.Supertypes;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.lang.reflect.Array;
@@ -20,7 +21,7 @@ public final class ArrayCodec extends TypeCodec {
     private final Primitive primitive;
 
     public ArrayCodec(Class<?> type) {
-        super(new TypeLayout(TypeLayout.Form.ARRAY, type.getName()), REFILLABLE);
+        super(new TypeLayout(TypeLayout.Form.ARRAY, type.getName()).withSupertypes(Supertypes.of(type)), REFILLABLE);
         this.type = type;
         firstElement = RawMemory.firstElement(type);
         component = type.getComponentType();

@@ -5,6 +5,7 @@ import dev.weft.values.format.TypeLayout;
 import dev.weft.values.format.ValueException;
 import dev.weft.values.identity.IdentityHashes;
 import dev.weft.values.reflect.Classes;
+import dev.weft.values.reflect.Supertypes;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.util.ArrayList;
@@ -21,7 +22,7 @@ public final class EnumCodec extends TypeCodec {
     private final List<byte[]> heads = new ArrayList<>();
 
     public EnumCodec(Class<?> type) {
-        super(new TypeLayout(TypeLayout.Form.ENUM, type.getName()), IMMUTABLE);
+        super(new TypeLayout(TypeLayout.Form.ENUM, type.getName()).withSupertypes(Supertypes.of(type)), IMMUTABLE);
         if (Classes.isJdk(type)) {
             IdentityHashes.fixJdkEnum(type);
         }

@@ -34,8 +34,13 @@ public final class FunctionCodec<T> extends TypeCodec {
     /** An immutable value that is all head, and whose identity is not kept. */
     public static <T> TypeCodec value(
             String name, BiConsumer<T, WriteContext> write, BiFunction<In, ReadContext, T> read) {
+        return value(new TypeLayout(TypeLayout.Form.VALUE, name), write, read);
+    }
+
+    public static <T> TypeCodec value(
+            TypeLayout layout, BiConsumer<T, WriteContext> write, BiFunction<In, ReadContext, T> read) {
         return new FunctionCodec<T>(
-                new TypeLayout(TypeLayout.Form.VALUE, name),
+                layout,
                 IMMUTABLE,
                 headOnly(write),
                 (head, parts, reader) -> read.apply(head, reader),

@@ -57,7 +57,7 @@ public class GraphNode {
         return head.array() != Bytes.NONE;
     }
 
-    /** What {@code this} means in a field's initialiser: the value, unless that is a scratch copy of a body. */
+    /** What {@code this} means in a field's initialiser: the value, unless that is a scratch copy of a body or a {@link #superclass}. */
     public final Object self() {
         return self;
     }

@@ -7,6 +7,12 @@ public enum KeyUse {
     /** Hashing them or looking them up. */
     SEARCH,
 
+    /**
+     * The same, or checking their order, where the reader can do without an answer. So a call on a shared key that has been
+     * deleted does not make it anew: it throws IllegalStateException.
+     */
+    EXISTING,
+
     /** Checking the order of a collection that is complete without that. */
     ORDER,
 

@@ -2,9 +2,6 @@ package dev.weft.values.codec;
 
 /** What a {@link TypeCodec} may ask of the reader that calls it. */
 public interface ReadContext {
-    /** The format in which the graph was written. */
-    int version();
-
     /** Whether the graph is a shared object's state. */
     boolean isState();
 

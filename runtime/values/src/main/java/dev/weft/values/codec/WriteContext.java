@@ -8,8 +8,7 @@ public interface WriteContext {
     /** Where the value's head goes. */
     Out out();
 
-    boolean mayCallKeys();
-
+    /** Whether the value is a part of a shared object's state. */
     boolean isState();
 
     /** Writes a string of any length, within the graph's limit. */

@@ -17,6 +17,7 @@ import dev.weft.values.object.ScalaEnums;
 import dev.weft.values.reflect.FieldSlot;
 import dev.weft.values.reflect.Fields;
 import dev.weft.values.reflect.PerClass;
+import dev.weft.values.reflect.Supertypes;
 import dev.weft.values.registry.CodecRegistry;
 import dev.weft.wire.Bytes;
 import dev.weft.wire.In;
@@ -201,8 +202,9 @@ final class Sentinels implements ConstantFinder {
     }
 
     private TypeCodec byName(Field field, byte[] inFull) {
+        Class<?> type = Objects.requireNonNull(maybeValue(field)).getClass();
         return FunctionCodec.value(
-                NAME,
+                new TypeLayout(TypeLayout.Form.VALUE, NAME).withSupertypes(Supertypes.of(type)),
                 (value, writer) -> writer.out()
                         .string(field.getDeclaringClass().getName())
                         .string(field.getName())

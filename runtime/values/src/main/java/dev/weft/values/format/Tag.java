@@ -21,6 +21,9 @@ public final class Tag {
     /** Before an object: its identity hash code. */
     public static final int HASHED = 9;
 
+    /** The tags from here to {@link #FIRST_TYPE} are kept for stable object numbers and patches. */
+    public static final int FIRST_RESERVED = 10;
+
     /** The type that the graph declared first; later ones count up from here. */
     public static final int FIRST_TYPE = 16;
 
@@ -32,6 +35,10 @@ public final class Tag {
     /** The format of a saved state. One below {@link #VERSION} was written by an earlier release. */
     public static int versionOf(byte[] state) {
         return Byte.toUnsignedInt(state[0]);
+    }
+
+    public static boolean isReserved(int tag) {
+        return tag >= FIRST_RESERVED && tag < FIRST_TYPE;
     }
 
     public static boolean isKnownVersion(int version) {

@@ -16,8 +16,18 @@ import java.util.stream.Stream;
  *     {@code <} and a hash of their type arguments
  * @param fields in order of name, so that reordering them in the source changes nothing
  * @param code for a set or map that lays out its keys itself, a hash of the application that did so; zero if that is not known
+ * @param supertypes the hashes of the names of the class's superclasses and interfaces, in ascending order
+ * @param lazyVals where a class of Scala 2 marks each of its lazy vals as worked out
  */
-public record TypeLayout(Form form, String name, String origin, String base, List<FieldEntry> fields, int code) {
+public record TypeLayout(
+        Form form,
+        String name,
+        String origin,
+        String base,
+        List<FieldEntry> fields,
+        int code,
+        List<Integer> supertypes,
+        List<LazyVal> lazyVals) {
     /** How many words a lambda's origin had in 0.2.0. */
     public static final int FIRST_LAMBDA_WORDS = 12;
 
@@ -28,6 +38,10 @@ public record TypeLayout(Form form, String name, String origin, String base, Lis
     public static final String LATER_MARK = "+";
 
     private static final int CARRIED = 0x80;
+
+    // Flags beside the form. A layout without them has the same bytes as in format 2.
+    private static final int HAS_SUPERTYPES = 0x10;
+    private static final int HAS_LAZY_VALS = 0x20;
 
     /** How a type's values are written. The ordinals are part of the stored format. */
     public enum Form {
@@ -60,24 +74,36 @@ public record TypeLayout(Form form, String name, String origin, String base, Lis
         }
     }
 
+    /** The field {@code name} has its value once that bit of the field {@code bitmap} is set. */
+    public record LazyVal(String name, String bitmap, int bit) {}
+
     public TypeLayout(Form form, String name) {
         this(form, name, "", "", List.of());
     }
 
     public TypeLayout(Form form, String name, String origin, String base, List<FieldEntry> fields) {
-        this(form, name, origin, base, fields, 0);
+        this(form, name, origin, base, fields, 0, List.of(), List.of());
     }
 
     public static TypeLayout parse(byte[] bytes) {
         In in = new In(bytes);
-        int ordinal = in.u8();
+        int flags = in.u8();
+        int ordinal = flags & ~(HAS_SUPERTYPES | HAS_LAZY_VALS);
         if (ordinal >= Form.values().length) {
             throw new IllegalArgumentException("malformed input: a type of form " + ordinal);
         }
         Form form = Form.values()[ordinal];
         String name = in.string();
+        List<Integer> supertypes = new ArrayList<>();
+        for (int left = (flags & HAS_SUPERTYPES) == 0 ? 0 : in.count(); left > 0; left--) {
+            supertypes.add(in.i32());
+        }
+        List<LazyVal> lazyVals = new ArrayList<>();
+        for (int left = (flags & HAS_LAZY_VALS) == 0 ? 0 : in.count(); left > 0; left--) {
+            lazyVals.add(new LazyVal(in.string(), in.string(), in.u8()));
+        }
         if (!form.hasFields()) {
-            return new TypeLayout(form, name);
+            return new TypeLayout(form, name).withSupertypes(supertypes);
         }
         String origin = in.string();
         String[] base = in.string().split("@", 2);
@@ -88,12 +114,21 @@ public record TypeLayout(Form form, String name, String origin, String base, Lis
             Primitive primitive = Primitive.ofCode(code & ~CARRIED);
             fields.add(new FieldEntry(field, primitive, primitive == Primitive.NONE ? in.i32() : 0, code >= CARRIED));
         }
-        return new TypeLayout(
-                form, name, origin, base[0], fields, base.length == 1 ? 0 : Integer.parseUnsignedInt(base[1], 16));
+        int code = base.length == 1 ? 0 : Integer.parseUnsignedInt(base[1], 16);
+        return new TypeLayout(form, name, origin, base[0], fields, code, supertypes, lazyVals);
     }
 
     public byte[] toBytes() {
-        Out out = new Out().u8(form.ordinal()).string(name);
+        int flags = (supertypes.isEmpty() ? 0 : HAS_SUPERTYPES) | (lazyVals.isEmpty() ? 0 : HAS_LAZY_VALS);
+        Out out = new Out().u8(form.ordinal() | flags).string(name);
+        if (!supertypes.isEmpty()) {
+            out.varint(supertypes.size());
+            supertypes.forEach(out::i32);
+        }
+        if (!lazyVals.isEmpty()) {
+            out.varint(lazyVals.size());
+            lazyVals.forEach(lazy -> out.string(lazy.name).string(lazy.bitmap).u8(lazy.bit));
+        }
         if (form.hasFields()) {
             out.string(origin).string(code == 0 ? base : base + "@" + Integer.toHexString(code));
         }
@@ -113,19 +148,12 @@ public record TypeLayout(Form form, String name, String origin, String base, Lis
 
     /** The first part of {@link #base}. */
     public String jdkBase() {
-        return base.split("[<!]", -1)[0];
-    }
-
-    /** What else was true of the class: its interfaces, and {@code name=bit} for each lazy val. */
-    public List<String> facts() {
-        return Stream.of(base.split("!", -1)).skip(1).toList();
+        return base.split("<", -1)[0];
     }
 
     /** False also if either does not say, as no layout of 0.2.0 does. */
     public boolean hasOtherTypeArguments(TypeLayout other) {
-        return base.contains("<")
-                && other.base.contains("<")
-                && !base.split("!", -1)[0].equals(other.base.split("!", -1)[0]);
+        return base.contains("<") && other.base.contains("<") && !base.equals(other.base);
     }
 
     /** As 0.3.0 wrote it. That took a lambda of Kotlin's or Scala's, which has no fingerprint, for a method reference. */
@@ -139,7 +167,7 @@ public record TypeLayout(Form form, String name, String origin, String base, Lis
             }
         }
         lines.removeIf(line -> form == Form.OBJECT && line.startsWith(LATER_MARK));
-        return new TypeLayout(form, name, String.join("\n", lines), base.split("!", -1)[0], fields);
+        return new TypeLayout(form, name, String.join("\n", lines), base, fields);
     }
 
     /** As 0.2.0 wrote it, which is also without the type arguments and the last words of a lambda's origin. */
@@ -151,6 +179,10 @@ public record TypeLayout(Form form, String name, String origin, String base, Lis
     }
 
     public TypeLayout withFields(Collection<FieldEntry> entries) {
-        return new TypeLayout(form, name, origin, base, List.copyOf(entries), code);
+        return new TypeLayout(form, name, origin, base, List.copyOf(entries), code, supertypes, lazyVals);
+    }
+
+    public TypeLayout withSupertypes(List<Integer> hashes) {
+        return new TypeLayout(form, name, origin, base, fields, code, hashes, lazyVals);
     }
 }

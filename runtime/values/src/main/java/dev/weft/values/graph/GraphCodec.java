@@ -4,18 +4,21 @@ import dev.weft.RefusedError;
 import dev.weft.values.format.TypeLayout;
 import dev.weft.values.reflect.WeakIdentityMap;
 import dev.weft.values.registry.CodecRegistry;
+import dev.weft.values.registry.PooledValues;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.util.ConcurrentModificationException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Writes and reads whole graphs by walking them. Safe for many threads. */
 public final class GraphCodec {
     private final CodecRegistry codecs;
     private final ConstantFinder constants;
+    final PooledValues pooled;
 
     /** For each body, the values of removed fields that are in its state. Nothing else holds those strongly. */
     private final WeakIdentityMap<List<?>> carried = new WeakIdentityMap<>();
@@ -30,6 +33,30 @@ public final class GraphCodec {
     public GraphCodec(CodecRegistry codecs, ConstantFinder constants) {
         this.codecs = codecs;
         this.constants = constants;
+        this.pooled = new PooledValues(codecs, this::copiedParts);
+    }
+
+    /** The objects in the value of which two reads give two. Hooks run only on whole copies, since they may change their parts. */
+    private List<Object> copiedParts(Object value) {
+        EncodedValue encoded = encode(value);
+        byte[] bytes = encoded.bytes();
+        if (bytes == null) {
+            return List.of(value); // the save gives the reason
+        }
+        GraphReader first = newReader();
+        GraphReader second = newReader();
+        try {
+            first.readTrial(new In(bytes), null, Reading.TRIAL);
+            second.readTrial(new In(bytes), null, Reading.TRIAL);
+        } catch (RefusedError _) {
+            return List.of(value); // a load keeps the copy if a hook throws
+        }
+        List<Object> these = first.table().objects();
+        List<Object> those = second.table().objects();
+        return IntStream.range(0, these.size())
+                .filter(i -> these.get(i) != those.get(i))
+                .mapToObj(encoded.objects()::get)
+                .toList();
     }
 
     /** Writes arguments or a result as one graph. {@code what} names them in errors. Returns the callbacks with data in it. */

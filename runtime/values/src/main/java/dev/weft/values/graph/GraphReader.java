@@ -9,8 +9,10 @@ import dev.weft.values.format.Tag;
 import dev.weft.values.format.ValueException;
 import dev.weft.values.identity.IdentityHashes;
 import dev.weft.values.identity.StringLiterals;
+import dev.weft.values.keys.StaleTables;
+import dev.weft.values.object.ContentsCheck;
 import dev.weft.values.object.EvolvedCodec;
-import dev.weft.values.object.StaleTables;
+import dev.weft.values.object.ObjectCodec;
 import dev.weft.values.reflect.WeakIdentityMap;
 import dev.weft.values.registry.CodecRegistry;
 import dev.weft.values.registry.OpaqueValue;
@@ -21,9 +23,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +44,6 @@ final class GraphReader implements Settling.Graph {
     private final In valueHead = new In(Bytes.NONE);
     private In in = valueHead;
     private int start;
-    private int version;
     private ArrayList<Object> objects = new ArrayList<>();
     private TypeDescriptor[] types = new TypeDescriptor[4];
     private int typeCount;
@@ -85,7 +88,9 @@ final class GraphReader implements Settling.Graph {
     private @Nullable BitSet wanted;
 
     private boolean surveying;
-    private boolean checksContents;
+
+    /** The classes of the graph's values that have lost a supertype; null for none. */
+    private @Nullable Set<Class<?>> narrowed;
 
     GraphReader(CodecRegistry codecs, WeakIdentityMap<List<?>> carriedByBody) {
         this.codecs = codecs;
@@ -111,7 +116,7 @@ final class GraphReader implements Settling.Graph {
         unsettled = null;
         waiting = null;
         hasAddedFields = false;
-        checksContents = false;
+        narrowed = null;
         tables = null;
         reading = Reading.CALL;
         carried = null;
@@ -131,7 +136,7 @@ final class GraphReader implements Settling.Graph {
     Object[] readValues(In from) {
         in = from;
         start = from.position();
-        version = in.u8();
+        int version = in.u8();
         if (!Tag.isKnownVersion(version)) {
             throw new RefusedError(
                     "cannot read a value in format " + version + ": this version of Weft knows up to format "
@@ -145,18 +150,37 @@ final class GraphReader implements Settling.Graph {
         if (tables != null) {
             mendAll(tables);
         }
-        for (int i = 0; checksContents && i < objects.size(); i++) {
-            Object one = objects.get(i);
-            if ((one == body ? codecs.ofBody(one.getClass()) : codecs.of(one.getClass()))
-                    instanceof dev.weft.values.object.ObjectCodec codec) {
-                try {
-                    EvolvedCodec.checkContents(one, codec);
-                } catch (ValueException e) {
-                    throw refusal(e, root);
-                }
-            }
+        if (narrowed != null) {
+            checkHolders(narrowed);
         }
         return roots;
+    }
+
+    private void noteSupertypes(TypeDescriptor type, Object value) {
+        if (type.hasLostSupertype(value)) {
+            narrowed = narrowed == null ? new HashSet<>() : narrowed;
+            narrowed.add(value.getClass());
+        }
+    }
+
+    private void checkHolders(Set<Class<?>> classes) {
+        try {
+            for (Object one : objects) {
+                TypeCodec codec = one == body ? codecs.ofBody(one.getClass()) : codecs.of(one.getClass());
+                if (codec instanceof ObjectCodec object) {
+                    ContentsCheck.ofHolder(one, object, classes);
+                }
+            }
+        } catch (ValueException e) {
+            throw refusal(e, root);
+        }
+    }
+
+    private static void requireKnown(int tag) {
+        if (Tag.isReserved(tag)) {
+            throw new RefusedError("cannot read a value with tag " + tag + ", which this version of Weft does not know."
+                    + " Run the newer Weft that wrote it");
+        }
     }
 
     /** Reads a graph whose numbers go on from these objects, and some of whose objects are in use. */
@@ -213,6 +237,9 @@ final class GraphReader implements Settling.Graph {
         body = blank;
         reading = why;
         @Nullable Object[] roots = readValues(from);
+        if (in.remaining() > 0) {
+            requireKnown(in.array()[in.position()]);
+        }
         if (roots.length != 1 || roots[0] != blank || in.remaining() > 0) {
             throw new IllegalArgumentException("malformed input: not the state of a shared object");
         }
@@ -293,6 +320,7 @@ final class GraphReader implements Settling.Graph {
             return type;
         }
         if (tag < Tag.FIRST_TYPE || tag - Tag.FIRST_TYPE >= typeCount) {
+            requireKnown(tag);
             throw new IllegalArgumentException("malformed input: a value with tag " + tag);
         }
         return types[tag - Tag.FIRST_TYPE];
@@ -305,6 +333,7 @@ final class GraphReader implements Settling.Graph {
                 !isWanted(parent, part, type) ? type.opaque() : body == null ? type.codecInCall() : type.codec();
         if (!codec.hasIdentity()) {
             Object plain = codec.create(valueHead.reset(in.array(), headAt, length), 0, this);
+            noteSupertypes(type, plain);
             if (tried != null && body != null && codecs.isSameShared(plain, tried)) {
                 plain = body;
             }
@@ -331,18 +360,12 @@ final class GraphReader implements Settling.Graph {
         node.resolves = inUse == null && codec.is(TypeCodec.RESOLVES) && reading != Reading.BARE;
         node.setNeedsInitialisers(reading != Reading.BARE
                 && (live == null || (inUse == null && number > 0 && (reuse != null || codec.is(TypeCodec.HOOKED)))));
-        checksContents |= codec instanceof EvolvedCodec evolved && evolved.hasLostASupertype;
+        noteSupertypes(type, value);
         hasAddedFields |= !codec.addedFields().isEmpty();
         if (codec.is(TypeCodec.TABLE)
                 || codec instanceof EvolvedCodec
                 || parent.codec().is(TypeCodec.CONSTANT)) {
-            noteChanges(parent, codec, type, value);
-            int fields = type.opaque().layout().fields().stream()
-                    .mapToInt(field -> field.primitive().width())
-                    .sum();
-            if (tables != null && codec.is(TypeCodec.TABLE) && length == fields + Integer.BYTES) {
-                tables.checksums.put(number, Bytes.i32(in.array(), headAt + fields));
-            }
+            noteChanges(parent, codec, type, value, node.head());
         }
         node.number = number;
         node.lowest = number;
@@ -360,19 +383,20 @@ final class GraphReader implements Settling.Graph {
     }
 
     /** A live body's state has been through this at its load, and was saved then if anything was mended. */
-    private void noteChanges(WalkNode parent, TypeCodec codec, TypeDescriptor type, Object value) {
+    private void noteChanges(WalkNode parent, TypeCodec codec, TypeDescriptor type, Object value, In head) {
         if (live != null || reading == Reading.TRIAL || reading == Reading.BARE) {
             return;
         }
         tables = tables == null
                 ? new StaleTables(
-                        objects, (from, to) -> numbered(changeable, from, to), in.position() + in.remaining() - start)
+                        codecs,
+                        objects,
+                        (from, to) -> numbered(changeable, from, to),
+                        in.position() + in.remaining() - start)
                 : tables;
         if (codec.is(TypeCodec.TABLE)) {
             tables.add(
-                    objects.size(),
-                    type.opaque().layout().code(),
-                    codec.layout().code());
+                    objects.size(), type.opaque().layout(), head, codec.layout().code());
         }
         if (codec instanceof EvolvedCodec) {
             tables.addChanged(value.getClass());
@@ -490,11 +514,6 @@ final class GraphReader implements Settling.Graph {
     }
 
     // What codecs ask
-
-    @Override
-    public int version() {
-        return version;
-    }
 
     @Override
     public boolean isState() {

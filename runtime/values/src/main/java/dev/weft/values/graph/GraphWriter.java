@@ -11,7 +11,9 @@ import dev.weft.values.format.Text;
 import dev.weft.values.format.TypeLayout;
 import dev.weft.values.format.ValueException;
 import dev.weft.values.keys.DistinctKeys;
+import dev.weft.values.keys.TableChecksum;
 import dev.weft.values.object.ObjectCodec;
+import dev.weft.values.object.ScalaEnums;
 import dev.weft.values.registry.CodecRegistry;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
@@ -24,11 +26,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes one graph at a time, depth first, for one thread. Calls the application only to list the keys of a library's
- * hash table, to compare a state's mutable keys, and for a stack trace.
+ * table and hash them, to try serialisation hooks on copies, to compare a state's mutable keys, and for a stack trace.
  */
 final class GraphWriter implements WriteContext {
 
     private static final Out NOWHERE = new Out(0);
+    private static final int FREELY_COPIED_BYTES = 1 << 16;
 
     /** What the bytes are for, which decides what is checked. */
     private enum Purpose {
@@ -79,6 +82,9 @@ final class GraphWriter implements WriteContext {
     private int objectCount;
     private long queuePlaces;
 
+    /** The size of the tables that have been copied for their checksums. */
+    private long copiedBytes;
+
     /** An object that keeps hashes refers to one that was written before it, and so without them. */
     private boolean lacksHashes;
 
@@ -121,6 +127,7 @@ final class GraphWriter implements WriteContext {
         bodyDropsFields = false;
         objectCount = 0;
         queuePlaces = 0;
+        copiedBytes = 0;
         lacksHashes = false;
         carried = null;
         keys = null;
@@ -285,16 +292,11 @@ final class GraphWriter implements WriteContext {
         if (codec instanceof ObjectCodec object && !object.isOrdinary()) {
             codec = inspect(value, object);
         }
-        if (purpose == Purpose.STATE && codec.is(TypeCodec.RESOLVES) && codec instanceof ObjectCodec object) {
-            dev.weft.values.object.OneInstance.require(value, object, codecs::of, () -> {
-                // Hooks run on whole copies only. The answer should be kept for the object.
-                byte[] bytes = graphs.encode(value).bytes();
-                try {
-                    return bytes != null && graphs.readValues(new In(bytes))[0] == graphs.readValues(new In(bytes))[0];
-                } catch (dev.weft.RefusedError _) {
-                    return false;
-                }
-            });
+        if (purpose == Purpose.STATE && codec.is(TypeCodec.RESOLVES) && ofClass instanceof ObjectCodec object) {
+            if (object.isScalaEnum()) {
+                ScalaEnums.requireNoBareId(value);
+            }
+            graphs.pooled.check(value, object);
         }
         if (value == body && bodyDropsFields) {
             keys().noteBody(top);
@@ -436,11 +438,38 @@ final class GraphWriter implements WriteContext {
         }
         int headAt = out.u8(0).size();
         @Nullable Object[] parts = codec.write(value, this);
+        if (codec.is(TypeCodec.TABLE) && (isState() || purpose == Purpose.CALL) && !codecs.partsMayBeLocked()) {
+            Integer checksum = codecs.withoutCalls(() -> maybeChecksum(value));
+            if (checksum != null) {
+                out.i32(checksum);
+            }
+        }
         setHeadLength(headAt);
         if (codec.hasIdentity()) {
             out.varint(parts.length);
         }
         return parts;
+    }
+
+    private @Nullable Integer maybeChecksum(Object table) {
+        // Each link of a linked map may be a map itself, and to list them all would take quadratic time.
+        boolean isLink = top.codec().is(TypeCodec.TABLE) && top.value().getClass() == table.getClass();
+        unrepeatableIf(isLink);
+        return isLink ? null : TableChecksum.maybeOfLive(table, this::maybeCopy);
+    }
+
+    /** Tables whose keys lead to each other would each copy the whole graph, so the copies have an allowance. */
+    private @Nullable Object maybeCopy(Object table) {
+        boolean isSpent = copiedBytes > FREELY_COPIED_BYTES + 2L * out.size() && !(isDetached && copiedBytes < limit);
+        unrepeatableIf(isSpent);
+        byte[] bytes = isSpent ? null : graphs.encode(table, Hashes.ALL).bytes();
+        if (bytes == null) {
+            return null;
+        }
+        copiedBytes += bytes.length;
+        GraphReader reader = graphs.newReader();
+        reader.readTrial(new In(bytes), null, Reading.BARE);
+        return reader.table().objects().getFirst();
     }
 
     /** One byte was left for the length; a longer head moves up to make room. */
@@ -458,12 +487,6 @@ final class GraphWriter implements WriteContext {
     }
 
     // What codecs ask
-
-    @Override
-    public boolean mayCallKeys() {
-        return (purpose != Purpose.COMPARISON || layouts == UnaryOperator.<TypeLayout>identity())
-                && !codecs.partsMayBeLocked();
-    }
 
     @Override
     public boolean isState() {

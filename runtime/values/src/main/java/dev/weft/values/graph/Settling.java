@@ -2,6 +2,7 @@ package dev.weft.values.graph;
 
 import dev.weft.RefusedError;
 import dev.weft.values.bytecode.HashUse;
+import dev.weft.values.codec.GraphNode;
 import dev.weft.values.codec.KeyUse;
 import dev.weft.values.codec.ReadContext;
 import dev.weft.values.codec.TypeCodec;
@@ -17,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -84,7 +86,7 @@ final class Settling {
         List<WalkNode> ready =
                 nodes.stream().filter(node -> !again.contains(node)).toList();
         for (WalkNode node : addKeys(ready, ready, entangled).keySet()) {
-            node.codec().keepAll(node, true);
+            keepAll(node);
             again.add(node);
         }
         SavedData saved = rebuilding.seesState() ? new SavedData(graph.changeable(firstNumber)) : null;
@@ -92,7 +94,7 @@ final class Settling {
         for (WalkNode node : nodes) {
             if (again.contains(node)
                     && !addKeys(List.of(node), List.of(node), false).isEmpty()) {
-                node.codec().keepAll(node, true);
+                keepAll(node);
             }
             moved |= saved != null && reorder(node);
             moved |= saved != null && rebuilding.seesState(node) && graph.mendTables(node);
@@ -138,7 +140,7 @@ final class Settling {
             for (WalkNode node : due) {
                 try {
                     if (node.codec().is(TypeCodec.SETTLES)) {
-                        node.codec().settle(node);
+                        askingKeys(node, () -> node.codec().settle(node));
                     }
                 } catch (RuntimeException | StackOverflowError e) {
                     wrong.put(node, KeyErrors.thrownWhileSettling(e));
@@ -148,7 +150,7 @@ final class Settling {
                 try {
                     if (node.codec().is(TypeCodec.SETTLES)
                             && !wrong.containsKey(node)
-                            && !node.codec().isIntact(node, thorough)) {
+                            && !useOf(node).during(() -> node.codec().isIntact(node, thorough))) {
                         wrong.put(node, KeyErrors.keysCollapsed());
                     }
                 } catch (RuntimeException | StackOverflowError e) {
@@ -168,9 +170,26 @@ final class Settling {
             if (graph.reading() == Reading.CALL) {
                 throw graph.refusal(reason, node);
             }
-            node.codec().keepAll(node, true);
+            keepAll(node);
             DistinctKeys.excuse(node.codec().keys(node));
         });
+    }
+
+    private static void keepAll(WalkNode node) {
+        askingKeys(node, () -> node.codec().keepAll(node, true));
+    }
+
+    private static void askingKeys(WalkNode node, Runnable code) {
+        useOf(node).during(() -> {
+            code.run();
+            return 0;
+        });
+    }
+
+    /** What is left of a filled hash collection's head is its keys' hashes. With those it needs no answer from a deleted key. */
+    private static KeyUse useOf(WalkNode node) {
+        GraphNode collection = Objects.requireNonNullElse(node.superclass(), node);
+        return collection.head().remaining() > 0 ? KeyUse.EXISTING : KeyUse.SEARCH;
     }
 
     private static boolean reorder(WalkNode node) {

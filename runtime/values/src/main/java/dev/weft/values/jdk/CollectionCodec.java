@@ -62,12 +62,21 @@ public class CollectionCodec extends TypeCodec {
     public @Nullable Object[] write(Object value, WriteContext writer) {
         @Nullable Object[] parts = partsOf(value);
         if (is(SETTLES)) {
-            writer.requireDistinct(parts, offset(), value instanceof Map ? 2 : 1);
+            finishKeys(value, parts, writer);
         }
         return parts;
     }
 
-    private @Nullable Object[] partsOf(Object value) {
+    /** Checks the keys of a hash collection, and ends its head with their {@link SavedHashes} if it needs those. */
+    final void finishKeys(Object collection, @Nullable Object[] parts, WriteContext writer) {
+        int stride = collection instanceof Map ? 2 : 1;
+        writer.requireDistinct(parts, offset(), stride);
+        if (writer.isState() && SavedHashes.areNeeded(parts, offset(), stride)) {
+            SavedHashes.write(collection, keys(collection, parts), writer.out());
+        }
+    }
+
+    final @Nullable Object[] partsOf(Object value) {
         if (first == null && value instanceof Collection<?> elements) {
             return elementsOf(elements);
         }
@@ -156,8 +165,10 @@ public class CollectionCodec extends TypeCodec {
     @Override
     public void keepAll(GraphNode node, boolean callsKeys) {
         @Nullable Object[] parts = node.parts().clone();
+        In hashes =
+                new In(node.head().array(), node.head().position(), node.head().remaining());
         for (int i = offset(); i < parts.length; i += node.value() instanceof Map ? 2 : 1) {
-            parts[i] = new StandIn(parts[i], i, callsKeys);
+            parts[i] = new StandIn(parts[i], hashes.remaining() > 0 ? hashes.i32() : i, callsKeys);
         }
         GraphNode standingIn = new GraphNode(this);
         standingIn.reset(this, node.value(), parts);

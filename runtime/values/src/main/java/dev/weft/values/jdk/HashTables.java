@@ -62,23 +62,7 @@ final class HashTables {
         public @Nullable Object[] write(Object value, WriteContext writer) {
             Object map = isSet ? MAP.require(value) : value;
             writer.out().varint(size(TABLE.get(map), THRESHOLD.bits(map))).i32((int) LOAD_FACTOR.bits(map));
-            @Nullable Object[] parts = super.write(value, writer);
-            if (writer.isState()
-                    && parts.length > 0
-                    && keys(value, parts).stream().allMatch(Plain::isAsked)) {
-                writer.out().i32(dev.weft.values.bytecode.CodeHashes.ofApplication(parts[0].getClass()));
-                ((Map<?, ?>) map).entrySet().forEach(node -> writer.out().i32((int) HASH.bits(node)));
-            }
-            return parts;
-        }
-
-        private static final FieldSlot HASH = FieldSlot.of(
-                new HashMap<>(Map.of(1, 1)).entrySet().iterator().next().getClass(), "hash");
-
-        private static boolean isAsked(@Nullable Object key) {
-            return key != null
-                    && key.getClass().isAnnotationPresent(dev.weft.Shared.class)
-                    && dev.weft.values.bytecode.HashUse.declaresHashCode(key.getClass());
+            return super.write(value, writer);
         }
 
         @Override
@@ -89,21 +73,6 @@ final class HashTables {
 
         @Override
         public void settle(GraphNode node) {
-            In head = new In(
-                    node.head().array(), node.head().position(), node.head().remaining());
-            if (head.remaining() > 0
-                    && head.i32() == dev.weft.values.bytecode.CodeHashes.ofApplication(node.parts()[0].getClass())) {
-                @Nullable Object[] parts = node.parts().clone();
-                for (int i = 0; i < parts.length; i += isSet ? 1 : 2) {
-                    int spread = head.i32();
-                    parts[i] = new StandIn(parts[i], spread ^ spread >>> 16, false);
-                }
-                GraphNode standingIn = new GraphNode(this);
-                standingIn.reset(this, node.value(), parts);
-                addKeys(standingIn);
-                StandIn.replaceIn(node.value());
-                return;
-            }
             addKeys(node);
             TreeBuckets.PLAIN.order(TABLE.get(isSet ? MAP.require(node.value()) : node.value()), () -> keys(node));
         }
@@ -198,7 +167,7 @@ final class HashTables {
                 parts.add(entry.getKey());
             }
             Object[] reversed = parts.reversed().toArray();
-            writer.requireDistinct(reversed, 0, 2);
+            finishKeys(value, reversed, writer);
             return reversed;
         }
 

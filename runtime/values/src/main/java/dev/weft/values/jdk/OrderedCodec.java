@@ -1,15 +1,17 @@
 package dev.weft.values.jdk;
 
 import dev.weft.Shared;
+import dev.weft.model.UnansweredKeys;
 import dev.weft.values.bytecode.CodeHashes;
+import dev.weft.values.codec.DeferredOrders;
 import dev.weft.values.codec.GraphNode;
 import dev.weft.values.codec.KeyUse;
 import dev.weft.values.codec.ReadContext;
-import dev.weft.values.codec.Unchecked;
 import dev.weft.values.codec.WriteContext;
 import dev.weft.values.reflect.Classes;
 import dev.weft.values.reflect.FieldSlot;
 import dev.weft.values.reflect.Fields;
+import dev.weft.values.reflect.ShallowCopier;
 import dev.weft.wire.Bytes;
 import dev.weft.wire.In;
 import java.lang.reflect.Field;
@@ -23,7 +25,6 @@ import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.Supplier;
-import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -33,8 +34,8 @@ import org.jspecify.annotations.Nullable;
  * that have changed stay where they were.
  *
  * <p>That order is wrong if the code behind it has been edited, so the head has a hash of that code. Where the hash differs or is
- * missing, the order is checked on the finished graph, and mended. To compare shared keys is to call them, so for those the head begins with a
- * hash of the nearest classes alone. While that is the same, the order is only {@linkplain KeyUse#PROBE probed}.
+ * missing, the order is checked on the finished graph, and mended. Shared keys are {@linkplain KeyUse#PROBE probed} for that, and
+ * only those that a probe cannot ask are called.
  */
 @SuppressWarnings("unchecked")
 public class OrderedCodec extends CollectionCodec {
@@ -69,11 +70,8 @@ public class OrderedCodec extends CollectionCodec {
     @Override
     public @Nullable Object[] write(Object value, WriteContext writer) {
         @Nullable Object[] parts = super.write(value, writer);
-        int hash = hashOfOrder(parts, CodeHashes::ofApplication);
-        if (hash != 0 && !Boolean.TRUE.equals(Unchecked.COLLECTIONS.get(value))) {
-            if (beginsWithShared(parts)) {
-                writer.out().i32(hashOfOrder(parts, CodeHashes::ofClass));
-            }
+        int hash = hashOfOrder(parts);
+        if (hash != 0 && !DeferredOrders.isUnchecked(value)) {
             writer.out().i32(hash);
         }
         return parts;
@@ -85,42 +83,33 @@ public class OrderedCodec extends CollectionCodec {
     }
 
     /** Zero if there is nothing to compare, or no code of the application's in sight. */
-    private int hashOfOrder(@Nullable Object[] parts, ToIntFunction<Class<?>> hash) {
+    private int hashOfOrder(@Nullable Object[] parts) {
         if (parts.length <= offset() + 1) {
             return 0;
         }
-        return hashOfCode(parts[offset()], hash, 1)
-                + 31 * (offset() == 0 ? 0 : hashOfCode(parts[0], hash, MOST_WRAPPERS));
+        return hashOfCode(parts[offset()], 1) + 31 * (offset() == 0 ? 0 : hashOfCode(parts[0], MOST_WRAPPERS));
     }
 
     /** The JDK's comparators wrap the application's functions. */
-    private static int hashOfCode(@Nullable Object value, ToIntFunction<Class<?>> ofType, int depth) {
+    private static int hashOfCode(@Nullable Object value, int depth) {
         if (value == null || depth == 0) {
             return 0;
         }
-        int hash = ofType.applyAsInt(value.getClass());
+        int hash = CodeHashes.ofApplication(value.getClass());
         if (value instanceof Comparator && Classes.isJdk(value.getClass())) {
             for (Field field : Fields.of(value.getClass())) {
-                hash = 31 * hash + hashOfCode(Fields.getter(field).apply(value), ofType, depth - 1);
+                hash = 31 * hash + hashOfCode(Fields.getter(field).apply(value), depth - 1);
             }
         }
         return hash;
     }
 
-    private boolean mayHaveOtherOrder(GraphNode node) {
-        @Nullable Object[] parts = node.parts();
-        if (!beginsWithShared(parts)) {
-            return !hasHash(node, 0, CodeHashes::ofApplication);
-        }
-        return !hasHash(node, 0, CodeHashes::ofClass)
-                || (!hasHash(node, Integer.BYTES, CodeHashes::ofApplication)
-                        && KeyUse.PROBE.during(() -> hasMisplacedKey(node.value(), parts)));
-    }
-
-    private boolean hasHash(GraphNode node, int at, ToIntFunction<Class<?>> hash) {
+    /** The hash ends the head. In format 2, another came before it if the keys were shared. */
+    private boolean hasTodaysOrder(GraphNode node) {
         In head = node.head();
-        return head.remaining() >= at + Integer.BYTES
-                && Bytes.i32(head.array(), head.position() + at) == hashOfOrder(node.parts(), hash);
+        return head.remaining() >= Integer.BYTES
+                && Bytes.i32(head.array(), head.position() + head.remaining() - Integer.BYTES)
+                        == hashOfOrder(node.parts());
     }
 
     @Override
@@ -143,24 +132,19 @@ public class OrderedCodec extends CollectionCodec {
     public boolean reorder(GraphNode node) {
         @Nullable Object[] saved = node.parts();
         @Nullable Object[] parts = saved;
+        Object collection = node.value();
+        boolean mayCall = !DeferredOrders.isDeferring();
         try {
-            if (mayHaveOtherOrder(node)) {
-                if (beginsWithShared(saved) && Unchecked.LATER.isBound()) {
-                    Object collection = node.value();
-                    Unchecked.COLLECTIONS.put(collection, true);
-                    Unchecked.LATER.get().add(() -> {
-                        if (KeyUse.ORDER.during(() -> isOutOfOrder(collection, saved))) {
-                            append(collection, KeyUse.ORDER.during(() -> sorted(collection, saved)));
-                        }
-                        Unchecked.COLLECTIONS.put(collection, false);
-                    });
-                    return false;
-                }
-                parts = KeyUse.ORDER.during(
-                        () -> isOutOfOrder(node.value(), saved) ? sorted(node.value(), saved) : saved);
+            if (!hasTodaysOrder(node) && KeyUse.PROBE.during(() -> hasMisplacedKey(collection, saved, mayCall))) {
+                parts = (mayCall ? KeyUse.ORDER : KeyUse.PROBE).during(() -> sorted(collection, saved));
             }
-        } catch (RuntimeException _) {
+        } catch (RuntimeException e) {
             // Keys that cannot be compared stay where they were, as they do in one process.
+            if (!mayCall && (UnansweredKeys.isNeedingBody(e) || UnansweredKeys.isAbsent(e))) {
+                Object guard = new Object();
+                Object live = node.self();
+                DeferredOrders.defer(live, () -> checkLater(live, collection, guard));
+            }
         }
         if (parts == node.parts() && !node.isReordered()) {
             return false;
@@ -170,34 +154,92 @@ public class OrderedCodec extends CollectionCodec {
         return true;
     }
 
-    private boolean isOutOfOrder(Object collection, @Nullable Object[] parts) {
+    /**
+     * The keys are called with no lock held. The order is put in only if the collection still has what was sorted.
+     *
+     * @param collection the live one, or its plain twin if that is of an application's subclass
+     */
+    private void checkLater(Object live, Object collection, Object guard) {
+        ShallowCopier copier = new ShallowCopier(collection.getClass());
+        Supplier<@Nullable Object[]> contents = () -> {
+            if (live != collection) {
+                copier.copy(live, collection);
+            }
+            return partsOf(collection);
+        };
+        while (true) {
+            @Nullable Object[] before;
+            synchronized (guard) {
+                if (!DeferredOrders.isUnchecked(live)) {
+                    return;
+                }
+                before = contents.get();
+            }
+            @Nullable Object[] after = before;
+            try {
+                if (hasMisplacedKey(collection, before, true)) {
+                    after = KeyUse.ORDER.during(() -> sorted(collection, before));
+                }
+            } catch (RuntimeException _) {
+                // Keys that cannot be compared stay where they were.
+            }
+            synchronized (guard) {
+                if (DeferredOrders.isUnchecked(live)
+                        && Arrays.equals(before, contents.get(), (a, b) -> a == b ? 0 : 1)) {
+                    if (after != before) {
+                        append(collection, after);
+                        copier.copy(collection, live);
+                    }
+                    DeferredOrders.checked(live);
+                }
+            }
+        }
+    }
+
+    /**
+     * Probes the keys, and passes over those that are deleted or cannot be compared. One that a probe cannot ask is
+     * called if {@code mayCall}; otherwise the probe's exception is thrown.
+     */
+    private boolean hasMisplacedKey(Object collection, @Nullable Object[] parts, boolean mayCall) {
         List<@Nullable Object> keys = keys(collection, parts);
+        int answered = 0;
         for (int i = 1; i < keys.size(); i++) {
-            if (isMisplaced(collection, keys, i, order(parts))) {
+            Boolean misplaced = ask(keys.get(before(collection, i)), keys.get(i), order(parts), mayCall);
+            if (misplaced == null && !(collection instanceof Queue) && answered < i - 1) {
+                misplaced = ask(keys.get(answered), keys.get(i), order(parts), mayCall);
+            }
+            if (misplaced != null && misplaced) {
                 return true;
             }
+            answered = misplaced == null ? answered : i;
         }
         return false;
     }
 
-    /** The same, but passes over the keys that cannot be compared. */
-    private boolean hasMisplacedKey(Object collection, @Nullable Object[] parts) {
-        List<@Nullable Object> keys = keys(collection, parts);
-        return IntStream.range(1, keys.size()).anyMatch(i -> {
-            try {
-                return isMisplaced(collection, keys, i, order(parts));
-            } catch (RuntimeException e) {
-                return e instanceof IllegalStateException
-                        && String.valueOf(e.getMessage()).endsWith("from its saved state");
+    /** Whether the two keys are the wrong way round. Null if they cannot be compared. */
+    private static @Nullable Boolean ask(
+            @Nullable Object before, @Nullable Object key, Comparator<@Nullable Object> order, boolean mayCall) {
+        try {
+            return KeyUse.PROBE.during(() -> isMisplaced(before, key, order));
+        } catch (RuntimeException e) {
+            if (!UnansweredKeys.isNeedingBody(e)) {
+                return null;
             }
-        });
+            if (!mayCall) {
+                throw e;
+            }
+        }
+        try {
+            return KeyUse.EXISTING.during(() -> isMisplaced(before, key, order));
+        } catch (RuntimeException _) {
+            return null;
+        }
     }
 
     /** A comparator that never answers 0 gives ties the same sign both ways round, so each pair is asked twice. */
     private static boolean isMisplaced(
-            Object collection, List<@Nullable Object> keys, int place, Comparator<@Nullable Object> order) {
-        Object before = keys.get(before(collection, place));
-        return order.compare(before, keys.get(place)) > 0 && order.compare(keys.get(place), before) < 0;
+            @Nullable Object before, @Nullable Object key, Comparator<@Nullable Object> order) {
+        return order.compare(before, key) > 0 && order.compare(key, before) < 0;
     }
 
     /** A save should make no call. */

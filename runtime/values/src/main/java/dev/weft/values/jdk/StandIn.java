@@ -5,8 +5,11 @@ import dev.weft.values.reflect.FieldSlot;
 import dev.weft.values.reflect.Fields;
 import dev.weft.values.reflect.IdentityIndex;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,16 +18,17 @@ import org.jspecify.annotations.Nullable;
  */
 final class StandIn implements Comparable<StandIn> {
     /** The fields that lead from one of the JDK's hash collections to its keys. */
-    private static final Set<String> TO_KEYS =
-            Set.of("map", "table", "elements", "first", "next", "key", "e0", "e1", "k0");
+    private static final Set<String> TO_KEYS = Set.of("map", "table", "nextTable", "elements", "first", "next");
 
-    private static final ClassValue<List<FieldSlot>> SLOTS = new ClassValue<>() {
+    /** The fields that hold a key. */
+    private static final Set<String> KEYS = Set.of("key", "e0", "e1", "k0");
+
+    private record Slots(List<FieldSlot> toKeys, List<FieldSlot> keys) {}
+
+    private static final ClassValue<Slots> SLOTS = new ClassValue<>() {
         @Override
-        protected List<FieldSlot> computeValue(Class<?> type) {
-            return Fields.of(type).stream()
-                    .filter(field -> TO_KEYS.contains(field.getName()))
-                    .map(FieldSlot::new)
-                    .toList();
+        protected Slots computeValue(Class<?> type) {
+            return new Slots(named(type, TO_KEYS), named(type, KEYS));
         }
     };
 
@@ -32,11 +36,18 @@ final class StandIn implements Comparable<StandIn> {
     private final int hash;
     private final boolean callsKey;
 
-    /** Unless {@code callsKey}, or if the key's own method throws, it goes by {@code place} and the key cannot be found. */
-    StandIn(@Nullable Object key, int place, boolean callsKey) {
+    /** Unless {@code callsKey}, or if the key's own method throws, its hash is {@code otherwise}. */
+    StandIn(@Nullable Object key, int otherwise, boolean callsKey) {
         this.key = key;
         this.callsKey = callsKey;
-        this.hash = key == null ? 0 : callsKey ? hashOf(key, place) : place;
+        this.hash = key == null ? 0 : callsKey ? hashOf(key, otherwise) : otherwise;
+    }
+
+    private static List<FieldSlot> named(Class<?> type, Set<String> names) {
+        return Fields.of(type).stream()
+                .filter(field -> names.contains(field.getName()))
+                .map(FieldSlot::new)
+                .toList();
     }
 
     private static int hashOf(Object key, int otherwise) {
@@ -76,29 +87,39 @@ final class StandIn implements Comparable<StandIn> {
 
     /** Puts each key in the place of its stand-in. */
     static void replaceIn(Object collection) {
+        forEachInside(collection, inside -> {
+            if (inside instanceof Object[] places) {
+                for (int i = 0; i < places.length; i++) {
+                    if (places[i] instanceof StandIn standIn) {
+                        places[i] = standIn.key;
+                    }
+                }
+            }
+            for (FieldSlot slot : SLOTS.get(inside.getClass()).keys) {
+                if (slot.get(inside) instanceof StandIn standIn) {
+                    slot.set(inside, standIn.key);
+                }
+            }
+        });
+    }
+
+    /** Shows the action the collection, and each of its tables and nodes. */
+    static void forEachInside(Object collection, Consumer<Object> action) {
         IdentityIndex seen = new IdentityIndex();
         ArrayDeque<Object> due = new ArrayDeque<>(List.of(collection));
         for (Object inside; (inside = due.poll()) != null; ) {
             if (seen.numberOrAdd(inside) >= 0) {
                 continue;
             }
-            if (inside instanceof Object[] places) {
-                // An Object[] has keys and values in it, and any other has nodes.
-                boolean hasNodes = places.getClass() != Object[].class;
-                for (int i = 0; i < places.length; i++) {
-                    if (places[i] instanceof StandIn standIn) {
-                        places[i] = standIn.key;
-                    } else if (hasNodes && places[i] != null) {
-                        due.add(places[i]);
-                    }
-                }
+            action.accept(inside);
+            // An Object[] has keys and values in it, and any other has nodes.
+            if (inside instanceof Object[] nodes && nodes.getClass() != Object[].class) {
+                Arrays.stream(nodes).filter(Objects::nonNull).forEach(due::add);
             }
-            for (FieldSlot slot : SLOTS.get(inside.getClass())) {
-                Object value = slot.get(inside);
-                if (value instanceof StandIn standIn) {
-                    slot.set(inside, standIn.key);
-                } else if (value != null) {
-                    due.add(value);
+            for (FieldSlot slot : SLOTS.get(inside.getClass()).toKeys) {
+                Object next = slot.get(inside);
+                if (next != null) {
+                    due.add(next);
                 }
             }
         }

@@ -23,7 +23,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Refuses a {@code List<String>} in what is now a {@code List<Long>}, which the JVM would let through. Used once. */
-final class ContentsCheck {
+public final class ContentsCheck {
     /** An object may be met under several types, but a class such as {@code Node<T>} with a {@code Node<List<T>>} has no end of them. */
     private static final int MOST_TYPES = 8;
 
@@ -31,19 +31,58 @@ final class ContentsCheck {
 
     private record Kind(Class<?> actual, ResolvedType declared) {}
 
-    private final Function<Object, ValueException> mismatch;
+    /** Gives null for a value that may stay although it does not fit. */
+    private final Function<Object, @Nullable ValueException> mismatch;
+
     private final Deque<Due> due = new ArrayDeque<>();
     private final IdentityHashMap<Object, Set<ResolvedType>> seen = new IdentityHashMap<>();
     private final Map<Kind, Map<TypeVariable<?>, ResolvedType>> variables = new HashMap<>();
 
-    private ContentsCheck(Function<Object, ValueException> mismatch) {
+    private ContentsCheck(Function<Object, @Nullable ValueException> mismatch) {
         this.mismatch = mismatch;
     }
 
     /** For a field whose own type has changed. */
     static void ofField(Object owner, FieldSlot slot) {
+        ofField(owner, slot, value -> Fields.mismatch(slot.field(), value));
+    }
+
+    /**
+     * For each object of a graph in which these classes have lost a supertype. A value of any other class may stay where it does
+     * not fit, since an unchecked cast has put it there and no edit.
+     */
+    public static void ofHolder(Object owner, ObjectCodec codec, Set<Class<?>> narrowed) {
+        for (FieldSlot slot : codec.references()) {
+            ofField(
+                    owner,
+                    slot,
+                    value -> maybeLost(
+                            value,
+                            narrowed,
+                            "the field " + Fields.name(slot.field()) + ", of type "
+                                    + slot.field().getGenericType().getTypeName()));
+        }
+        Class<?> type = owner.getClass();
+        if (codec.hasJdkSuperclass()) {
+            ContentsCheck check = new ContentsCheck(value -> maybeLost(
+                    value, narrowed, type.getName() + ", which extends " + ResolvedType.superclassesOf(type)));
+            check.addParts(owner, ResolvedType.ANY.variablesOf(type));
+            check.finish();
+        }
+    }
+
+    private static @Nullable ValueException maybeLost(Object value, Set<Class<?>> narrowed, String holder) {
+        return !narrowed.contains(value.getClass())
+                ? null
+                : new ValueException(holder + ", holds a "
+                        + value.getClass().getTypeName()
+                        + ", which has lost a superclass or an interface and no longer fits."
+                        + " Put that supertype back, and take such values out of the state before you remove it");
+    }
+
+    private static void ofField(Object owner, FieldSlot slot, Function<Object, @Nullable ValueException> mismatch) {
         if (slot.isReference()) {
-            ContentsCheck check = new ContentsCheck(value -> Fields.mismatch(slot.field(), value));
+            ContentsCheck check = new ContentsCheck(mismatch);
             check.add(
                     slot.get(owner),
                     ResolvedType.of(slot.field().getGenericType(), ResolvedType.ANY.variablesOf(owner.getClass())));
@@ -63,7 +102,11 @@ final class ContentsCheck {
 
     private void add(@Nullable Object value, ResolvedType type) {
         if (value != null && !type.raw().isInstance(value)) {
-            throw mismatch.apply(value);
+            ValueException refusal = mismatch.apply(value);
+            if (refusal != null) {
+                throw refusal;
+            }
+            return;
         }
         if (value != null && (type.component() != null || !type.arguments().isEmpty())) {
             Set<ResolvedType> types = seen.computeIfAbsent(value, _ -> new HashSet<>());

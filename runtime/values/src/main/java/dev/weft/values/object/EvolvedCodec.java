@@ -46,9 +46,11 @@ import org.jspecify.annotations.Nullable;
 public final class EvolvedCodec extends TypeCodec {
     private static final ScopedValue<Boolean> KEEPING = ScopedValue.newInstance();
 
+    /** In the name of the field of a lazy val of Scala 3, before its number. */
+    private static final String LAZY_VAL = "$lzy";
+
     private final ObjectCodec today;
-    private final List<String> facts;
-    public final boolean hasLostASupertype;
+    private final List<TypeLayout.LazyVal> savedLazyVals;
     private final List<FieldEntry> saved;
     private final List<FieldEntry> savedReferences;
     private final Set<String> carried = new HashSet<>();
@@ -67,9 +69,7 @@ public final class EvolvedCodec extends TypeCodec {
                 today.layout().withFields(written.values()),
                 REBUILDS | today.traitsAmong(SETTLES | ORDERED | HOOKED | RESOLVES | TABLE));
         this.today = today;
-        this.facts = savedLayout.facts();
-        this.hasLostASupertype = facts.stream()
-                .anyMatch(fact -> !fact.contains("=") && !today.layout().facts().contains(fact));
+        this.savedLazyVals = savedLayout.lazyVals();
         this.saved = savedLayout.fields();
         this.hasOtherTypeArguments = savedLayout.hasOtherTypeArguments(today.layout());
         this.savedReferences = referencesIn(saved);
@@ -139,7 +139,9 @@ public final class EvolvedCodec extends TypeCodec {
                             + " now belongs to a class that differs. Put the anonymous classes back as they were, and use"
                             + " named classes in state");
         }
-        if (sameFields && !saved.hasOtherTypeArguments(now) && now.facts().containsAll(saved.facts())) {
+        if (sameFields
+                && !saved.hasOtherTypeArguments(now)
+                && (saved.lazyVals().isEmpty() || saved.lazyVals().equals(now.lazyVals()))) {
             return today;
         }
         SortedMap<String, FieldEntry> written = byName(now);
@@ -194,12 +196,25 @@ public final class EvolvedCodec extends TypeCodec {
     @Override
     public void fill(GraphNode node, ReadContext reader) {
         Map<String, @Nullable Object> extra = new HashMap<>();
+        Set<String> unevaluated = savedLazyVals.isEmpty() ? Set.of() : new HashSet<>();
         int part = 0;
         for (FieldEntry field : saved) {
             Primitive primitive = field.primitive();
             boolean isReference = primitive == Primitive.NONE;
             Object value = isReference ? node.parts()[part++] : primitive.box(primitive.read(node.head()));
             FieldSlot slot = today.slots().get(field.name());
+            boolean isBitmap = false;
+            for (TypeLayout.LazyVal lazy : savedLazyVals) {
+                if (lazy.bitmap().equals(field.name())) {
+                    isBitmap = true;
+                    if (((Primitive.bits(Objects.requireNonNull(value)) >>> lazy.bit()) & 1) == 0) {
+                        unevaluated.add(lazy.name());
+                    }
+                }
+            }
+            if (slot != null && isBitmap) {
+                continue; // its width depends on the number of lazy vals, and it is set below
+            }
             if (slot != null) {
                 slot.set(
                         node.value(),
@@ -214,22 +229,7 @@ public final class EvolvedCodec extends TypeCodec {
                 extra.put(field.name(), value);
             }
         }
-        for (LazyValBits bits : lazyVals) {
-            if (facts.stream().noneMatch(fact -> fact.contains("="))) {
-                bits.renumber(node.value()); // format 2
-                continue;
-            }
-            long old = bits.bitmap().bits(node.value());
-            long moved = 0;
-            for (var lazy : bits.lazyVals()) {
-                for (String fact : facts) {
-                    if (fact.startsWith(lazy.slot().field().getName() + "=")) {
-                        moved |= (old >>> Integer.parseInt(fact.substring(fact.indexOf('=') + 1)) & 1) << lazy.bit();
-                    }
-                }
-            }
-            bits.bitmap().setBits(node.value(), moved);
-        }
+        markLazyVals(node.value(), unevaluated);
         if (!extra.isEmpty()) {
             reader.hold(extra);
             today.carried().put(node.value(), this, extra);
@@ -237,12 +237,31 @@ public final class EvolvedCodec extends TypeCodec {
         today.fillRest(node, part, reader);
     }
 
-    /** For each object of a graph in which some class has lost a supertype. */
-    public static void checkContents(Object value, ObjectCodec codec) {
-        codec.slots().values().forEach(slot -> ContentsCheck.ofField(value, slot));
+    private void markLazyVals(Object value, Set<String> unevaluated) {
+        for (LazyValBits bits : lazyVals) {
+            if (savedLazyVals.isEmpty()) {
+                bits.renumber(value);
+            } else {
+                bits.mark(value, unevaluated);
+            }
+        }
+        for (String name : unevaluated) {
+            if (today.slots().containsKey(name)
+                    && today.layout().lazyVals().stream()
+                            .noneMatch(lazy -> lazy.name().equals(name))) {
+                throw new ValueException(
+                        layout().name() + "." + name + " was a lazy val that had not been worked out, and"
+                                + " would now stay null or zero. Keep it lazy, or give the plain val another name");
+            }
+        }
     }
 
     private ValueException renamed(String old, String added) {
+        if (old.contains(LAZY_VAL) && added.startsWith(old.substring(0, old.indexOf(LAZY_VAL)) + LAZY_VAL)) {
+            return new ValueException(layout().name() + " keeps a lazy val in the field " + added + ", which was " + old
+                    + ". Scala 3 numbers the lazy vals of one name in a source file, so put those of the file's other"
+                    + " classes back as they were, and give new ones other names");
+        }
         return new ValueException(layout().name() + " has lost the field " + old + " and gained " + added
                 + " of the same type, which looks like a rename and would hide the saved value. Use the name " + old
                 + " again; or, if its data is not wanted, declare " + old + " as a transient field");

@@ -83,6 +83,11 @@ final class Initialisers {
             return null;
         }
         if (statement == null && constructors.onlyPassOn(field)) {
+            if (DefaultArguments.hasScalaDefault(constructors, field)) {
+                throw new ValueException(
+                        "the new field " + Fields.name(field) + " is a parameter with a default, and no"
+                                + " constructor runs for a saved object. Declare it in the class's body, with an initialiser");
+            }
             statement = DefaultArguments.maybeStatement(constructors, field);
         }
         if (statement == null

@@ -1,5 +1,6 @@
 package dev.weft.values.object;
 
+import dev.weft.values.codec.DeferredOrders;
 import dev.weft.values.codec.GraphNode;
 import dev.weft.values.codec.ReadContext;
 import dev.weft.values.codec.TypeCodec;
@@ -29,6 +30,7 @@ final class JdkSuperclass {
     Object[] write(Object value, @Nullable Object[] own, WriteContext writer) {
         Object plain = copier.blank();
         copier.copy(value, plain);
+        DeferredOrders.passOn(value, plain);
         @Nullable Object[] more = codec.write(plain, writer);
         @Nullable Object[] parts = Arrays.copyOf(own, own.length + more.length);
         System.arraycopy(more, 0, parts, own.length, more.length);
@@ -41,6 +43,7 @@ final class JdkSuperclass {
         In head = plain.head()
                 .reset(node.head().array(), node.head().position(), node.head().remaining());
         plain.reset(codec, codec.create(head, parts.length, reader), parts);
+        plain.setSelf(node.value());
         codec.fill(plain, reader);
         copier.copy(plain.value(), node.value());
         node.setSuperclass(plain);

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * How to list and search the keys of a set or a map that is not the JDK's. It goes by the names of the methods, since those of
  * Vavr, Scala and HPPC have none of the JDK's interfaces.
  */
-final class KeyTable {
+public final class KeyTable {
     /** How many tables, each inside the last, are asked for a key. */
     private static final int WRAPPERS = 2;
 
@@ -60,11 +60,11 @@ final class KeyTable {
         this.inverse = Map.class.isAssignableFrom(type) ? maybeInverse(type) : null;
     }
 
-    static @Nullable KeyTable maybeOf(Class<?> type) {
+    public static @Nullable KeyTable maybeOf(Class<?> type) {
         return TABLES.get(type).orElse(null);
     }
 
-    static KeyTable of(Object table) {
+    public static KeyTable of(Object table) {
         return TABLES.get(table.getClass()).orElseThrow();
     }
 
@@ -112,12 +112,12 @@ final class KeyTable {
         }
     }
 
-    boolean isSet() {
+    public boolean isSet() {
         return keySet == null;
     }
 
     /** Whether it only shows another set or map, which is checked by itself. One with an array or a list has keys of its own. */
-    boolean isView(Object table) {
+    public boolean isView(Object table) {
         boolean wraps = false;
         for (FieldSlot slot : references) {
             Object part = slot.get(table);
@@ -131,13 +131,13 @@ final class KeyTable {
         return wraps;
     }
 
-    boolean isSorted() {
+    public boolean isSorted() {
         return comparator != null;
     }
 
     /** Whether it is sorted by code alone, with no saved data to consult. */
-    boolean hasFixedOrder(Object table) {
-        Object order = comparator == null ? null : call(comparator, table);
+    public boolean hasFixedOrder(Object table) {
+        Object order = maybeOrder(table);
         return comparator != null
                 && (order == null
                         || Fields.of(order.getClass()).stream()
@@ -145,7 +145,7 @@ final class KeyTable {
     }
 
     /** Throws IllegalStateException if it has more than that many, as a range may. */
-    List<@Nullable Object> keys(Object table, int most) {
+    public List<@Nullable Object> keys(Object table, int most) {
         Object set = keySet == null ? table : Objects.requireNonNull(call(keySet, table));
         List<@Nullable Object> keys = new ArrayList<>();
         boolean isTooLarge = set instanceof Collection<?> sized && sized.size() > most;
@@ -158,39 +158,19 @@ final class KeyTable {
         return keys;
     }
 
-    /** Of the keys' hash codes, or of how each compares with the last. Null if it cannot be had with no call on a shared object. */
-    @SuppressWarnings("unchecked")
-    @Nullable
-    Integer maybeChecksum(Object table) {
-        try {
-            if (isView(table)) {
-                return null;
-            }
-            List<@Nullable Object> keys = keys(table, 1 << 20);
-            Object order = comparator == null ? null : call(comparator, table);
-            int sum = 1;
-            for (int i = 0; i < keys.size(); i++) {
-                Object key = keys.get(i);
-                if (key != null && ContentsCheck.isShared(key.getClass())) {
-                    return null;
-                }
-                int one = comparator == null
-                        ? Objects.hashCode(key)
-                        : i == 0
-                                ? 0
-                                : Integer.signum(
-                                        order instanceof Comparator<?> given
-                                                ? ((Comparator<Object>) given).compare(keys.get(i - 1), key)
-                                                : ((Comparable<Object>) keys.get(i - 1)).compareTo(key));
-                sum = Integer.rotateLeft((sum ^ one) * 0x9E3779B9, 15);
-            }
-            if (inverse != null) {
-                return null; // its values are keys too, which the prototype leaves out
-            }
-            return sum;
-        } catch (RuntimeException | StackOverflowError _) {
-            return null;
-        }
+    /** Null if the table is not sorted, or has its keys' natural order. */
+    public @Nullable Object maybeOrder(Object table) {
+        return comparator == null ? null : call(comparator, table);
+    }
+
+    /** Whether it is a map that can also be searched by its values. */
+    public boolean hasInverse() {
+        return inverse != null;
+    }
+
+    /** Its reference fields. */
+    public List<FieldSlot> references() {
+        return references;
     }
 
     private static Iterator<?> iterator(Object set) {
@@ -221,7 +201,7 @@ final class KeyTable {
      * The keys that the table has, and does not find. None if it does not let itself be listed or searched, or has more keys than
      * can be stored in it.
      */
-    List<@Nullable Object> missed(Object table, int mostKeys) {
+    public List<@Nullable Object> missed(Object table, int mostKeys) {
         try {
             List<@Nullable Object> keys = keys(table, mostKeys);
             keys.removeIf(key -> !isMissed(table, key));

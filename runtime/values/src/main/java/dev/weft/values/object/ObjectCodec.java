@@ -10,6 +10,7 @@ import dev.weft.values.codec.WriteContext;
 import dev.weft.values.format.TypeLayout;
 import dev.weft.values.format.ValueException;
 import dev.weft.values.identity.Constants;
+import dev.weft.values.identity.SameData;
 import dev.weft.values.jdk.JdkConstants;
 import dev.weft.values.jdk.Loggers;
 import dev.weft.values.reflect.Classes;
@@ -18,6 +19,7 @@ import dev.weft.values.reflect.Fields;
 import dev.weft.values.reflect.KotlinObject;
 import dev.weft.values.reflect.RawMemory;
 import dev.weft.values.reflect.ResolvedType;
+import dev.weft.values.reflect.Supertypes;
 import dev.weft.wire.In;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -139,34 +141,23 @@ public final class ObjectCodec extends TypeCodec {
         }
         String baseName =
                 TypeLayout.baseOf(base == null ? "" : base.codec.layout().name(), ResolvedType.superclassesOf(type));
-        if (!Classes.isJdk(type) && !type.isHidden() && naming.form() == TypeLayout.Form.OBJECT) {
-            baseName += facts(type);
-        }
-        for (LazyValBits bits : LazyValBits.of(slots, List.of())) {
-            for (var lazy : bits.lazyVals()) {
-                baseName += "!" + lazy.slot().field().getName() + "=" + lazy.bit();
-            }
-        }
+        // A shared object's supertypes matter to those that hold it, so its references record them.
+        List<Integer> supertypes = naming.form() == TypeLayout.Form.BODY ? List.of() : Supertypes.of(type);
         int code = isTable(type, base, naming.form()) ? CodeHashes.ofLoader(type) : 0;
         return new ObjectCodec(
                 type,
-                new TypeLayout(naming.form(), naming.name(), naming.origin(), baseName, entries, code),
+                new TypeLayout(
+                        naming.form(),
+                        naming.name(),
+                        naming.origin(),
+                        baseName,
+                        entries,
+                        code,
+                        supertypes,
+                        LazyValBits.named(slots)),
                 slots,
                 base,
                 new TransientFields(type, dropped, naming.form() == TypeLayout.Form.BODY));
-    }
-
-    private static String facts(Class<?> type) {
-        StringBuilder all = new StringBuilder();
-        List<Class<?>> parents = new ArrayList<>(List.of(type.getInterfaces()));
-        parents.add(type.getSuperclass());
-        for (Class<?> parent : parents) {
-            if (parent != null && parent != Object.class && parent != Record.class) {
-                all.append('!').append(Integer.toHexString(parent.getName().hashCode()));
-                all.append(Classes.isJdk(parent) ? "" : facts(parent));
-            }
-        }
-        return all.toString();
     }
 
     private static int traits(
@@ -355,9 +346,6 @@ public final class ObjectCodec extends TypeCodec {
             // A copy works out its own hash, which may depend on the process. Nor is working it out a change.
             slot.primitive().write(writer.out(), slot == hashCache ? 0 : slot.bits(value));
         }
-        if (is(TABLE) && writer.mayCallKeys() && KeyTable.of(value).maybeChecksum(value) instanceof Integer sum) {
-            writer.out().i32(sum);
-        }
         @Nullable Object[] parts = referencesOf(value);
         return base == null ? parts : base.write(value, parts, writer);
     }
@@ -459,44 +447,37 @@ public final class ObjectCodec extends TypeCodec {
         return !hasScalasNumbers && transients.survive(failure);
     }
 
-    /** A class with writeReplace has said what of it counts, as an enum does. */
-    public boolean isOneInstance(java.util.function.BooleanSupplier loadsAsOne) {
-        if (kotlinObject != null) {
-            return true;
-        }
-        if (hasScalasNumbers
-                || isScalaEnum
-                || base != null
-                || hasEquals()
-                || !SerialHooks.of(type).mayRebuild()) {
-            return false;
-        }
-        return loadsAsOne.getAsBoolean();
+    public boolean isKotlinObject() {
+        return kotlinObject != null;
+    }
+
+    /** Whether an equal copy can take the place of one of its objects. */
+    public boolean hasEquals() {
+        return SerialHooks.of(type).hasEquals();
     }
 
     @Override
     public Object resolve(Object copy) {
-        Object today = hasScalasNumbers
-                ? ScalaEnums.maybeToday(copy)
-                : kotlinObject == null ? null : kotlinObject.maybeSameAs(copy);
+        Object today = hasScalasNumbers ? ScalaEnums.maybeToday(copy) : null;
         if (today != null) {
             return today;
         }
+        Object instance = kotlinObject == null ? null : kotlinObject.maybeInstance();
+        if (instance != null) {
+            return SameData.in(copy, instance) ? instance : copy;
+        }
         SerialHooks hooks = SerialHooks.of(type);
         Object resolved = dropsFields ? hooks.rebuilt(copy) : hooks.canonical(copy);
-        // A pooled instance that lacks what was saved must not take its place.
+        // A pooled instance that lacks what was saved must not take its place. A hook that gives a new object each time
+        // only
+        // rebuilds the copy.
         boolean losesData = resolved != copy
                 && resolved.getClass() == type
                 && !isScalaEnum
-                && hooks.mayRebuild()
-                && hasEquals()
-                && !OneInstance.haveSameData(copy, resolved, 16)
+                && hooks.hasEquals()
+                && !SameData.in(copy, resolved)
                 && (!dropsFields || hooks.rebuilt(copy) == resolved);
         return losesData ? copy : resolved;
-    }
-
-    private boolean hasEquals() {
-        return !dev.weft.values.bytecode.ClassFiles.equalsOnlyItself(type);
     }
 
     @Override

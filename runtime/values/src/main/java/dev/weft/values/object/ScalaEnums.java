@@ -1,6 +1,7 @@
 package dev.weft.values.object;
 
 import dev.weft.values.format.ValueException;
+import dev.weft.values.format.Waiver;
 import dev.weft.values.reflect.Fields;
 import dev.weft.values.reflect.JdkAccess;
 import java.lang.reflect.Field;
@@ -74,6 +75,17 @@ public final class ScalaEnums {
                         .map(field -> Fields.read(field, value))
                         .map(Object::getClass)
                         .orElse(null);
+    }
+
+    /** Refuses a value of an Enumeration that no static field names. It would be saved by an id, which an edit may shift. */
+    public static void requireNoBareId(Object unnamed) {
+        if (descends(unnamed.getClass(), VALUE) && !Waiver.waives()) {
+            throw new ValueException("a value of the Enumeration "
+                    + Objects.requireNonNullElse(maybeHome(unnamed), unnamed.getClass())
+                            .getName()
+                    + " has no static field to name it, so an edit could put another value in its place. Declare it as a val"
+                    + " of a top-level object that is compiled with Scala 2.13 or later, or save its name");
+        }
     }
 
     /** Today's case for one that was written in full, as by 0.3.0. Null if the copy may be left to its own hooks. */

@@ -56,8 +56,11 @@ public final class SerialHooks {
     /** The static that has the one instance of a Scala {@code object}, if a copy might not equal that. */
     private final @Nullable Field module;
 
+    private final boolean hasEquals;
+
     private SerialHooks(Class<?> type) {
         this.type = type;
+        hasEquals = !type.isHidden() && !ClassFiles.equalsOnlyItself(type);
         module = maybeModule(type);
         for (Class<?> level = type; !Classes.isJdk(level); level = level.getSuperclass()) {
             MethodHandle hook = maybeDeclared(level, "readObject", ObjectInputStream.class);
@@ -66,8 +69,7 @@ public final class SerialHooks {
             }
         }
         readResolve = maybeInherited(type, "readResolve");
-        MethodHandle replace =
-                type.isHidden() || !ClassFiles.equalsOnlyItself(type) ? null : maybeInherited(type, "writeReplace");
+        MethodHandle replace = type.isHidden() || hasEquals ? null : maybeInherited(type, "writeReplace");
         writeReplace = replace != null && mayGiveItsKindBack(type) ? replace : null;
     }
 
@@ -112,7 +114,7 @@ public final class SerialHooks {
      * Whether the class has code of its own that writes it. In such a class {@code transient} marks the data that this
      * code writes, not data to leave out, so skipping those fields would empty the object.
      */
-    static boolean writesItself(Class<?> type) {
+    public static boolean writesItself(Class<?> type) {
         if (!Serializable.class.isAssignableFrom(type) || Throwable.class.isAssignableFrom(type)) {
             return false;
         }
@@ -147,6 +149,10 @@ public final class SerialHooks {
             }
         }
         return null;
+    }
+
+    boolean hasEquals() {
+        return hasEquals;
     }
 
     boolean reads() {
@@ -240,7 +246,7 @@ public final class SerialHooks {
     }
 
     /** What the value's stand-in makes of its contents, as Guava's builds a collection anew. Null if it has none. */
-    static @Nullable Object maybeRemade(Object value) {
+    public static @Nullable Object maybeRemade(Object value) {
         MethodHandle replace = maybeInherited(value.getClass(), "writeReplace");
         try {
             return replace == null ? null : resolveOnce(value, replace);

@@ -26,9 +26,9 @@ import org.jspecify.annotations.Nullable;
  * A library's own hash table, or an object that stores its hash, is copied as it lies. That is right only if the keys
  * hash alike in the copy, which {@link IdentityHashes} sees to for nearly all. This refuses the rest.
  */
-final class StoredHashCheck implements SpecialCase {
+public final class StoredHashCheck implements SpecialCase {
     /** How far into a key a hash is taken to reach. */
-    static final int DEPTH = 5;
+    public static final int DEPTH = 5;
 
     private final Function<Object, Collection<?>> keys;
     private final boolean byIdentity;
@@ -139,7 +139,7 @@ final class StoredHashCheck implements SpecialCase {
     }
 
     /** What the value's hash is made from. */
-    static Collection<?> partsOf(Object value) {
+    public static Collection<?> partsOf(Object value) {
         return switch (value) {
             case Enum<?> _ -> List.of();
             case Collection<?> elements when Classes.isJdk(value.getClass()) -> elements;

@@ -24,10 +24,12 @@ import dev.weft.values.object.EvolvedCodec;
 import dev.weft.values.object.ObjectCodec;
 import dev.weft.values.reflect.Classes;
 import dev.weft.values.reflect.PerClass;
+import dev.weft.values.reflect.Supertypes;
 import dev.weft.wire.In;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,8 +75,8 @@ public final class CodecRegistry {
         this.classes = classes;
         this.references = references;
         jdkCodecs = new JdkCodecs(classes, references::identityMap, this::keepsIdentity);
-        sharedObjects = new ReferenceCodec(ReferenceCodec.SHARED, references);
-        threads = new ReferenceCodec(ReferenceCodec.THREAD, references);
+        sharedObjects = new ReferenceCodec(ReferenceCodec.SHARED, List.of(), references);
+        threads = new ReferenceCodec(ReferenceCodec.THREAD, List.of(), references);
     }
 
     /** Lets a higher layer read the layouts that it writes. The function gives null for any other. */
@@ -145,7 +147,10 @@ public final class CodecRegistry {
             return new Chooser(value -> ((OpaqueValue) value).codec());
         }
         if (type.isAnnotationPresent(Shared.class)) {
-            return sharedObjects;
+            List<Integer> supertypes = Supertypes.of(type);
+            return supertypes.isEmpty()
+                    ? sharedObjects
+                    : new ReferenceCodec(ReferenceCodec.SHARED, supertypes, references);
         }
         if (LogicalThread.class.isAssignableFrom(type)) {
             return threads;
@@ -243,6 +248,11 @@ public final class CodecRegistry {
         public Object create(In head, int parts, ReadContext reader) {
             throw new IllegalStateException("the chosen codec reads");
         }
+    }
+
+    /** See {@link SharedReferences#withoutCalls}. */
+    public <T> @Nullable T withoutCalls(Supplier<@Nullable T> code) {
+        return references.withoutCalls(code);
     }
 
     /** If so, no check may run the application's code on the live parts. A load keeps every key without those checks. */

@@ -9,6 +9,7 @@ import dev.weft.values.codec.WriteContext;
 import dev.weft.values.format.TypeLayout;
 import dev.weft.values.format.ValueException;
 import dev.weft.wire.In;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Shared objects and logical threads, which travel by name. */
@@ -19,8 +20,8 @@ public final class ReferenceCodec extends TypeCodec {
     private final SharedReferences references;
     private final boolean isThread;
 
-    ReferenceCodec(String name, SharedReferences references) {
-        super(new TypeLayout(TypeLayout.Form.VALUE, name), IMMUTABLE);
+    ReferenceCodec(String name, List<Integer> supertypes, SharedReferences references) {
+        super(new TypeLayout(TypeLayout.Form.VALUE, name).withSupertypes(supertypes), IMMUTABLE);
         this.references = references;
         this.isThread = name.equals(THREAD);
     }

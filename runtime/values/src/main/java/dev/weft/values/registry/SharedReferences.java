@@ -4,6 +4,7 @@ import dev.weft.LogicalThread;
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
 import java.util.IdentityHashMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What the codecs must know of shared objects and threads, which travel by reference. */
@@ -19,6 +20,11 @@ public interface SharedReferences {
     /** An empty IdentityHashMap, of a subclass if handles to one shared object need to be made one key. */
     default IdentityHashMap<Object, Object> identityMap() {
         return new IdentityHashMap<>();
+    }
+
+    /** Runs the application's code with its calls on shared objects cut off. Null if it has tried one. */
+    default <T> @Nullable T withoutCalls(Supplier<@Nullable T> code) {
+        return code.get();
     }
 
     /** Whether a thread that cannot go on until this save ends may have the lock of one of the state's parts. */

@@ -5,8 +5,10 @@ import dev.weft.values.format.TypeLayout;
 import dev.weft.values.format.ValueException;
 import dev.weft.values.naming.AppLambdas;
 import dev.weft.values.naming.NumberedClass;
+import dev.weft.values.reflect.Supertypes;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
@@ -22,6 +24,9 @@ public final class TypeDescriptor {
 
     /** Threads may race to set it. */
     private boolean hasSameCode;
+
+    /** The last class that was found to have all the saved supertypes. Threads may race to set it. */
+    private @Nullable Class<?> hasAllSupertypes;
 
     private TypeDescriptor(byte[] bytes, Function<TypeLayout, TypeCodec> finder) {
         this.bytes = bytes;
@@ -61,6 +66,19 @@ public final class TypeDescriptor {
             hasSameCode = true;
         }
         return found;
+    }
+
+    /** Whether a value that was read with this type lacks a superclass or an interface that it was written with. */
+    public boolean hasLostSupertype(Object value) {
+        List<Integer> saved = opaque.layout().supertypes();
+        if (value.getClass() == hasAllSupertypes || saved.isEmpty() || value instanceof OpaqueValue) {
+            return false;
+        }
+        if (!Supertypes.of(value.getClass()).containsAll(saved)) {
+            return true;
+        }
+        hasAllSupertypes = value.getClass();
+        return false;
     }
 
     /** Null if today's classes cannot read the type. */

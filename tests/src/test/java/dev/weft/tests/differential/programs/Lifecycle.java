@@ -7,7 +7,6 @@ import dev.weft.Weft;
 import dev.weft.tests.differential.Differs;
 import dev.weft.tests.differential.Run;
 import dev.weft.tests.harness.Box;
-import dev.weft.tests.harness.KnownBug;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -133,7 +132,6 @@ public final class Lifecycle {
         }
     }
 
-    @KnownBug(value = "core3/07", racy = true) // the book may stay in the heap
     public static Object aLoadDoesNotRunADeletedKeysConstructor(Run run) {
         Book book = run.fresh(Book.class, 0);
         book.add(run.get(Agent.class));

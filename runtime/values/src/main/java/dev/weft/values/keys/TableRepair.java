@@ -1,6 +1,9 @@
-package dev.weft.values.object;
+package dev.weft.values.keys;
 
 import dev.weft.values.codec.KeyFaults;
+import dev.weft.values.object.KeyTable;
+import dev.weft.values.object.SavedData;
+import dev.weft.values.object.SerialHooks;
 import dev.weft.values.reflect.FieldSlot;
 import dev.weft.values.reflect.Fields;
 import java.lang.reflect.Modifier;

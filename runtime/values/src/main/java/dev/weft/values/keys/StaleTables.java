@@ -1,13 +1,24 @@
-package dev.weft.values.object;
+package dev.weft.values.keys;
 
 import dev.weft.values.codec.KeyUse;
+import dev.weft.values.format.TypeLayout;
 import dev.weft.values.format.ValueException;
+import dev.weft.values.object.KeyTable;
+import dev.weft.values.object.Reachable;
+import dev.weft.values.object.SavedData;
+import dev.weft.values.object.StoredHashCheck;
 import dev.weft.values.reflect.Classes;
 import dev.weft.values.reflect.Fields;
+import dev.weft.values.registry.CodecRegistry;
+import dev.weft.wire.Bytes;
+import dev.weft.wire.In;
+import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
@@ -15,10 +26,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A library's own set or map is copied as it lies, with the hashes and the order of the code that wrote it. These are the ones in
- * a graph that other code may have written, or that may have a constant in a key. One that misses a key is mended, or else refused. But a key that may have been lost
- * under the same classes is no reason to refuse anything.
+ * a graph that other code may have written, or that may have a constant in a key.
+ *
+ * <p>One whose {@link TableChecksum} is as it was saved opens as it is. Any other that misses a key is mended, or else refused.
+ * But without a checksum, as before format 3, a key may have been lost under the same classes, which is no reason to refuse anything.
  */
 public final class StaleTables {
+    private final CodecRegistry codecs;
     private final List<Object> objects;
     private final BiFunction<Integer, Integer, List<Object>> changeable;
 
@@ -34,22 +48,40 @@ public final class StaleTables {
     /** The classes whose fields are not as they were written. */
     private final Set<Class<?>> changed = new HashSet<>();
 
-    public final java.util.Map<Integer, Integer> checksums = new java.util.HashMap<>();
+    /** The saved checksums, by the tables' numbers. */
+    private final Map<Integer, Integer> checksums = new HashMap<>();
+
     private boolean doubtsAll;
-    private @Nullable ValueException refusal;
+
+    private record Miss(Object table, Object key) {}
+
+    private @Nullable Miss refusal;
 
     /**
      * @param objects the graph's, by number
      * @param changeable gives those in a range of numbers that are tables or can change
      */
-    public StaleTables(List<Object> objects, BiFunction<Integer, Integer, List<Object>> changeable, int graphBytes) {
+    public StaleTables(
+            CodecRegistry codecs,
+            List<Object> objects,
+            BiFunction<Integer, Integer, List<Object>> changeable,
+            int graphBytes) {
+        this.codecs = codecs;
         this.mostKeys = graphBytes;
         this.objects = objects;
         this.changeable = changeable;
     }
 
-    /** Takes the hashes of the application that wrote the table and of today's, each zero if it is unknown. */
-    public void add(int number, int then, int now) {
+    /** Takes a table's saved layout and head, and the hash of today's application, which is zero if it is unknown. */
+    public void add(int number, TypeLayout saved, In head, int now) {
+        int fields = 0;
+        for (TypeLayout.FieldEntry field : saved.fields()) {
+            fields += field.primitive().width();
+        }
+        if (head.remaining() == fields + Integer.BYTES) {
+            checksums.put(number, Bytes.i32(head.array(), head.position() + fields));
+        }
+        int then = saved.code();
         all.set(number);
         doubtful.set(number, doubtsAll || then != now || now == 0);
         ofOtherCode.set(number, then != now && then != 0 && now != 0);
@@ -81,7 +113,12 @@ public final class StaleTables {
 
     /** Why the graph must be refused, as the last {@link #mend} found it. */
     public @Nullable ValueException maybeRefusal() {
-        return refusal;
+        return refusal == null
+                ? null
+                : new ValueException("a " + refusal.table.getClass().getName() + holderOf(refusal.table)
+                        + " does not find its key, a " + refusal.key.getClass().getName()
+                        + ", since that hashes or sorts otherwise than when it was saved. Put the"
+                        + " class back as it was, and first move the keys to one of the JDK's collections");
     }
 
     /** A table may have been resolved to an object that is none. To list a view might run the application's functions. */
@@ -108,14 +145,14 @@ public final class StaleTables {
         for (int number : numbers) {
             Object table = objects.get(number);
             Integer then = checksums.get(number);
-            if (then != null && then.equals(KeyTable.of(table).maybeChecksum(table))) {
+            if (then != null && then.equals(codecs.withoutCalls(() -> TableChecksum.maybeOf(table)))) {
                 continue;
             }
             if (KeyUse.PROBE.during(() -> TableRepair.isStale(table, mostKeys))) {
                 stale.add(table);
                 refusal = refusal != null
                         ? refusal
-                        : KeyUse.PROBE.during(() -> maybeBroken(table, then != null || ofOtherCode.get(number)));
+                        : KeyUse.PROBE.during(() -> maybeBroken(table, then != null, ofOtherCode.get(number)));
             }
         }
         before.restore((_, _) -> false);
@@ -123,22 +160,44 @@ public final class StaleTables {
     }
 
     /** Null unless an edit is to blame for a key that it misses. */
-    private @Nullable ValueException maybeBroken(Object table, boolean isOfOtherCode) {
+    private @Nullable Miss maybeBroken(Object table, boolean hasOtherChecksum, boolean isOfOtherCode) {
         KeyTable kind = KeyTable.of(table);
         for (Object key : laysOutKeys(table) ? kind.missed(table, mostKeys) : List.of()) {
             boolean mayBeEdited =
                     kind.isSorted() || dependsOn(key, type -> !Classes.isJdk(type), StoredHashCheck.DEPTH);
             if (key != null
-                    && ((isOfOtherCode && mayBeEdited)
+                    && (hasOtherChecksum
+                            || (isOfOtherCode && mayBeEdited)
                             || (key instanceof Enum && (kind.isSorted() ? kind.hasFixedOrder(table) : mayBeEdited))
                             || dependsOn(key, changed::contains, StoredHashCheck.DEPTH))) {
-                return new ValueException("a " + table.getClass().getName() + " does not find its key, a "
-                        + key.getClass().getName()
-                        + ", since that hashes or sorts otherwise than when it was saved. Put the"
-                        + " class back as it was, and first move the keys to one of the JDK's collections");
+                return new Miss(table, key);
             }
         }
         return null;
+    }
+
+    /** Names the field of the application's that leads to the table. Holders come before their parts. */
+    private String holderOf(Object table) {
+        for (Object holder : objects) {
+            for (Field field : Classes.isJdk(holder.getClass()) || holder == table
+                    ? List.<Field>of()
+                    : Fields.of(holder.getClass())) {
+                boolean[] found = {false};
+                if (!field.isSynthetic() && !field.getType().isPrimitive()) {
+                    Reachable.walk(Fields.read(field, holder), part -> {
+                        found[0] |= part == table;
+                        return part != holder && !found[0];
+                    });
+                }
+                if (found[0]) {
+                    return " in " + Fields.name(field);
+                }
+            }
+            if (holder == table) {
+                break;
+            }
+        }
+        return "";
     }
 
     /** One that leaves its keys to the JDK's sets and maps has reasons of its own to miss one, such as that it has expired. */

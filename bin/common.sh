@@ -10,7 +10,7 @@ die() {
 is_suitable_jdk() {
   local line feature interim update
   [[ -x $1/bin/java && -r $1/release ]] || return 1
-  while read -r line; do
+  while read -r line || [[ -n $line ]]; do
     [[ $line == JAVA_VERSION=* ]] || continue
     IFS=. read -r feature interim update _ <<<"${line//[^0-9.]/}"
     ((feature == 25 && (interim > 0 || update >= 3)))

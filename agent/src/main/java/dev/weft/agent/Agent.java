@@ -8,6 +8,7 @@ import dev.weft.member.Member;
 import dev.weft.member.MemberOptions;
 import dev.weft.member.Routes;
 import dev.weft.model.Address;
+import dev.weft.net.HostNames;
 import dev.weft.spi.Backends;
 import dev.weft.weave.AppCode;
 import dev.weft.weave.Transformer;
@@ -31,6 +32,7 @@ public final class Agent {
     private Agent() {}
 
     public static void premain(@Nullable String options, Instrumentation instrumentation) throws URISyntaxException {
+        HostNames.cacheBriefly();
         Set<Module> runtime = Set.of(Agent.class.getModule());
         Map<String, Set<Module>> opens =
                 Map.of("java.lang", runtime, "java.lang.invoke", runtime, "jdk.internal.vm", runtime);

@@ -38,6 +38,7 @@ import dev.weft.member.HeapKeeper;
 import dev.weft.member.JvmPriorities;
 import dev.weft.membership.client.AdminException;
 import dev.weft.model.Address;
+import dev.weft.net.HostNames;
 import java.nio.file.Path;
 import java.util.List;
 import picocli.CommandLine;
@@ -97,6 +98,7 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] args) throws Throwable {
+        HostNames.cacheBriefly();
         JvmPriorities.lowerIfWanted();
         HeapKeeper.startIfWanted();
         if (args.length > 0 && RUN_APPLICATIONS.contains(args[0])) {

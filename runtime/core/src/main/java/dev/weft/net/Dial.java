@@ -2,6 +2,7 @@ package dev.weft.net;
 
 import dev.weft.loop.CarrierLoop;
 import dev.weft.loop.Loop;
+import io.netty.channel.unix.Errors;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
@@ -63,9 +64,8 @@ final class Dial implements TcpSocket.Listener {
     @Override
     public void ended(@Nullable Exception cause) {
         finish();
-        // Netty makes a ConnectException of most errors, so only the number tells ECONNREFUSED.
-        boolean refused = cause instanceof ConnectException
-                && String.valueOf(cause.getMessage()).contains("(-111)");
+        boolean refused = cause instanceof Errors.NativeIoException failed
+                && failed.expectedErr() == Errors.ERROR_ECONNREFUSED_NEGATIVE;
         connection.broke(refused ? Network.REFUSED : String.valueOf(cause));
     }
 

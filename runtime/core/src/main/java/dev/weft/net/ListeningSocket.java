@@ -60,20 +60,35 @@ final class ListeningSocket implements EpollIoHandle {
 
     @Override
     public void handle(IoRegistration registration, IoEvent event) {
-        try {
-            for (int left = ACCEPTS_PER_POLL; left > 0; left--) {
+        int failures = 0;
+        for (int left = ACCEPTS_PER_POLL; left > 0; left--) {
+            try {
                 int descriptor = socket.accept(address);
                 if (descriptor < 0) {
                     return;
                 }
-                acceptor.accept(descriptor);
+                handOver(descriptor);
+            } catch (IOException e) {
+                // One connection's error goes with it. A want of descriptors or memory stays, and would spin the loop.
+                if (++failures == ACCEPTS_PER_POLL) {
+                    pause(registration, e);
+                }
             }
-        } catch (IOException e) {
-            // Out of descriptors, the same connection would be offered again at once.
-            LOG.warn("Cannot accept connections, and tries again in a second: {}", e.getMessage());
-            registration.submit(EpollIoOps.EPOLLERR);
-            loop.runProtocol(() -> loop.schedule(PAUSE_NANOS, () -> registration.submit(EpollIoOps.EPOLLIN)));
         }
+    }
+
+    private void handOver(int descriptor) {
+        try {
+            acceptor.accept(descriptor);
+        } catch (IOException e) {
+            LOG.debug("Dropped a connection that failed as it was accepted: {}", e.getMessage());
+        }
+    }
+
+    private void pause(IoRegistration registration, IOException cause) {
+        LOG.warn("Cannot accept connections, and tries again in a second: {}", cause.getMessage());
+        registration.submit(EpollIoOps.EPOLLERR);
+        loop.runProtocol(() -> loop.schedule(PAUSE_NANOS, () -> registration.submit(EpollIoOps.EPOLLIN)));
     }
 
     @Override

@@ -5,6 +5,7 @@ import dev.weft.config.Credentials;
 import dev.weft.loop.CarrierLoop;
 import dev.weft.loop.log.LoopLog;
 import dev.weft.model.Address;
+import io.netty.channel.unix.Errors.NativeIoException;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -27,8 +28,11 @@ import org.slf4j.Logger;
 public final class NettyNetwork implements Network {
     private static final Logger LOG = LoopLog.of(NettyNetwork.class);
 
-    private static final int MAX_UNPROVEN = 2_048;
+    private static final int MAX_UNPROVEN = Descriptors.forHandshakes(2_048);
     private static final long REFUSAL_LOG_GAP_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    /** From Linux's errno.h. Netty has no constant for it. */
+    private static final int EADDRINUSE = 98;
 
     final Outgoing outgoing;
     final Buffers buffers = new Buffers();
@@ -72,10 +76,9 @@ public final class NettyNetwork implements Network {
             outgoing.post(socket::start);
             return bound;
         } catch (IOException e) {
-            String cause = String.valueOf(e.getMessage());
-            String advice = cause.contains("(-98)") // EADDRINUSE
+            String advice = e instanceof NativeIoException failed && failed.expectedErr() == -EADDRINUSE
                     ? "port in use; stop the process that has it, or choose another port"
-                    : cause + "; give one of this machine's addresses, and a port that this user may use";
+                    : e.getMessage() + "; give one of this machine's addresses, and a port that this user may use";
             throw cannotListen(address, advice, e);
         }
     }

@@ -6,6 +6,7 @@ import io.netty.channel.IoRegistration;
 import io.netty.channel.epoll.EpollIoEvent;
 import io.netty.channel.epoll.EpollIoHandle;
 import io.netty.channel.epoll.EpollIoOps;
+import io.netty.channel.unix.Errors;
 import io.netty.channel.unix.FileDescriptor;
 import io.netty.channel.unix.Socket;
 import java.io.IOException;
@@ -45,6 +46,10 @@ final class TcpSocket implements EpollIoHandle {
 
     /** So that one busy socket cannot keep the loop from the others. */
     private static final int READS_PER_POLL = 4;
+
+    // From asm-generic/socket.h.
+    private static final int SOL_SOCKET = 1;
+    private static final int SO_ERROR = 4;
 
     // From linux/tcp.h: the option, and two offsets in struct tcp_info.
     private static final int IPPROTO_TCP = 6;
@@ -196,12 +201,15 @@ final class TcpSocket implements EpollIoHandle {
         }
     }
 
+    /** Netty's own finishConnect reads the same option, but gives the error's number only as text. */
     private void finishConnect() throws IOException {
-        if (socket.finishConnect()) {
-            state = State.OPEN;
-            registration.submit(EpollIoOps.EPOLLIN);
-            listener.connected(this);
+        int errno = socket.getIntOpt(SOL_SOCKET, SO_ERROR);
+        if (errno != 0) {
+            throw Errors.newIOException("connect", -errno);
         }
+        state = State.OPEN;
+        registration.submit(EpollIoOps.EPOLLIN);
+        listener.connected(this);
     }
 
     private void read() throws IOException {

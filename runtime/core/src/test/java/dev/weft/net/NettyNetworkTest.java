@@ -7,9 +7,13 @@ import dev.weft.config.ClusterConfig;
 import dev.weft.loop.CarrierLoop;
 import dev.weft.model.Address;
 import dev.weft.wire.In;
+import io.netty.channel.unix.FileDescriptor;
+import java.io.File;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.Inet4Address;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.NetworkInterface;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -24,7 +28,9 @@ import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.AfterEach;
@@ -159,6 +165,67 @@ class NettyNetworkTest {
             Address address = new Address("localhost", taken.getLocalPort());
             assertThatThrownBy(() -> new NettyNetwork(loop, CLUSTER).listen(address))
                     .hasMessageContaining(address + ": port in use");
+        }
+    }
+
+    @Test
+    void connectionsThatFailAsTheyAreAcceptedHoldUpNoOthers() throws Exception {
+        CountDownLatch offered = new CountDownLatch(50);
+        InetAddress host = InetAddress.getLoopbackAddress();
+        ListeningSocket listener = new ListeningSocket(serverLoop, new InetSocketAddress(host, 0), descriptor -> {
+            new FileDescriptor(descriptor).close();
+            offered.countDown();
+            throw new IOException("reset by its peer");
+        });
+        new Outgoing(serverLoop).post(listener::start);
+        for (int i = 0; i < 50; i++) {
+            new Socket(host, listener.port()).close();
+        }
+        assertThat(offered.await(20, TimeUnit.SECONDS)).isTrue();
+    }
+
+    @Test
+    void idleConnectionsCannotUseUpALowLimitOfDescriptors() throws Exception {
+        List<String> command = new ArrayList<>(List.of("sh", "-c", "ulimit -n 512 && exec \"$@\"", "sh"));
+        command.add(System.getProperty("java.home") + "/bin/java");
+        ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+                .filter(option -> option.startsWith("--"))
+                .forEach(command::add);
+        command.addAll(List.of("-cp", System.getProperty("java.class.path"), Listening.class.getName()));
+        Process server = new ProcessBuilder(command)
+                .redirectError(ProcessBuilder.Redirect.DISCARD)
+                .start();
+        List<Socket> idle = new ArrayList<>();
+        try {
+            int port = Integer.parseInt(server.inputReader().readLine());
+            while (idle.size() < 600) {
+                idle.add(new Socket(InetAddress.getLoopbackAddress(), port));
+            }
+            // A handshake's own time limit would close the oldest too, but only after the descriptors have run out.
+            File descriptors = new File("/proc/" + server.pid() + "/fd");
+            FutureTask<Integer> end = new FutureTask<>(idle.get(400).getInputStream()::read);
+            Thread.ofPlatform().daemon().start(end);
+            do {
+                assertThat(descriptors.list().length).isLessThan(400);
+            } while (!end.isDone());
+            assertThat(end.get()).isEqualTo(-1);
+        } finally {
+            server.destroyForcibly();
+            for (Socket socket : idle) {
+                socket.close();
+            }
+        }
+    }
+
+    /** Prints its port, and listens until its input ends. */
+    static final class Listening {
+        private Listening() {}
+
+        public static void main(String[] args) {
+            NettyNetwork network = new NettyNetwork(CarrierLoop.start(Throwable::printStackTrace), CLUSTER);
+            IO.println(network.listen(new Address("127.0.0.1", 0)).port());
+            IO.readln();
+            System.exit(0);
         }
     }
 

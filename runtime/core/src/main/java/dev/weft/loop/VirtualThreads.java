@@ -87,30 +87,28 @@ public final class VirtualThreads {
     /** The gate that a loop was given for the thread, or null for any other thread. */
     public static Loop.@Nullable Gate gateOf(Thread thread) {
         return Internals.VIRTUAL_THREAD.isInstance(thread)
-                        && Internals.SCHEDULER.get(thread) instanceof Scheduled own
+                        && Internals.SCHEDULER.get(thread) instanceof Relay relay
+                        && relay.owner instanceof Scheduled own
                         && own.thread == thread
                 ? own.gate
                 : null;
     }
 
-    /**
-     * One virtual thread, and the scheduler that the JDK sees for it.
-     *
-     * <p>A virtual thread inherits its maker's scheduler. Those made by application code or by the JDK, such as its socket
-     * pollers, must outlive ours, so they are passed on to the JDK's scheduler.
-     */
-    public abstract static class Scheduled implements Executor {
+    /** One virtual thread, which its subclass schedules. */
+    public abstract static class Scheduled {
         public final Thread thread;
         final Loop.Gate gate;
+        private final Relay relay;
 
         /** Set by the thread's start, which happens before every other call. */
         private @Nullable Runnable continuation;
 
         /** The thread is not started. */
-        @SuppressWarnings("this-escape") // the JDK only keeps the reference until the thread starts
+        @SuppressWarnings("this-escape") // the relay only keeps the reference until the thread starts
         protected Scheduled(Runnable body, Loop.Gate gate) {
             this.gate = gate;
-            this.thread = create(this, body);
+            this.relay = new Relay(this);
+            this.thread = create(relay, body);
         }
 
         /** The thread can run, and a platform thread must {@link #resume} it. Its last run may not have quite returned. */
@@ -119,15 +117,37 @@ public final class VirtualThreads {
         /** Runs the thread until it parks, yields or ends. */
         protected final void resume() {
             Objects.requireNonNull(continuation).run();
+            if (!thread.isAlive()) {
+                relay.owner = null;
+            }
         }
 
-        @Override
-        public final void execute(Runnable runnable) {
+        private boolean isOwn(Runnable runnable) {
             if (continuation == null) {
                 continuation = runnable;
             }
-            if (continuation == runnable) {
-                submit();
+            return continuation == runnable;
+        }
+    }
+
+    /**
+     * The scheduler that the JDK sees for one of our threads.
+     *
+     * <p>A virtual thread inherits its maker's scheduler. Those made by application code or by the JDK, such as its socket
+     * pollers, must outlive ours, so they are passed on to the JDK's scheduler.
+     */
+    private static final class Relay implements Executor {
+        /** Null once the thread has ended, so that its children keep nothing of it. A child may see either value. */
+        private @Nullable Scheduled owner;
+
+        Relay(Scheduled owner) {
+            this.owner = owner;
+        }
+
+        @Override
+        public void execute(Runnable runnable) {
+            if (owner instanceof Scheduled own && own.isOwn(runnable)) {
+                own.submit();
             } else {
                 Internals.JDK_SCHEDULER.execute(runnable);
             }

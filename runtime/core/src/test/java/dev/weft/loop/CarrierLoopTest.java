@@ -2,6 +2,7 @@ package dev.weft.loop;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -38,6 +39,32 @@ class CarrierLoopTest {
     void close() {
         stop = true;
         loop.close();
+    }
+
+    @Test
+    void aChildKeepsNothingOfAThreadThatHasEnded() throws Exception {
+        CompletableFuture<Thread> child = new CompletableFuture<>();
+        WeakReference<byte[]> data = runParent(child);
+        for (int collections = 0; collections < 100 && !data.refersTo(null); collections++) {
+            System.gc();
+            Thread.sleep(20);
+        }
+        assertThat(data.get()).isNull();
+        child.get().start();
+        assertThat(child.get().join(Duration.ofSeconds(30))).isTrue();
+    }
+
+    private WeakReference<byte[]> runParent(CompletableFuture<Thread> child) throws InterruptedException {
+        byte[] data = new byte[1];
+        Thread parent = loop.newThread(
+                () -> {
+                    data[0]++;
+                    child.complete(Thread.ofVirtual().unstarted(() -> {}));
+                },
+                OPEN);
+        parent.start();
+        parent.join();
+        return new WeakReference<>(data);
     }
 
     @Test

@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 final class ClusterFolder {
     private static final int FORMAT = 1;
     private static final String APP = "weft-app";
+    private static final String CONFIG_DRAFT = "config.draft";
+    private static final String CONFIG_STAGED = "config.new";
     private static final Gson GSON = new GsonBuilder().setPrettyPrinting().create();
 
     /** A JVM may hold only one lock on a file, whichever thread asks. */
@@ -53,6 +55,16 @@ final class ClusterFolder {
 
     boolean isUsed() {
         return Files.exists(rosterFile());
+    }
+
+    /** Refuses a new cluster if the user has something under a name that a cluster empties or deletes. */
+    void requireNamesFree() {
+        for (String name : List.of(APP, CONFIG_DRAFT, CONFIG_STAGED)) {
+            if (Files.exists(dir.resolve(name))) {
+                throw new UserError(
+                        dir.resolve(name) + " is in the way of a new cluster; move it, or choose another folder");
+            }
+        }
     }
 
     /** Runs the change while no other command changes this cluster. Readers need no lock: files change by rename. */
@@ -150,15 +162,15 @@ final class ClusterFolder {
 
     /** Replaces the configuration. If that is cut short, {@link #finishReplacingConfig} completes it. */
     void replaceConfig(ClusterConfig config) throws IOException {
-        Path draft = dir.resolve("config.draft");
+        Path draft = dir.resolve(CONFIG_DRAFT);
         Folders.delete(draft);
         config.save(draft);
-        Files.move(draft, dir.resolve("config.new"), StandardCopyOption.ATOMIC_MOVE);
+        Files.move(draft, dir.resolve(CONFIG_STAGED), StandardCopyOption.ATOMIC_MOVE);
         finishReplacingConfig();
     }
 
     void finishReplacingConfig() throws IOException {
-        Path staged = dir.resolve("config.new");
+        Path staged = dir.resolve(CONFIG_STAGED);
         if (Files.isDirectory(staged)) {
             try (Stream<Path> files = Files.list(staged)) {
                 for (Path file : files.toList()) {

@@ -15,7 +15,9 @@ import java.util.stream.Collectors;
 record Preparation(ClusterFolder folder, Ports ports, ClusterSpec spec) {
 
     void run() throws IOException {
-        folder.finishReplacingConfig();
+        if (folder.isUsed()) {
+            folder.finishReplacingConfig();
+        }
         // A folder whose making was cut short has a roster and nothing else.
         boolean made = folder.isUsed()
                 && (ClusterConfig.exists(folder.dir())
@@ -29,6 +31,7 @@ record Preparation(ClusterFolder folder, Ports ports, ClusterSpec spec) {
             throw new UserError(folder.dir() + " holds a cluster that `weft cluster up` did not make; start its"
                     + " processes with `weft machine`, or choose another folder");
         }
+        folder.requireNamesFree();
         Roster roster = new Roster(spec.machines(), 0, List.of())
                 .grownTo(Role.CONTROLLER, Roster.CONTROLLERS, ports, spec.hosts());
         ClusterConfig config = ClusterConfig.create(roster.controllerAddresses(), spec.nodes());

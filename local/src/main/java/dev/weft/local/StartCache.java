@@ -24,6 +24,9 @@ import java.util.stream.Stream;
 public final class StartCache {
     private static final String FOLDER_PROPERTY = "weft.cache";
 
+    /** A cache's folder is named by a checksum. Anything else beside it is not Weft's to delete. */
+    private static final String OWN_NAMES = "[0-9]+|draft";
+
     private StartCache() {}
 
     /** Never fails, and does nothing in an installation that this user may not change. */
@@ -64,7 +67,9 @@ public final class StartCache {
                 if (afresh || !Files.exists(folder)) {
                     progress.accept("preparing for fast starts, once for this installation");
                     // Processes that run keep their mapping of a deleted cache.
-                    list(root).stream().filter(Files::isDirectory).forEach(Folders::delete);
+                    list(root).stream()
+                            .filter(path -> path.toFile().getName().matches(OWN_NAMES))
+                            .forEach(Folders::delete);
                     fill(Files.createDirectory(root.resolve("draft")), folder);
                 }
             }

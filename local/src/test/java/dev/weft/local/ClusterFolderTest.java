@@ -50,6 +50,21 @@ class ClusterFolderTest {
     }
 
     @Test
+    void aNewClusterTakesOverNoFolderOfTheUsers() throws IOException {
+        for (String name : List.of("config.draft", "config.new", "weft-app/1")) {
+            Path cluster = Files.createTempDirectory(dir, "cluster");
+            Path own = Files.writeString(
+                    Files.createDirectories(cluster.resolve(name)).resolve("notes"), "mine");
+            try (Ports ports = new Ports()) {
+                ClusterSpec spec = ClusterSpec.of(1, List.of(Files.createTempDirectory(dir, "app")));
+                assertThatThrownBy(new Preparation(new ClusterFolder(cluster), ports, spec)::run)
+                        .hasMessageContaining("is in the way");
+            }
+            assertThat(own).hasContent("mine");
+        }
+    }
+
+    @Test
     void aDamagedRosterIsRefused() throws IOException {
         ClusterFolder folder = new ClusterFolder(dir);
         folder.write(roster(1234, 5));

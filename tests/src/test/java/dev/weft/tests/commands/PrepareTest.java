@@ -29,9 +29,13 @@ class PrepareTest {
     void aCacheIsUsedOnlyWhileItSuits() throws IOException, InterruptedException {
         Installation weft = copy();
         assertThat(classLog(weft, Role.NODE)).contains(FROM_JAR);
+        Path stray = Files.createDirectories(weft.home().resolve("cache/lost+found"));
+        Path stale = Files.createDirectories(weft.home().resolve("cache/12345"));
         try (Command prepare = Command.start(weft.command(Role.TOOL, List.of(), List.of("prepare")))) {
             prepare.awaitSuccess(Duration.ofMinutes(5));
         }
+        assertThat(stray).exists();
+        assertThat(stale).doesNotExist();
         for (Role role : List.of(Role.NODE, Role.CLIENT, Role.CONTROLLER, Role.TOOL)) {
             assertThat(classLog(weft, role, "-Xmx1g")).as(role.toString()).contains(CACHED);
         }

@@ -50,6 +50,9 @@ final class Recovery {
     private final List<Replay> replays = Replay.lanes(contents.pages);
     private final List<Segment> frameless = new ArrayList<>();
 
+    /** Those of the frameless files that look like spares. */
+    private final List<Segment> spares = new ArrayList<>();
+
     /** Empty while nothing has shown the folder to be newer than format 1. */
     private OptionalLong salt;
 
@@ -115,6 +118,9 @@ final class Recovery {
             broken |= file.unreadableAfter(0);
             tailUnreadable = file.unreadableAfter(segment.offset) || (tailUnreadable && segment.end == 0);
             (segment.end > 0 ? segments : frameless).add(segment);
+            if (segment.end == 0 && isSpare(file.bytes, segment)) {
+                spares.add(segment);
+            }
             nextSegment = number + 1;
         }
         if (tailUnreadable) {
@@ -127,6 +133,20 @@ final class Recovery {
                 || !behind.lost().isEmpty()) {
             damage = behind;
         }
+    }
+
+    /** A spare is all zeros, or is a retired file that still starts with a header of its former number. */
+    private static boolean isSpare(Out file, Segment segment) {
+        LogFrame first = LogFrame.maybeRead(file, 0);
+        if (first != null) {
+            return first.segment() < segment.number;
+        }
+        for (int at = 0; at < file.size(); at++) {
+            if (file.array()[at] != 0) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private List<Replay.Batch> findFrames(Out file, Segment segment) throws IOException {
@@ -204,10 +224,11 @@ final class Recovery {
             }
         }
         for (Segment segment : frameless) {
-            if (segments.isEmpty() || segment.number > segments.getLast().number) {
+            boolean last = segments.isEmpty() || segment.number > segments.getLast().number;
+            if (last && spares.contains(segment)) {
                 disk.delete(segment.name());
             } else {
-                // Not a spare, since later files were written.
+                // Later files were written, or this one holds something that could not be read.
                 Salvage.setAside(disk, segment.number, this);
             }
         }

@@ -2,10 +2,14 @@ package dev.weft.store.log;
 
 import dev.weft.store.disk.Disk;
 import java.io.IOException;
+import java.util.regex.Pattern;
 
 /** One file of the log. */
 final class Segment {
     private static final String PREFIX = "log-";
+
+    /** Exactly the names that {@link #name(long)} gives. Any other file is not the log's. */
+    private static final Pattern NAME = Pattern.compile(PREFIX + "([1-9][0-9]{0,6})?[0-9]{10}");
 
     final long number;
 
@@ -38,10 +42,8 @@ final class Segment {
     /** The numbers of the folder's segments, ascending. */
     static long[] list(Disk disk) throws IOException {
         return disk.list().stream()
-                .filter(name -> name.startsWith(PREFIX) && name.length() > PREFIX.length() && name.length() < 22)
-                .map(name -> name.substring(PREFIX.length()))
-                .filter(digits -> digits.chars().allMatch(c -> c >= '0' && c <= '9'))
-                .mapToLong(Long::parseLong)
+                .filter(NAME.asMatchPredicate())
+                .mapToLong(name -> Long.parseLong(name.substring(PREFIX.length())))
                 .sorted()
                 .toArray();
     }

@@ -13,10 +13,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -104,6 +106,33 @@ class FolderTest {
             assertThat(store.copy(3).read(ref(0))).hasSize(1);
         }
         assertThat(folder.resolve("damaged-10-" + Segment.name(9))).exists();
+    }
+
+    @Test
+    void strayFilesAreLeftAlone() throws Exception {
+        write(new byte[1]);
+        List<Path> strays = Stream.of(".DS_Store", "log-1", "log-20270108", Segment.name(1) + ".bak")
+                .map(folder::resolve)
+                .toList();
+        for (Path stray : strays) {
+            Files.writeString(stray, "mine");
+        }
+        try (LogStore store = LogStore.open(loop, folder, "c1", "n1")) {
+            assertThat(store.damage()).isNull();
+            assertThat(store.copy(3).read(ref(0))).hasSize(1);
+        }
+        assertThat(strays).allSatisfy(stray -> assertThat(stray).hasContent("mine"));
+    }
+
+    @Test
+    void aLastFileThatMakesNoSenseIsSetAsideAndASpareIsNot() throws Exception {
+        write(new byte[1]);
+        Files.write(folder.resolve(Segment.name(7)), new byte[4096]);
+        Files.copy(folder.resolve(Segment.name(1)), folder.resolve(Segment.name(8)));
+        Files.writeString(folder.resolve(Segment.name(9)), "garbled");
+        LogStore.open(loop, folder, "c1", "n1").close();
+        assertThat(folder.toFile().list((_, name) -> name.startsWith("damaged-")))
+                .containsExactly("damaged-10-" + Segment.name(9));
     }
 
     @Test

@@ -5,12 +5,14 @@ and cannot know. Ratis, SOFAJRaft and MicroRaft all lost writes that way in tria
 
 ## Choice
 
-No Ratis server is ever restarted. Each process opens an empty one with a new ID and port, and the leader swaps it for
+No Ratis server is ever restarted. Each process opens an empty one with a new ID, and the leader swaps it for
 the old voter. If no leader is possible, all controllers compare their logs, and start a new group from the newest.
 
 | option | why not |
 | --- | --- |
-| reuse the port | in the early trials the newcomer was counted as the old voter |
+| reuse the port, unchecked | in the early trials the newcomer was counted as the old voter. Ratis never looks at whom a request names; `RequestFilter` now does, so a port may be fixed |
+| a new port for each seat | a firewall needs a narrow range of free ports, which outgoing connections can fill |
+| a fixed port by default, derived from the first | it may be closed in an existing cluster's firewall, or be another local cluster's |
 | a checkpoint of our own at each epoch | a second flush before every view; Ratis's segments can be read offline instead |
 | start the new group from a majority | the one that is missing may have the only new disk |
 | keep members across a new era | the newest log may still be older than their views |

@@ -9,6 +9,8 @@ import dev.weft.membership.process.LinuxProcesses;
 import dev.weft.net.NettyNetwork;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 
@@ -25,12 +27,12 @@ public final class Controller implements AutoCloseable {
     }
 
     /**
-     * Returns once it listens; it catches up in the background. Besides its configured port, it takes one free port on
-     * the same host for the log.
+     * Returns once it listens; it catches up in the background.
      *
      * @param index its place in {@link ClusterConfig#controllers}
+     * @param logPort a second port on the same host, for the replicated log, or 0 for any free one
      */
-    public static Controller start(ClusterConfig config, int index, String machine, Path dataDir) {
+    public static Controller start(ClusterConfig config, int index, int logPort, String machine, Path dataDir) {
         int count = config.controllers().size();
         if (index < 0 || index >= count) {
             throw new IllegalArgumentException(
@@ -47,17 +49,32 @@ public final class Controller implements AutoCloseable {
         try {
             // Holding the port shows that this controller's last process is gone, with its grants and its folder.
             network.listen(config.controllers().get(index));
+            requireFree(config.controllers().get(index).host(), logPort);
         } catch (RuntimeException e) {
             loop.close();
             throw e;
         }
-        RatisConsensus consensus = new RatisConsensus(loop, config, index, dataDir);
+        RatisConsensus consensus = new RatisConsensus(loop, config, index, logPort, dataDir);
         var settings = new ControllerCore.Settings(
                 config.controllers(), index, machine, LinuxProcesses.self(), config.shards(), config.nodes());
         loop.execute(
                 new ControllerCore(loop, network, consensus, new LinuxProcesses(), new SecureRandom(), settings)
                         ::start);
         return new Controller(loop, consensus);
+    }
+
+    /** The log takes its port in the background, and keeps trying. A wrong port should stop the start instead. */
+    private static void requireFree(String host, int logPort) {
+        if (logPort != 0) {
+            try (ServerSocket probe = new ServerSocket()) {
+                probe.bind(new InetSocketAddress(host, logPort));
+            } catch (IOException e) {
+                throw new UncheckedIOException(
+                        "cannot listen on port " + logPort + " for the log (" + e.getMessage()
+                                + "): give another with --log-port",
+                        e);
+            }
+        }
     }
 
     /** Stops it. Nothing depends on a clean stop: a kill is as safe. */

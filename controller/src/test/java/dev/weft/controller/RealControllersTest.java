@@ -19,8 +19,10 @@ import dev.weft.model.ThreadId;
 import dev.weft.net.NettyNetwork;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -52,6 +54,7 @@ class RealControllersTest {
     Path dir;
 
     private final Controller[] controllers = new Controller[3];
+    private final int[] logPorts = new int[controllers.length];
     private final AtomicInteger expulsions = new AtomicInteger();
     private ClusterConfig config;
     private Admin admin;
@@ -145,6 +148,24 @@ class RealControllersTest {
         assertThat(member.draining()).isTrue();
         assertThat(member.incarnation()).isGreaterThan(epoch).isGreaterThan(incarnation);
         assertThat(expulsions).hasValue(1);
+    }
+
+    @Test
+    void eachControllerCanMoveToAFixedLogPortAndReturnOnIt() throws IOException {
+        for (int index = 0; index < controllers.length; index++) {
+            logPorts[index] = freeLowPort();
+            for (int starts = 0; starts < 2; starts++) {
+                stop(index);
+                start(index);
+                awaitSettled();
+                new Socket(InetAddress.getLoopbackAddress(), logPorts[index]).close();
+            }
+        }
+        assertThat(expulsions).hasValue(0);
+
+        stop(0);
+        logPorts[0] = logPorts[1];
+        assertThatThrownBy(() -> start(0)).hasMessageContaining(logPorts[1] + " for the log");
     }
 
     @Test
@@ -290,7 +311,7 @@ class RealControllersTest {
         assertThat(admin.view(LIMIT).members()).extracting(View.Member::name).containsExactly("n1");
         assertThatThrownBy(() -> admin.drain("n9", LIMIT)).hasMessageContaining("no node is named \"n9\"");
         assertThatThrownBy(() -> admin.evict(999, LIMIT)).hasMessageContaining("no member has incarnation 999");
-        assertThatThrownBy(() -> Controller.start(config, 0, "m", folder(0)))
+        assertThatThrownBy(() -> Controller.start(config, 0, 0, "m", folder(0)))
                 .hasMessageContaining("" + config.controllers().getFirst().port());
         try (Admin stranger = Admin.connect(ClusterConfig.create(config.controllers(), 2))) {
             assertThatThrownBy(() -> stranger.status(Duration.ofSeconds(1)))
@@ -331,7 +352,7 @@ class RealControllersTest {
     }
 
     private void start(int index) {
-        controllers[index] = Controller.start(config, index, "m" + index, folder(index));
+        controllers[index] = Controller.start(config, index, logPorts[index], "m" + index, folder(index));
     }
 
     private void stop(int index) {
@@ -385,6 +406,17 @@ class RealControllersTest {
         try (Stream<Path> files = Files.walk(from)) {
             for (Path file : files.toList()) {
                 Files.copy(file, to.resolve(from.relativize(file).toString()));
+            }
+        }
+    }
+
+    /** A port that the kernel gives to no other socket while its controller is stopped. */
+    private static int freeLowPort() throws IOException {
+        for (int port = new Random().nextInt(8_100, 9_900); ; port++) {
+            try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+                return port;
+            } catch (BindException _) {
+                // The next one may be free.
             }
         }
     }

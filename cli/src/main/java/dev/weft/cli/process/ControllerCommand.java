@@ -43,8 +43,12 @@ public final class ControllerCommand implements Callable<Integer> {
     @Nullable
     Path data;
 
+    @Mixin
+    LogPortOption logPort = new LogPortOption();
+
     @Override
     public Integer call() throws InterruptedException {
+        logPort.check();
         ClusterConfig config = dir.config();
         int index = config.controllers().indexOf(listen);
         if (index < 0) {
@@ -54,7 +58,8 @@ public final class ControllerCommand implements Callable<Integer> {
         String name = Names.ofController(index);
         String machineName = Objects.requireNonNullElse(machine, Hosts.defaultMachine(listen.host()));
         Path dataDir = Objects.requireNonNullElse(data, dir.path.resolve("data").resolve(name));
-        Controller controller = Serving.start(name, () -> Controller.start(config, index, machineName, dataDir));
+        Controller controller =
+                Serving.start(name, () -> Controller.start(config, index, logPort.port, machineName, dataDir));
         Serving.atExit(controller::close);
         System.out.println(Server.startedLine(name, listen));
         Serving.untilStopped();

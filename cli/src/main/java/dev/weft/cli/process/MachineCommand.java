@@ -76,10 +76,17 @@ public final class MachineCommand implements Callable<Integer> {
     @Nullable
     Path data;
 
+    @Mixin
+    LogPortOption logPort = new LogPortOption();
+
     @Override
     public Integer call() throws InterruptedException {
         if (nodes < 0 || port < 1 || (long) port + nodes > 65_536) {
             throw new UserError("--nodes " + nodes + " from --port " + port + " is not a range of ports");
+        }
+        logPort.check();
+        if (logPort.port >= port && logPort.port < port + nodes) {
+            throw new UserError("port " + logPort.port + " is a node's; give another with --log-port");
         }
         // Refuses a missing or broken jar once, and not at each restart of each node.
         app.load();
@@ -135,7 +142,9 @@ public final class MachineCommand implements Callable<Integer> {
             if (found.equals(own)) {
                 Hosts.requireUsable(address, config);
                 String controller = Names.ofController(config.controllers().indexOf(address));
-                List<String> args = Server.controllerArgs(dir.path, machine(here), address, dataDir(controller));
+                List<String> args =
+                        new ArrayList<>(Server.controllerArgs(dir.path, machine(here), address, dataDir(controller)));
+                args.add("--log-port=" + logPort.port);
                 commands.put(controller, Installation.current().command(Role.CONTROLLER, List.of(), args));
             }
         }

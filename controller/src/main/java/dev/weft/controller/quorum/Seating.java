@@ -144,7 +144,8 @@ public final class Seating {
         } else if (stage == Stage.PLEDGED && ticksInStage > PLEDGE_TICKS) {
             reopen("not all the controllers pledged");
         } else if (stalledTicks > STALLED_TICKS) {
-            reopen("the leader's log does not reach it; check its disk, and that controllers can connect on any port");
+            reopen(
+                    "the leader's log does not reach it; check its disk, and that the other controllers can reach its log port");
         } else if (stage.compareTo(Stage.JOINING) >= 0
                 && leaderlessTicks > (canElect() ? HOPELESS_TICKS : DOOMED_TICKS)) {
             reopen("its group can no longer elect a leader");
@@ -180,11 +181,6 @@ public final class Seating {
     }
 
     private void join(Post leader) {
-        // Raft knows a voter by its address: on a former voter's port, this empty seat would be counted as that voter.
-        if (leader.knownSeats().stream().anyMatch(known -> known.port() == seat.port())) {
-            reopen("its port was another seat's");
-            return;
-        }
         group = leader.group();
         consensus.start(group, List.of());
         enter(Stage.JOINING);

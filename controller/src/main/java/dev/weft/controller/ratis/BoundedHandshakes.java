@@ -1,5 +1,6 @@
 package dev.weft.controller.ratis;
 
+import dev.weft.net.Descriptors;
 import java.util.ArrayDeque;
 import org.apache.ratis.thirdparty.io.grpc.netty.GrpcHttp2ConnectionHandler;
 import org.apache.ratis.thirdparty.io.grpc.netty.InternalProtocolNegotiator.ProtocolNegotiator;
@@ -18,7 +19,7 @@ import org.apache.ratis.thirdparty.io.netty.util.AsciiString;
  */
 final class BoundedHandshakes implements ProtocolNegotiator {
     /** Each takes a descriptor and about 100 KB. */
-    private static final int MOST_UNPROVEN = 256;
+    private static final int MOST_UNPROVEN = Descriptors.forHandshakes(256);
 
     private final ProtocolNegotiator tls;
 

@@ -21,6 +21,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
     private final Loop loop;
     private final ClusterConfig config;
     private final int index;
+    private final int port;
     private final SeatFolders folders;
     private final SecureRandom random = new SecureRandom();
     private final ExecutorService worker = Executors.newSingleThreadExecutor(
@@ -30,11 +31,17 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
 
     private volatile @Nullable RatisSeat seat;
 
-    /** The folder is named for the cluster and the index, so that nobody else's state is ever read or deleted. */
-    public RatisConsensus(Loop loop, ClusterConfig config, int index, Path dataDir) {
+    /**
+     * The folder is named for the cluster and the index, so that nobody else's state is ever read or deleted.
+     *
+     * @param port where each seat listens, or 0 for any free port
+     */
+    public RatisConsensus(Loop loop, ClusterConfig config, int index, int port, Path dataDir) {
+        Staging.requireSupport();
         this.loop = loop;
         this.config = config;
         this.index = index;
+        this.port = port;
         folders = new SeatFolders(dataDir.resolve("controller-" + index + "-of-" + config.id()));
         var _ = poller.scheduleWithFixedDelay(
                 () -> withSeat(Runnable::run, RatisSeat::look), 0, RatisSeat.LOOK_MILLIS, TimeUnit.MILLISECONDS);
@@ -47,7 +54,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
         withSeat(worker, fresh -> {
             Saved saved = folders.keepNewest();
             long id = random.nextLong();
-            Seat opened = fresh.open(index, id, folders.folder(id));
+            Seat opened = fresh.open(index, id, port, folders.folder(id));
             fresh.tell(to -> to.opened(opened, saved));
         });
     }
@@ -59,12 +66,13 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
 
     @Override
     public void setVoters(List<Seat> voters) {
-        withSeat(Runnable::run, open -> open.setVoters(voters));
+        withSeat(worker, open -> open.setVoters(voters));
     }
 
     @Override
     public void propose(byte[] entry) {
-        withSeat(Runnable::run, open -> open.propose(entry));
+        withSeat(Runnable::run, RatisSeat::expectCommit);
+        withSeat(worker, open -> open.propose(entry));
     }
 
     /** Call this after the loop has stopped. */
@@ -91,7 +99,8 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
             where.execute(() -> {
                 try {
                     action.run(present);
-                } catch (IOException | RuntimeException e) {
+                } catch (IOException | RuntimeException | Error e) {
+                    // An error that escaped would end the poller without a word.
                     present.fail(e);
                 }
             });

@@ -20,6 +20,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
@@ -37,6 +38,7 @@ import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.util.ExitUtils;
 import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -84,16 +86,25 @@ final class RatisSeat {
     }
 
     /** Blocks. */
-    Seat open(int index, long id, Path folder) throws IOException {
+    Seat open(int index, long id, int port, Path folder) throws IOException {
+        RaftPeerId self = peerId(index, id);
+        RaftProperties properties =
+                RatisSettings.properties(config.controllers().get(index).host(), port, folder);
         RaftServer started = RaftServer.newBuilder()
-                .setServerId(peerId(index, id))
-                .setProperties(
-                        RatisSettings.properties(config.controllers().get(index).host(), folder))
-                .setParameters(RatisSettings.parameters(config.credentials(), () -> division != null))
+                .setServerId(self)
+                .setProperties(properties)
+                .setParameters(
+                        RatisSettings.parameters(config.credentials(), new RequestFilter(self, () -> division != null)))
                 .setStateMachine(reader)
                 .build();
+        RatisSettings.shortenWaitAfterSteppingDown(properties);
         server = started;
-        started.start();
+        try {
+            started.start();
+        } catch (ExitUtils.ExitException e) {
+            throw new IOException(
+                    "cannot listen on " + (port == 0 ? "any port" : "port " + port) + ": " + e.getCause(), e);
+        }
         return new Seat(index, id, started.getServerRpc().getInetSocketAddress().getPort());
     }
 
@@ -122,8 +133,13 @@ final class RatisSeat {
         }
     }
 
-    void propose(byte[] entry) {
+    /** Starts timing a proposal, which may first wait for its turn. */
+    void expectCommit() {
         uncommittedLooks.compareAndSet(0, 1);
+    }
+
+    /** Blocks: despite their names, Ratis's calls wait for its server's monitor, which it holds while it syncs a vote. */
+    void propose(byte[] entry) {
         var _ = call((to, group) -> to.submitClientRequestAsync(RaftClientRequest.newBuilder()
                 .setClientId(client)
                 .setServerId(to.getId())
@@ -134,6 +150,7 @@ final class RatisSeat {
                 .build()));
     }
 
+    /** Blocks, as {@link #propose} does. */
     void setVoters(List<Seat> voters) {
         if (changingVoters.compareAndSet(false, true)) {
             var _ = call((to, group) -> to.setConfigurationAsync(new SetConfigurationRequest(

@@ -5,7 +5,6 @@ import java.io.File;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.grpc.GrpcConfigKeys;
@@ -15,11 +14,7 @@ import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.RaftServerConfigKeys.Log;
 import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
 import org.apache.ratis.server.RaftServerConfigKeys.Snapshot;
-import org.apache.ratis.thirdparty.io.grpc.Metadata;
-import org.apache.ratis.thirdparty.io.grpc.ServerCall;
-import org.apache.ratis.thirdparty.io.grpc.ServerCallHandler;
-import org.apache.ratis.thirdparty.io.grpc.ServerInterceptor;
-import org.apache.ratis.thirdparty.io.grpc.Status;
+import org.apache.ratis.util.ExitUtils;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
 
@@ -29,15 +24,18 @@ final class RatisSettings {
     static final SizeInBytes LARGEST_ENTRY = SizeInBytes.valueOf("8MB");
 
     private static final int ENTRIES_PER_SNAPSHOT = 512;
+    private static final TimeDuration NEVER = TimeDuration.valueOf(36_500, TimeUnit.DAYS);
 
     static {
         // gRPC's shared event loops default to two for each core. Groups of Ratis's own would take 2 s to close.
         System.setProperty("org.apache.ratis.thirdparty.io.netty.eventLoopThreads", "1");
+        // Ratis would end the JVM when it cannot have its port. With this it throws, and only the seat fails.
+        ExitUtils.disableSystemExit();
     }
 
     private RatisSettings() {}
 
-    static RaftProperties properties(String host, Path folder) {
+    static RaftProperties properties(String host, int port, Path folder) {
         // Ratis would keep the path as text, and split it at each comma.
         RaftProperties properties = new RaftProperties() {
             @Override
@@ -48,14 +46,14 @@ final class RatisSettings {
             }
         };
         GrpcConfigKeys.Server.setHost(properties, host);
-        GrpcConfigKeys.Server.setPort(properties, 0);
+        GrpcConfigKeys.Server.setPort(properties, port);
 
         Rpc.setTimeoutMin(properties, millis(300));
         Rpc.setTimeoutMax(properties, millis(500));
         RaftServerConfigKeys.setStagingTimeout(properties, millis(3_000));
-        // By default a leader that lost its majority stands again only after 10 s, and a 60 s pause closes the server.
-        RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, millis(500));
-        RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(36_500, TimeUnit.DAYS));
+        // By default a leader steps down after its JVM has paused for 10 s, and a 60 s pause closes the server.
+        RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, NEVER);
+        RaftServerConfigKeys.setCloseThreshold(properties, NEVER);
         // By default a follower that was away is retried only every 5 s.
         Log.Appender.setRetryPolicy(properties, "10ms,10, 250ms,1000000000");
 
@@ -82,10 +80,16 @@ final class RatisSettings {
     }
 
     /**
-     * Mutual TLS on loopback too, since Ratis has no other way to make a peer prove that it belongs. Requests are turned
-     * away until the group has started, because Ratis would begin to install a snapshot before it has a log.
+     * Lets a leader that has lost its majority stand again soon. Ratis has one setting for that wait and for the pause
+     * that deposes a leader. The server reads the pause when it is built, and a group reads the wait when it is added, so
+     * call this in between.
      */
-    static Parameters parameters(Credentials credentials, BooleanSupplier started) {
+    static void shortenWaitAfterSteppingDown(RaftProperties properties) {
+        RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, millis(500));
+    }
+
+    /** Mutual TLS on loopback too, since Ratis has no other way to make a peer prove that it belongs. */
+    static Parameters parameters(Credentials credentials, RequestFilter filter) {
         Parameters parameters = new Parameters();
         GrpcTlsConfig tls =
                 new GrpcTlsConfig(credentials.privateKey(), credentials.certificate(), credentials.authority(), true);
@@ -94,20 +98,8 @@ final class RatisSettings {
                 parameters,
                 (builder, _) -> builder.protocolNegotiator(
                                 new BoundedHandshakes(GrpcUtil.buildSslContextForServer(tls)))
-                        .intercept(new RefuseUntilStarted(started)));
+                        .intercept(filter));
         return parameters;
-    }
-
-    private record RefuseUntilStarted(BooleanSupplier started) implements ServerInterceptor {
-        @Override
-        public <Q, R> ServerCall.Listener<Q> interceptCall(
-                ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
-            if (started.getAsBoolean()) {
-                return next.startCall(call, headers);
-            }
-            call.close(Status.UNAVAILABLE.withDescription("this seat has not started"), new Metadata());
-            return new ServerCall.Listener<>() {};
-        }
     }
 
     private static TimeDuration millis(long millis) {

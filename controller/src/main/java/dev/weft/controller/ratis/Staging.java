@@ -20,6 +20,13 @@ final class Staging {
 
     private Staging() {}
 
+    /** Throws a LinkageError if this version of Ratis lacks one of the members above, so that no controller starts on it. */
+    static void requireSupport() {
+        if (LEADER.getType() != AtomicReference.class) {
+            throw unfit(new NoSuchFieldException(LEADER.toString()));
+        }
+    }
+
     /** Does nothing unless the member leads. */
     static void check(RaftServer.Division member) {
         try {

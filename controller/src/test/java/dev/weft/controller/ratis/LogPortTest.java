@@ -40,10 +40,11 @@ class LogPortTest {
 
     @BeforeEach
     void listen(@TempDir Path folder) throws IOException {
+        RaftPeerId seat = RaftPeerId.valueOf("seat");
         server = RaftServer.newBuilder()
-                .setServerId(RaftPeerId.valueOf("seat"))
-                .setProperties(RatisSettings.properties(HOST, folder))
-                .setParameters(RatisSettings.parameters(credentials, () -> false))
+                .setServerId(seat)
+                .setProperties(RatisSettings.properties(HOST, 0, folder))
+                .setParameters(RatisSettings.parameters(credentials, new RequestFilter(seat, () -> false)))
                 .setStateMachine(new BaseStateMachine())
                 .build();
         server.start();

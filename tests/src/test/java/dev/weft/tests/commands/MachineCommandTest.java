@@ -9,6 +9,8 @@ import dev.weft.local.Signals;
 import dev.weft.tests.harness.Command;
 import dev.weft.tests.harness.TestCluster;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -28,6 +30,9 @@ class MachineCommandTest {
 
     private final List<Command> machines = new ArrayList<>();
     private final Ports ports = new Ports();
+
+    /** The same on every machine, as behind a firewall. */
+    private final int logPort = ports.reserveAny();
 
     @AfterEach
     void stopAll() {
@@ -66,6 +71,8 @@ class MachineCommandTest {
                 "127.0.0." + number,
                 "--name",
                 "m" + number,
+                "--log-port",
+                logPort,
                 "--port",
                 ports.reserveAny()));
     }
@@ -92,6 +99,7 @@ class MachineCommandTest {
         machines.getFirst().awaitLine("cannot find the host of the controller ctl-1");
         names(1, 2, 3);
         assertThat(statusOnceReady()).contains("m1-1", "m2-1", "m3-1", "leading");
+        new Socket(InetAddress.ofLiteral("127.0.0.2"), logPort).close();
         assertThat(note("a")).isEqualTo("note=a");
 
         Command second = machines.get(1);

@@ -9,6 +9,7 @@ import dev.weft.Weft;
 import dev.weft.local.Installation;
 import dev.weft.tests.harness.Command;
 import dev.weft.tests.harness.TestCluster;
+import dev.weft.tests.manual.Embedding;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -23,6 +24,8 @@ import net.bytebuddy.description.type.TypeDescription;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.platform.commons.JUnitException;
+import org.opentest4j.AssertionFailedError;
 import org.slf4j.LoggerFactory;
 import tools.jackson.core.JsonParser;
 import tools.jackson.databind.json.JsonMapper;
@@ -196,6 +199,16 @@ class EmbeddedTest {
         try (Command client =
                 client(true, JsonClient.class, libraries, cluster.dir().toString())) {
             assertThat(client.awaitSuccess()).contains("{\"lines\":[{\"item\":\"rope\",\"count\":2}]}");
+        }
+    }
+
+    @Test
+    void theManualsExamplesRun() throws Exception {
+        List<Class<?>> libraries = new ArrayList<>(SpringClient.LIBRARIES);
+        libraries.addAll(List.of(Test.class, JUnitException.class, AssertionFailedError.class));
+        try (Command client =
+                client(true, Embedding.class, libraries, cluster.dir().toString())) {
+            assertThat(client.awaitExit()).as(client::output).isZero();
         }
     }
 

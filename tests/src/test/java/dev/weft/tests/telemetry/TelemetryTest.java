@@ -8,6 +8,7 @@ import dev.weft.local.ClusterSpec;
 import dev.weft.local.Installation;
 import dev.weft.tests.harness.Command;
 import dev.weft.tests.harness.TestCluster;
+import dev.weft.tests.manual.TracedPlan;
 import dev.weft.tests.telemetry.Collector.Span;
 import java.io.File;
 import java.net.URI;
@@ -86,6 +87,14 @@ class TelemetryTest {
         try (Command client = Command.start(java)) {
             client.awaitSuccess();
             assertIsRoute(trace(client, "route "));
+        }
+    }
+
+    @Test
+    void theManualsExamplesTraceAPlan() throws Exception {
+        try (Command client = Command.start(embedded(TracedPlan.class, APP))) {
+            assertThat(client.awaitSuccess().lines())
+                    .contains("unlocked 17 in the caller's trace", "locked 17 in the caller's trace");
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.weft.objects;
 
+import java.util.Objects;
 import dev.weft.model.Ref;
 import dev.weft.objects.barrier.Parts;
 import dev.weft.objects.barrier.Stores;
@@ -32,7 +33,7 @@ final class LendingCall implements LentValues.Lender {
 
     private @Nullable LendingCall outer;
 
-    /** Null until the thread comes back into the lender. They are listed before it can take any out of the state. */
+    /** The lent objects that are parts of the lender. Listed when the thread first comes back, before it can remove any. */
     private @Nullable Set<Object> partsAtReentry;
 
     LendingCall(Threads threads, Operation operation, LentValues lent) {
@@ -47,7 +48,7 @@ final class LendingCall implements LentValues.Lender {
     static void entering(Identity body) {
         for (LendingCall call = INNERMOST.get(); call != null; call = call.outer) {
             if (call.lender == body && call.partsAtReentry == null) {
-                call.partsAtReentry = Parts.partsNow(body);
+                call.partsAtReentry = PartPaths.partsAmong(Objects.requireNonNull(body.body()), call.lent.changeable());
             }
         }
     }

@@ -86,6 +86,14 @@ public final class LentValues {
         return shadow.canChange();
     }
 
+    /** The lent objects that can change. */
+    public List<Object> changeable() {
+        return shadow.entries().stream()
+                .filter(entry -> !entry.codec().is(TypeCodec.IMMUTABLE))
+                .map(Entry::object)
+                .toList();
+    }
+
     /**
      * Reads the reply, fills the changed originals again, and returns the outcome.
      *

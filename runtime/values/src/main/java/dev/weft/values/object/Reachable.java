@@ -88,6 +88,19 @@ public final class Reachable {
         }
     }
 
+    /** What {@link #walk} goes on to from this object, with nulls and plain values. The array must not be changed. */
+    public static @Nullable Object[] linksOf(Object value) {
+        if (value instanceof Object[] array) {
+            return array;
+        }
+        FieldSlot[] references = PLANS.get(value.getClass()).references;
+        @Nullable Object[] links = new Object[references == null ? 0 : references.length];
+        for (int i = 0; references != null && i < links.length; i++) {
+            links[i] = references[i].get(value);
+        }
+        return links;
+    }
+
     private static void offer(@Nullable Object value, IdentityIndex seen, ArrayDeque<Object> open) {
         if (value != null && !isPlain(value) && seen.numberOrAdd(value) < 0) {
             open.add(value);

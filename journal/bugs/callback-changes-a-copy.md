@@ -8,7 +8,9 @@
 **Cause.** A lambda's body that uses a field is sent to its object, so it gets copies of its arguments. Any other body, and an inner class's method, runs where it is called, so each of its calls on its own
 object is a remote one, with copies both ways. The source shows no such call, and nothing guarded those copies.
 
-**Fix.** Such a call says so in its request (`CallsToSelf`, `OwnCall`).
+**Fix.** Now [callbacks borrow](../callbacks.md). The guards that the rest of this note describes are gone.
+
+**The fix in 0.4.0.** Such a call says so in its request (`CallsToSelf`, `OwnCall`).
 - The owner has the write barrier note changes to the arguments. It refuses the call at its end if a changed one is neither returned, thrown nor in the state, and the arguments
   differ from those that were sent. My first version did not compare, and refused a reader that rewound a buffer over its argument.
 - The reply names the parts of the state that are in the result. A change to their copies is refused at its line, while the callback runs. Whoever gets them from the callback may change them.
@@ -23,7 +25,7 @@ object is a remote one, with copies both ways. The source shows no such call, an
 - Only comparing the arguments' bytes. A getter that keeps a view, as Guava's do, changes those.
 - Running a body that reads only immutable fields where it is called. That would make the first example work, but would move the statics and the I/O of lambdas that work today to another process.
 
-**Open,** under the name `connect4/01`. A lambda that uses a field still has copies: if it changes its argument and also keeps or returns it, the caller's original stays as it was. An element that it picks from its argument comes back as a copy.
+**What that left open,** under the name `connect4/01`. A lambda that uses a field still has copies: if it changes its argument and also keeps or returns it, the caller's original stays as it was. An element that it picks from its argument comes back as a copy.
 The owner cannot tell these from a caller that has handed the value over, which must go on working. A method reference such as `items::add` captures a copy, as the docs say.
 Later finds have their own entries: [`this::method`](method-reference-changes-a-copy.md), and [a getter's helper](reading-callback-refused.md).
 

@@ -1,6 +1,6 @@
 # Dynamic Groovy cannot call a shared object
 
-Open, as `dynamic-groovy`. A model's test noted it, beside the finds under `connect3`.
+It stays refused, and the refusal now names dynamic Groovy and the way out (`GroovyTypes`). A model's test noted it, beside the finds under `connect3`.
 
 **How it shows.** With Groovy 5.0.2, the first call on a shared Groovy class throws `RefusedError: cannot copy the result of Tally.getMetaClass`.
 
@@ -15,6 +15,6 @@ The refusal is loud, and comes before the method runs. `@CompileStatic` does not
 2. A call from one of the object's own closures then counted as an `OwnCall`. That refused `names << x`, `names[0] = x` and `legs[0].km = x`. It also refused a harmless `visit(new HashSet())`,
    and `names.add(x)` still lost its write.
 
-So to lift this refusal would let more programs reach [`groovy-closure`](groovy-closure.md), which must be fixed first.
+So to lift this refusal would let more programs reach [`groovy-closure`](groovy-closure.md).
 
-**Test.** The differential suite's `GroovyCallers`, on a stand-in for the metaclass, which is expected to fail.
+**Test.** The differential suite's `GroovyCallers`, on a stand-in for the metaclass, pins the refusal.

@@ -13,7 +13,7 @@ Find `connect3/09`. A model's test found it.
 **Dropped.** Sending every body that uses a field, as for Java's lambdas. One that reads a field and fills its argument works today, and would silently fill a copy.
 
 **Limits.** A callback that has a mutable argument, and changes a field's value only by way of other code, is still refused on another node. So is any in a class that was stripped of its variables' names.
-The first is open as `kotlin-callback`, and `KotlinLambdas.oneWithAMutableArgumentChangesItsObjectsListByAHelper` shows it.
+The first, `kotlin-callback`, is right now that [callbacks borrow](../callbacks.md), and `KotlinLambdas.oneWithAMutableArgumentChangesItsObjectsListByAHelper` shows it.
 
 **Tried for `kotlin-callback`, and undone.** A change to a copied argument [is refused now](callback-changes-a-copy.md), so sending more bodies seemed safe. I sent each one that hands a field's value to other code,
 and ran six programs of Kotlin 2.1 on three nodes.

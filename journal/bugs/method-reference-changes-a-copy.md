@@ -1,6 +1,6 @@
 # `this::method` as a callback changes a copy, and is not refused
 
-**Find:** `connect5/09`, by a model's test. It is open.
+**Find:** `connect5/09`, by a model's test. It is closed, since [callbacks borrow](../callbacks.md). The reader marks the handle that such a reference has captured, so no bridge is needed.
 
 **How it shows.** `dock.update(this::stamp)` returns, and the dock's booking is as it was. `booking -> stamp(booking)` is [refused](callback-changes-a-copy.md).
 
@@ -15,4 +15,4 @@ On three nodes the find was then refused, and a listener that only reads and `ot
 **Not tried.** For the second, `AppLambdas` could name the target and find the bridge on loading. But the stored name does not say whether it was `this::got` or `other::got`.
 For the first, the caller could guard only the arguments that are parts of its own state. That leaves a change to its local value lost.
 
-**Tests.** In the differential suite's `Copies`, `aReferenceToAnOwnMethodChangesItsParameter` is expected to fail. `aReferenceToAnOwnMethodMaySortWhatWasHandedOver` holds a later fix to the first program.
+**Tests.** In the differential suite's `Copies`, `aReferenceToAnOwnMethodChangesItsParameter` shows it. `aReferenceToAnOwnMethodMaySortWhatWasHandedOver` holds a later fix to the first program.

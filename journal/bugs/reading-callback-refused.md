@@ -1,4 +1,4 @@
-# A callback that only read was refused (open)
+# A callback that only read was refused
 
 **Find:** `connect5/10`, by a model's test. It came with [the guard on a callback's copies](callback-changes-a-copy.md).
 
@@ -11,8 +11,8 @@ That would refuse `matches(String)` where it calls a lazy getter, which worked.
 
 **Why it was undone.** Another model's test (`recheck8/02`) showed that `boolean confirm()`, which calls a setter, then passed too, and its write was lost with the copy. A refusal is the lesser harm.
 
-**Open,** as `connect5/10`. Three more readers are refused on a cluster: a getter that fills a collection which the copy already had, a method with parameters that fills a field,
+**Closed,** since [callbacks borrow](../callbacks.md), and a getter's store goes back like any other. Under the guard, three more readers were refused on a cluster: a getter that fills a collection which the copy already had, a method with parameters that fills a field,
 and a `get` on a `LinkedHashMap` in order of use. I did not try to spare them. To the barrier the first two are the same as `poll()` and `add(x)`, and the third does change the state.
 Sparing them would turn refusals into lost writes.
 
-**Tests.** `Copies.aLambdaUsesAGetterThatFillsAList` is expected to fail.
+**Tests.** `Copies.aLambdaUsesAGetterThatFillsAList`.

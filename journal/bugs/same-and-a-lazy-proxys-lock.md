@@ -1,6 +1,6 @@
 # Mockito's `same`, and a lazy proxy's first lock (connect4/08)
 
-A model's test found both. The first is open.
+A model's test found both.
 
 ## A lazy proxy's first lock
 
@@ -15,5 +15,6 @@ A model's test found both. The first is open.
 - **How it shows.** `verify(mock).accept(same(dock))` fails if the mock was given another handle of that object. `eq` works.
 - **Cause.** The agent [does not weave Mockito](mockito-cannot-mock.md), so its `==` compares handles.
 - **Tried.** Weaving `org.mockito.internal.matchers.Same` alone. The find's script then held. But the woven `==` asks two mocks of a shared class for their identities, Mockito records
-  those calls, and `verifyNoInteractions` failed in a test that is right. So it was undone. A fix needs an identity that is read with no call that a mock can intercept.
-- **Test.** `MockingTest.sameMatchesAnotherHandleOfOneObject`, expected to fail.
+  those calls, and `verifyNoInteractions` failed in a test that is right. So it was undone.
+- **Fix.** `Same` is woven again, and `==` reads the identity's field with no call (`IdentityFields`).
+- **Test.** `MockingTest.sameMatchesAnotherHandleOfOneObject`.

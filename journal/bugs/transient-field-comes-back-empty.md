@@ -22,3 +22,5 @@ a trait's initialiser runs as a class's does. It is refused if the class replace
 **Tests.** `RefusalTest.aTransientFieldThatNoCopyWouldGetBackIsRefusedBeforeItIsSaved`, `aConstructorMayWarmUpACacheAndUseScratch`, `MisreadingTest.aTraitsFieldGetsItsInitialisersValue`.
 
 **Cost.** Such classes are refused while the container holds something. Their saved objects still load, with it empty.
+
+**Closed.** The guesses from names are gone. A constructor is [watched as it runs](../transients.md).

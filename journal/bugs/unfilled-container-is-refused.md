@@ -9,3 +9,5 @@
 **Fix.** They count a constructor's own code, and the methods that only constructors lead to. So a container that a constructor fills by a method which others can call, and by none of the older rule's names, comes back empty again (`connect4/07`).
 
 **Tests.** `RefusalTest.aConstructorMayCallAMethodThatFillsSomethingLater` and `MisreadingTest.aTraitsFieldGetsItsInitialisersValue`, both seen failing.
+
+**Closed.** The guesses from names are gone. A constructor is [watched as it runs](../transients.md).

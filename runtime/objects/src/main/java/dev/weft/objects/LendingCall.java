@@ -1,8 +1,6 @@
 package dev.weft.objects;
 
-import java.util.Objects;
 import dev.weft.model.Ref;
-import dev.weft.objects.barrier.Parts;
 import dev.weft.objects.barrier.Stores;
 import dev.weft.objects.shared.Identity;
 import dev.weft.objects.shared.Operation;
@@ -12,6 +10,7 @@ import dev.weft.values.lending.LentValues;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 

@@ -33,7 +33,10 @@ final class PartPaths {
             @Nullable Object[] links = Reachable.linksOf(objects.items().get(holder));
             for (int place = 0; place < links.length; place++) {
                 Object link = links[place];
-                if (link != null && !Immutables.isAtom(link) && !(link instanceof Identity) && objects.numberOrAdd(link) < 0) {
+                if (link != null
+                        && !Immutables.isAtom(link)
+                        && !(link instanceof Identity)
+                        && objects.numberOrAdd(link) < 0) {
                     steps.add((long) holder << Integer.SIZE | place);
                 }
             }

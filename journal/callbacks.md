@@ -1,0 +1,47 @@
+# Calls copy, and callbacks borrow
+
+## The problem
+
+`dock.each(booking -> booking.carrier = name)` shows no call from the dock to the carrier. But the lambda uses the carrier's field, so it runs there, on a copy of the booking.
+0.4.0 guarded such copies with the write barrier, and guessed from the stack which changes were harmless. Each guess either lost a write or refused a reader
+([the guards](bugs/callback-changes-a-copy.md), [getters](bugs/reading-callback-refused.md), [`this::method`](bugs/method-reference-changes-a-copy.md)).
+Of 32 small callback programs, 4 were right, 21 failed loudly and 7 were silently wrong.
+
+## The design
+
+Both sides note each lent object's head and parts (`Shadow`), and know it by its number in the request. The borrower compares at the end, and sends back
+the objects that differ. The lender fills its originals again, through the write barrier. Nothing has to report a change, so native and unwoven code count too.
+Of the 32 programs, 24 are right and 7 fail loudly. The last changes a kept copy later.
+
+## Rejected
+
+| option | why not |
+| --- | --- |
+| Copy back on every call, as NRMI can | Every call would pay for two comparisons, and the docs promise copies, as Orleans and RMI do. |
+| Keep guarding, with better guesses | To the barrier, a getter that fills a list is the same as `add`. |
+| Merge two threads' changes to one value | Each has decided on a copy that lacks the other's change. Two `if (seen.add(k))` would both be true. |
+| One lock around all refills | A refill calls keys, which may be shared objects on a dead node. `Refill` only records which objects are taken. |
+
+## What the first draft got wrong
+
+These were found by reading it. Each but the last has a program in the differential suite's `Callbacks`, or a case in `CallbacksTest`.
+
+- It checked an original and filled it in two steps, and noted it only after sending it. Two threads could both pass, or one could send a list that the other had just emptied.
+- It looked for callbacks only among the arguments themselves, and only if they had captured `this`. `dock.each(seen::add)` and `add.andThen(sign)` lost their writes.
+  Now the graph's writer reports them, which also takes a look-up for each argument off the ordinary call.
+- It asked what was a part of a re-entered object only after the call. The re-entry could have taken the stale original out by then.
+- A key that was taken out of a set, changed and put back left the set looking unchanged, and the original could not find it.
+- The list inside a synchronized wrapper did not count as concurrent.
+- It filled originals while it read the reply, so an unreadable one left them half filled. Now copies are read first, which costs a second reading.
+
+## Cost
+
+BENCH
+
+Listing the parts at each re-entry first took 1,620 µs for a dock of 10,000 bookings. `PartPaths` keeps one path to each part, and checks only the paths of what is lent.
+A loop that lends a new mutable value each time, and re-enters a large object, still pays for a walk each time. Claims would answer at once, but a claim outlasts its
+part's removal, so `action.accept(queue.poll())` would be an error.
+
+## What stays
+
+A callback reads its copy as it was sent. A plain write by another thread, with no lock in common with the lender, can fall between the last comparison and the refill.

@@ -38,6 +38,7 @@ import org.slf4j.LoggerFactory;
 public final class ConsoleServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ConsoleServer.class);
     private static final int MAX_WAIT_SECONDS = 60;
+    private static final List<String> SCRIPTS = List.of("api", "console", "dom", "feed", "format", "lists", "overview", "paging", "slow", "thread", "tiles", "warnings");
 
     /**
      * How to serve.
@@ -141,7 +142,9 @@ public final class ConsoleServer implements AutoCloseable {
     private void routeOpen(Router router) throws IOException {
         serveFile(router, "/", "index.html", "text/html");
         serveFile(router, "/console.css", "console.css", "text/css");
-        serveFile(router, "/console.js", "console.js", "text/javascript");
+        for (String script : SCRIPTS) {
+            serveFile(router, "/" + script + ".js", script + ".js", "text/javascript");
+        }
         Readiness readiness = new Readiness(() -> surveyor.begin().status());
         router.open("/healthz", () -> Response.text(200, "text/plain", "ok\n"));
         router.open(

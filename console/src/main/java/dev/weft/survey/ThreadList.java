@@ -92,7 +92,9 @@ public record ThreadList(int matching, List<ThreadSummary> threads, Coverage cov
             count += orphans.size();
         }
         List<ThreadId> shown = threads.subList(0, Math.min(filter.limit, threads.size()));
-        return new ThreadList(count, List.copyOf(ThreadSummary.of(survey, shown).values()), survey.coverage());
+        List<ThreadSummary> alive = List.copyOf(ThreadSummary.of(survey, shown).values());
+        int endedMeanwhile = shown.size() - alive.size();
+        return new ThreadList(count - endedMeanwhile, alive, survey.coverage());
     }
 
     /** Threads whose origin is silent or gone. Their names and ages are unknown. */

@@ -3,6 +3,8 @@ package dev.weft.tests.operations;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.Callable;
+import javax.net.ssl.SSLSocket;
 import dev.weft.Exposed;
 import dev.weft.LogicalThread;
 import dev.weft.Shared;
@@ -473,6 +475,34 @@ class HttpApiTest {
     }
 
     @Test
+    void aClientKeepsItsSeriesWhenItsNamesakeLeaves() throws Exception {
+        Callable<List<String>> series = () -> web.get("metrics").text().lines()
+                .filter(line -> line.startsWith("weft_member_up{") && line.contains("twin"))
+                .map(line -> line.substring(0, line.indexOf('}')))
+                .toList();
+        ProcessBuilder twin = cluster.local().client("twin", Scenes.class.getName(), "log", key);
+        try (Command elder = Command.start(twin)) {
+            List<String> ofElder = Await.until(series, found -> found.size() == 1);
+            try (var _ = Command.start(twin)) {
+                List<String> ofBoth = Await.until(series, found -> found.size() == 2);
+                elder.process().destroy();
+
+                assertThat(Await.until(series, found -> found.size() == 1)).isSubsetOf(ofBoth).isNotEqualTo(ofElder);
+            }
+        }
+    }
+
+    @Test
+    void aKeyOfAnotherCertificateIsRefusedAtTheStart() throws Exception {
+        Path dir = cluster.dir();
+        try (Command console = Command.weft("console", "--dir", dir, "--listen=127.0.0.1:0", "--cert", dir.resolve("authority.pem"), "--key", dir.resolve("member.key"))) {
+            assertThat(console.awaitLine("he console")).contains("the key must be that of");
+            assertThat(console.awaitExit()).isEqualTo(1);
+            assertThat(console.output()).hasLineCount(1);
+        }
+    }
+
+    @Test
     void metricsAndTheSlowListSplitEachMethodsTime() throws Exception {
         web.call(key, 0, body("outlastInterrupt", "300"));
         Await.until(() -> web.get("v1/threads?state=waiting&name=" + key).field("matching"), "1"::equals);
@@ -500,7 +530,7 @@ class HttpApiTest {
     }
 
     @Test
-    void offLoopbackItServesTlsWithTheClustersCertificate() throws Exception {
+    void itServesTlsWithTheClustersCertificateOrAChosenOneThatItReloads() throws Exception {
         KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
         trusted.load(null, null);
         trusted.setCertificateEntry(
@@ -510,12 +540,13 @@ class HttpApiTest {
         SSLContext tls = SSLContext.getInstance("TLS");
         tls.init(null, trust.getTrustManagers(), null);
         Path dir = cluster.dir();
+        Path chain = Files.copy(dir.resolve("member.pem"), dir.resolve("chain.pem"));
         try (HttpClient client = HttpClient.newBuilder().sslContext(tls).build();
                 Web everywhere = Web.start(cluster, "--listen=0.0.0.0:0");
                 Web chosen = Web.start(
                         cluster,
                         "--listen=127.0.0.1:0",
-                        "--cert=" + dir.resolve("member.pem"),
+                        "--cert=" + chain,
                         "--key=" + dir.resolve("member.key"))) {
             for (Web secure : List.of(everywhere, chosen)) {
                 URI health = URI.create(secure.url().replace("0.0.0.0", "127.0.0.1") + "healthz");
@@ -525,6 +556,16 @@ class HttpApiTest {
                                 .body())
                         .isEqualTo("ok\n");
             }
+
+            Files.writeString(chain, Files.readString(chain) + "\n" + Files.readString(dir.resolve("authority.pem")));
+            Callable<Integer> chainLength = () -> {
+                SSLContext fresh = SSLContext.getInstance("TLS"); // it has no session to resume
+                fresh.init(null, trust.getTrustManagers(), null);
+                try (var socket = (SSLSocket) fresh.getSocketFactory().createSocket("127.0.0.1", URI.create(chosen.url()).getPort())) {
+                    return socket.getSession().getPeerCertificates().length;
+                }
+            };
+            Await.until(chainLength, length -> length == 2);
         }
     }
 

@@ -1,0 +1,74 @@
+// Draws the threads, the locks and the deadlocks.
+
+import {$, brief, keyed, make, pill, redraw, table, titled} from './dom.js';
+import {count, time} from './format.js';
+import {listFeed} from './paging.js';
+import {chooseAndFocus, threadLink} from './thread.js';
+
+const THREAD_ID = /^\d+-\d+$/;
+
+// How many of a lock's queue, and of its waiters, are named in its row.
+const NAMED = 3;
+
+export const threads = listFeed('threads', {search: 'search', state: 'state'}, 50, drawThreads);
+export const locks = listFeed('locks', {object: 'object'}, 20, drawLocks);
+export const deadlocks = listFeed('deadlocks', {}, undefined, drawDeadlocks);
+
+function drawThreads({threads, matching}) {
+  redraw('matching', `${count(threads.length)} of ${count(matching)}`);
+  table('threads', ['ID', 'Name', 'State', 'On', 'Object', '#Locks', '#Age'], threads.map(thread => [
+    thread.id, threadLink(thread.id), titled(thread.name, make('bdi', '', thread.name ?? '–')), pill(thread.state),
+    thread.member ?? '–', brief('object', thread.object), count(thread.holds.length), time(thread.ageMillis)]), 'No thread matches.');
+  return matching > threads.length;
+}
+
+// Names the first threads of a line. A button lists them all among the threads.
+function line(object, state, ids, total) {
+  const rest = titled('List them all', make('button', 'link', `+${count(total - NAMED)}`));
+  Object.assign(rest.dataset, {object, state});
+  return total === 0 ? '–' : make('span', 'line', ...ids.slice(0, NAMED).map(threadLink), total > NAMED && rest);
+}
+
+function drawLocks({locks, moreLocks, hottest, moreHottest}) {
+  const filtered = $('object').value.trim() !== '';
+  table('locks', ['Lock', 'On', 'Holder', 'Queue, in order', '#Longest', 'In wait()'], locks.map(lock => [
+    lock.object, brief('object', lock.object), lock.member, make('span', 'line', threadLink(lock.holder), lock.holderDead && pill('dead')),
+    line(lock.object, 'blocked', lock.queue, lock.queued), time(lock.queued ? lock.queuedMillis : null),
+    line(lock.object, 'waiting', lock.waiters, lock.waiting)]), `No ${filtered ? 'such ' : ''}lock is held or waited on.`);
+  table('hottest', ['Hottest objects', 'On', '#Calls/s', '#Queued/s'], hottest.map(hot =>
+    [hot.object, brief('object', hot.object), hot.member, count(hot.callsPerSecond), count(hot.queuedPerSecond)]),
+    `No ${filtered ? 'such ' : ''}object is busy.`);
+  return moreLocks || moreHottest;
+}
+
+function drawDeadlocks({deadlocks}) {
+  const link = ({thread, name, object, member, millis}) => [
+    make('div', '',
+      make('div', '', threadLink(thread), ' ', make('b', '', name)),
+      make('div', 'muted', `queued ${time(millis)} for `, brief('object', object), ` on ${member}`)),
+    make('span', 'bad', '→')];
+  $('deadlocks-card').hidden = deadlocks.length === 0;
+  redraw('deadlocks',
+    make('h2', '', deadlocks.length === 1 ? 'Deadlock' : `${count(deadlocks.length)} deadlocks`),
+    ...deadlocks.map(({cycle, blockedBehind}) => keyed(cycle[0].thread, make('div', 'cycle', ...cycle.flatMap(link),
+      make('span', 'muted', `back to ${cycle[0].thread}`, blockedBehind > 0 && `, with ${count(blockedBehind)} more behind`)))));
+}
+
+$('locks').addEventListener('click', event => {
+  const {object, state} = event.target.dataset;
+  if (!object) return;
+  $('search').value = object;
+  $('state').value = state;
+  $('search').dispatchEvent(new Event('input'));
+  $('search').focus();
+});
+$('search').addEventListener('keydown', event => {
+  const text = $('search').value.trim();
+  if (event.key === 'Enter' && THREAD_ID.test(text)) chooseAndFocus(text);
+});
+document.addEventListener('keydown', event => {
+  if (event.key !== '/' || event.target.matches('input')) return;
+  event.preventDefault();
+  $('search').focus();
+  $('search').select();
+});

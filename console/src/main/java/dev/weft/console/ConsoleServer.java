@@ -38,7 +38,19 @@ import org.slf4j.LoggerFactory;
 public final class ConsoleServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ConsoleServer.class);
     private static final int MAX_WAIT_SECONDS = 60;
-    private static final List<String> SCRIPTS = List.of("api", "console", "dom", "feed", "format", "lists", "overview", "paging", "slow", "thread", "tiles", "warnings");
+    private static final List<String> SCRIPTS = List.of(
+            "api",
+            "console",
+            "dom",
+            "feed",
+            "format",
+            "lists",
+            "overview",
+            "paging",
+            "slow",
+            "thread",
+            "tiles",
+            "warnings");
 
     /**
      * How to serve.

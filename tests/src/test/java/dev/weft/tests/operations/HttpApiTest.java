@@ -3,8 +3,6 @@ package dev.weft.tests.operations;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.concurrent.Callable;
-import javax.net.ssl.SSLSocket;
 import dev.weft.Exposed;
 import dev.weft.LogicalThread;
 import dev.weft.Shared;
@@ -32,12 +30,14 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -476,7 +476,9 @@ class HttpApiTest {
 
     @Test
     void aClientKeepsItsSeriesWhenItsNamesakeLeaves() throws Exception {
-        Callable<List<String>> series = () -> web.get("metrics").text().lines()
+        Callable<List<String>> series = () -> web.get("metrics")
+                .text()
+                .lines()
                 .filter(line -> line.startsWith("weft_member_up{") && line.contains("twin"))
                 .map(line -> line.substring(0, line.indexOf('}')))
                 .toList();
@@ -487,7 +489,9 @@ class HttpApiTest {
                 List<String> ofBoth = Await.until(series, found -> found.size() == 2);
                 elder.process().destroy();
 
-                assertThat(Await.until(series, found -> found.size() == 1)).isSubsetOf(ofBoth).isNotEqualTo(ofElder);
+                assertThat(Await.until(series, found -> found.size() == 1))
+                        .isSubsetOf(ofBoth)
+                        .isNotEqualTo(ofElder);
             }
         }
     }
@@ -495,7 +499,15 @@ class HttpApiTest {
     @Test
     void aKeyOfAnotherCertificateIsRefusedAtTheStart() throws Exception {
         Path dir = cluster.dir();
-        try (Command console = Command.weft("console", "--dir", dir, "--listen=127.0.0.1:0", "--cert", dir.resolve("authority.pem"), "--key", dir.resolve("member.key"))) {
+        try (Command console = Command.weft(
+                "console",
+                "--dir",
+                dir,
+                "--listen=127.0.0.1:0",
+                "--cert",
+                dir.resolve("authority.pem"),
+                "--key",
+                dir.resolve("member.key"))) {
             assertThat(console.awaitLine("he console")).contains("the key must be that of");
             assertThat(console.awaitExit()).isEqualTo(1);
             assertThat(console.output()).hasLineCount(1);
@@ -544,10 +556,7 @@ class HttpApiTest {
         try (HttpClient client = HttpClient.newBuilder().sslContext(tls).build();
                 Web everywhere = Web.start(cluster, "--listen=0.0.0.0:0");
                 Web chosen = Web.start(
-                        cluster,
-                        "--listen=127.0.0.1:0",
-                        "--cert=" + chain,
-                        "--key=" + dir.resolve("member.key"))) {
+                        cluster, "--listen=127.0.0.1:0", "--cert=" + chain, "--key=" + dir.resolve("member.key"))) {
             for (Web secure : List.of(everywhere, chosen)) {
                 URI health = URI.create(secure.url().replace("0.0.0.0", "127.0.0.1") + "healthz");
 
@@ -561,7 +570,8 @@ class HttpApiTest {
             Callable<Integer> chainLength = () -> {
                 SSLContext fresh = SSLContext.getInstance("TLS"); // it has no session to resume
                 fresh.init(null, trust.getTrustManagers(), null);
-                try (var socket = (SSLSocket) fresh.getSocketFactory().createSocket("127.0.0.1", URI.create(chosen.url()).getPort())) {
+                try (var socket = (SSLSocket) fresh.getSocketFactory()
+                        .createSocket("127.0.0.1", URI.create(chosen.url()).getPort())) {
                     return socket.getSession().getPeerCertificates().length;
                 }
             };

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import dev.weft.inspect.CallTime;
 import dev.weft.inspect.ThreadState;
+import dev.weft.local.ClusterSpec;
 import dev.weft.model.ThreadId;
 import dev.weft.survey.Coverage;
 import dev.weft.survey.Deadlocks;
@@ -16,6 +17,7 @@ import dev.weft.survey.Surveyor;
 import dev.weft.survey.ThreadList;
 import dev.weft.survey.ThreadSummary;
 import dev.weft.tests.harness.Command;
+import dev.weft.tests.harness.TestApps;
 import dev.weft.tests.harness.TestCluster;
 import java.nio.file.Files;
 import java.util.List;
@@ -39,7 +41,7 @@ class InspectionTest {
 
     @BeforeAll
     static void start() throws InterruptedException {
-        cluster = TestCluster.start("InspectionTest", 4);
+        cluster = TestCluster.start("InspectionTest", ClusterSpec.of(4, List.of(TestApps.of(InspectionTest.class))));
         surveyor = new Surveyor(cluster.local().config());
     }
 

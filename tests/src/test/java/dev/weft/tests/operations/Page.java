@@ -69,7 +69,10 @@ record Page(ChromeDriver browser) implements AutoCloseable {
 
     WebElement button(String section, String text) throws Exception {
         By button = By.xpath(".//button[.='" + text + "']");
-        return Await.until(() -> element(section).findElements(button), found -> !found.isEmpty() && found.getFirst().isDisplayed()).getFirst();
+        return Await.until(
+                        () -> element(section).findElements(button),
+                        found -> !found.isEmpty() && found.getFirst().isDisplayed())
+                .getFirst();
     }
 
     String text(String id) {
@@ -102,8 +105,7 @@ record Page(ChromeDriver browser) implements AutoCloseable {
         return (Boolean) run("""
                 const {left, top, right, bottom} = arguments[0].getBoundingClientRect();
                 return left >= 0 && top >= 0 && right <= innerWidth && bottom <= innerHeight
-                  && arguments[0].contains(document.elementFromPoint((left + right) / 2, (top + bottom) / 2));""",
-                element(id));
+                  && arguments[0].contains(document.elementFromPoint((left + right) / 2, (top + bottom) / 2));""", element(id));
     }
 
     Object run(String script, Object... arguments) {

@@ -10,6 +10,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import tools.jackson.databind.JsonNode;
@@ -34,7 +35,17 @@ record Web(Command process, String url, String token) implements AutoCloseable {
     }
 
     static Web start(TestCluster cluster, List<String> jvmOptions, String... options) throws InterruptedException {
-        List<String> args = new ArrayList<>(List.of("console", "--dir=" + cluster.dir(), "--app=" + TestCluster.APP));
+        return start(cluster, List.of(TestCluster.APP), jvmOptions, options);
+    }
+
+    static Web startWith(TestCluster cluster, Path... app) throws InterruptedException {
+        return start(cluster, List.of(app), List.of());
+    }
+
+    private static Web start(TestCluster cluster, List<Path> app, List<String> jvmOptions, String... options)
+            throws InterruptedException {
+        List<String> args = new ArrayList<>(List.of("console", "--dir=" + cluster.dir()));
+        app.forEach(jar -> args.add("--app=" + jar));
         args.addAll(options.length == 0 ? List.of("--listen=127.0.0.1:0") : List.of(options));
         Command process = Command.start(Installation.current().command(Role.CONSOLE, jvmOptions, args));
         String line = process.awaitLine("; open ");

@@ -2,13 +2,15 @@ package dev.weft.tests.operations;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.spi.ToolProvider;
+import dev.weft.local.ClusterSpec;
 import dev.weft.local.Signals;
 import dev.weft.tests.harness.Command;
+import dev.weft.tests.harness.TestApps;
 import dev.weft.tests.harness.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.spi.ToolProvider;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -25,6 +27,7 @@ import org.openqa.selenium.interactions.Actions;
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class WebPageTest {
     private static final String MARKUP = "<img src=x><b>bold";
+    private static final Path APP = TestApps.of(WebPageTest.class);
 
     private static Page page;
     private static TestCluster cluster;
@@ -33,13 +36,15 @@ class WebPageTest {
     @BeforeAll
     static void start() throws InterruptedException {
         page = Page.launch();
-        cluster = TestCluster.start("WebPageTest", 4);
-        web = Web.start(cluster);
+        cluster = TestCluster.start("WebPageTest", ClusterSpec.of(4, List.of(APP)));
+        web = Web.startWith(cluster, APP);
     }
 
     @AfterAll
     static void stop() {
-        try (var _ = cluster; var _ = web; var _ = page) {
+        try (var _ = cluster;
+                var _ = web;
+                var _ = page) {
             // Each is closed if it was started.
         }
     }
@@ -64,7 +69,9 @@ class WebPageTest {
         try (Scene chain = play("chain", MARKUP, "waiting", 1)) {
             page.awaitText("threads", MARKUP);
             page.button("threads", chain.thread()).sendKeys(Keys.ENTER);
-            assertThat(page.awaitText("path", "Yard.awaitOpen")).contains(chain.nodes()).contains("Yard[" + MARKUP);
+            assertThat(page.awaitText("path", "Yard.awaitOpen"))
+                    .contains(chain.nodes())
+                    .contains("Yard[" + MARKUP);
             page.awaitText("locks", "Yard[" + MARKUP);
             assertThat(page.browser().findElements(By.tagName("img"))).isEmpty();
 
@@ -90,7 +97,9 @@ class WebPageTest {
         assertThat(page.browser().findElements(By.tagName("img"))).isEmpty();
 
         page.browser().findElement(By.cssSelector("#by [value=wait]")).click();
-        Await.until(() -> page.text("methods"), shown -> shown.contains("Shipment.linger") && !shown.contains("Carrier.quote"));
+        Await.until(
+                () -> page.text("methods"),
+                shown -> shown.contains("Shipment.linger") && !shown.contains("Carrier.quote"));
     }
 
     @Test
@@ -99,7 +108,10 @@ class WebPageTest {
             List<String> ids = deadlock.threads();
             page.button("threads", ids.get(0)).click();
             page.awaitText("path", "held by");
-            assertThat(page.texts("#path li")).filteredOn(step -> step.contains("Yard.load(")).singleElement().asString()
+            assertThat(page.texts("#path li"))
+                    .filteredOn(step -> step.contains("Yard.load("))
+                    .singleElement()
+                    .asString()
                     .startsWith(deadlock.nodes().get(1));
 
             page.awaitText("locks", "Yard[line/");
@@ -118,7 +130,8 @@ class WebPageTest {
                     page.run("scrollTo(0, arguments[0])", down);
                     Await.until(() -> page.isOnScreen("kill") && page.isOnScreen("trouble"), both -> both);
                 }
-                assertThat((Long) page.run("return document.documentElement.scrollWidth")).isLessThanOrEqualTo(width);
+                assertThat((Long) page.run("return document.documentElement.scrollWidth"))
+                        .isLessThanOrEqualTo(width);
             }
 
             page.element("kill").click();
@@ -189,7 +202,8 @@ class WebPageTest {
             Await.until(() -> page.rows("locks"), List.of("Yard[Plan/gate79]")::equals);
             page.button("locks", "+22").click();
             assertThat(Await.until(() -> page.rows("threads"), rows -> rows.size() == 25))
-                    .startsWith(ids.get(79)).endsWith(ids.getLast());
+                    .startsWith(ids.get(79))
+                    .endsWith(ids.getLast());
         }
     }
 
@@ -197,7 +211,9 @@ class WebPageTest {
     void aRedrawKeepsTheSelectedTextAndTheFocus() throws Exception {
         try (Scene chain = play("chain", "steady", "waiting", 1)) {
             WebElement link = page.button("threads", chain.thread());
-            page.run("arguments[0].focus(); getSelection().selectAllChildren(arguments[0].closest('tr').cells[1])", link);
+            page.run(
+                    "arguments[0].focus(); getSelection().selectAllChildren(arguments[0].closest('tr').cells[1])",
+                    link);
             String before = page.text("threads");
 
             page.run("arguments[0].dispatchEvent(new Event('input'))", page.element("search"));
@@ -246,14 +262,15 @@ class WebPageTest {
     void aRefusedConsoleSaysSoAndJoinsOnceTheNodesHaveItsCode(@TempDir Path more) throws Exception {
         Path source = Files.writeString(more.resolve("Added.java"), "class Added {}");
         ToolProvider.findFirst("javac").orElseThrow().run(System.out, System.err, source.toString());
-        try (Web early = Web.start(cluster, "--listen=127.0.0.1:0", "--app=" + more)) {
-            String call = "{\"class\": \"" + Yard.class.getName() + "\", \"key\": \"k\", \"method\": \"load\", \"args\": []}";
+        try (Web early = Web.startWith(cluster, APP, more)) {
+            String call =
+                    "{\"class\": \"" + Yard.class.getName() + "\", \"key\": \"k\", \"method\": \"load\", \"args\": []}";
             assertThat(early.call("early", 60, call).field("error")).contains("different application code");
             assertThat(early.get("readyz").status()).isEqualTo(503);
             signIn(early);
             page.awaitText("trouble", "different application code");
 
-            cluster.restart(List.of(TestCluster.APP, more));
+            cluster.restart(List.of(APP, more));
 
             Await.until(() -> early.get("readyz").status(), status -> status == 200);
             assertThat(early.call("early", 60, call).field("state")).isEqualTo("succeeded");
@@ -278,7 +295,10 @@ class WebPageTest {
         Scene scene = Scene.play(cluster, kind, name);
         Await.until(() -> web.get("v1/threads?state=" + state).field("matching"), String.valueOf(count)::equals);
         // A warning that came or went would move the page under a click.
-        Await.until(() -> web.get("v1/overview").json(), now -> now.get("ready").asBoolean() && now.at("/coverage/complete").asBoolean());
+        Await.until(
+                () -> web.get("v1/overview").json(),
+                now -> now.get("ready").asBoolean()
+                        && now.at("/coverage/complete").asBoolean());
         signIn(web);
         if (kind.equals("deadlock")) {
             page.awaitText("trouble", "Deadlocked");

@@ -128,6 +128,8 @@
     <profile>
       <id>lint</id>
       <build>
+        <!-- Classes from a build without the static checks would count as up to date. -->
+        <directory>${project.basedir}/target/lint</directory>
         <plugins>
           <plugin>
             <artifactId>maven-compiler-plugin</artifactId>

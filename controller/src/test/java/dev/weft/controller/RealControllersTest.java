@@ -41,12 +41,14 @@ import org.apache.ratis.util.CodeInjectionForTesting;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Three controllers on Ratis, real sockets and real folders, with one node that only keeps its lease. */
 @Timeout(180)
+@Tag("slow")
 class RealControllersTest {
     private static final Duration LIMIT = Duration.ofSeconds(60);
 

@@ -10,11 +10,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Controllers that restart on old or empty disks. {@link FakeCluster} checks leases and incarnations throughout. */
+@Tag("slow")
 class RestartTest {
     @Test
     void aRestartedControllerGrantsNothingUntilItHasCaughtUp() {

@@ -11,10 +11,12 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Overlapping faults from a seed. Run more with {@code -Dreplication.seeds=N}, from {@code -Dreplication.firstSeed}. */
+@Tag("slow")
 class RandomFaultsTest {
     static LongStream seeds() {
         long first = Long.getLong("replication.firstSeed", 0);

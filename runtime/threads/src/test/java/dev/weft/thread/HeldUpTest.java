@@ -25,11 +25,13 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /** What waits for a barrier, a save or a slow callee, and what must not. */
 @Timeout(60)
+@Tag("slow")
 class HeldUpTest {
     private static final ThreadId VISITOR = new ThreadId(PEER, 1);
 

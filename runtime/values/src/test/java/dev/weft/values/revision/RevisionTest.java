@@ -25,9 +25,11 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A large state that is saved again and again has the bytes that writing it afresh gives. */
+@Tag("slow")
 class RevisionTest {
     private final ValueCodec codec = new Codecs().codec;
     private final ValueCodec other = new Codecs().codec;

@@ -31,7 +31,7 @@ It also removes the hooks where closures are made and called, and where queues a
 
 A documented promise is withdrawn, and the difference shows only when a hold fails. So `weft check-app` names the methods. The scan
 for contested fields could not do that: it takes any store in a lambda for a change, and so would name each task that fills a scratch
-array, which is the very code that we recommend. A small points-to analysis tells the two apart. On its sample it names all 31
+array, which is the very code that we recommend. A small points-to analysis tells the two apart. On its sample it names all 32
 methods whose tasks may write, and none of the others.
 
 A task that writes now pays a save of its own. If it changes a field that the holder has changed, it saves the whole object, so it is

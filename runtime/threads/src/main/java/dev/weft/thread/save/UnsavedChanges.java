@@ -59,7 +59,7 @@ final class UnsavedChanges {
         return frames.stream().filter(frame -> !frame.isInHold()).toList();
     }
 
-    /** The fields that the holder and its tasks have changed, with all that share a part with them. */
+    /** The fields that the holder and its streams have changed, with all that share a part with them. */
     long ofHolder() {
         return diff.sharing(byHolder());
     }

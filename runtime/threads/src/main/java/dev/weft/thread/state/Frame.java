@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  *                      the changes of a step or of a save that failed.
  * yes    null no       Its changes are saved, or belong to the hold. Its marks only say what its locals may lead to.
  * yes    null yes      It has paused without saving, so the next holder must save first.
- * yes    set  any      Only a task whose hold was undone. It stays watched, so that its writes are refused.
+ * yes    set  any      Only a stream's step whose hold was undone. It stays watched, so that its writes are refused.
  * </pre>
  *
  * <p>Its other flags do not depend on those, nor on each other. Only the fields that the hooks of woven code use at every
@@ -679,7 +679,7 @@ public final class Frame {
         return (paused || touched() == 0) && !isUnsettled() && !isInHold();
     }
 
-    /** Whether it is a task's, whose hold has been undone. */
+    /** Whether it runs a stream's step whose hold has been undone. */
     public boolean isUndone() {
         return group != null && group.state == TaskGroup.State.UNDONE;
     }

@@ -48,7 +48,7 @@ public abstract class Monitor {
     /** This hold's fencing token, or 0 if nobody has asked. */
     long token;
 
-    /** The marks of the frames that the holder and its tasks have left since it took the monitor. */
+    /** The marks of the frames that the holder and its streams have left since it took the monitor. */
     long heldTouched;
 
     /** Code of the hold has reached outside the saved state, as any use of a transient field does. */
@@ -86,7 +86,7 @@ public abstract class Monitor {
         token = fencingToken;
     }
 
-    /** A frame of the holder or of one of its tasks ends, with these marks. */
+    /** A frame of the holder or of one of its streams ends, with these marks. */
     public final void addToHold(long marks) {
         heldTouched |= holder == null ? 0 : marks;
     }

@@ -560,7 +560,7 @@ public final class ResidentObject extends Monitor {
         return touched;
     }
 
-    /** Under the lock: the marks of the holder and its tasks. */
+    /** Under the lock: the marks of the holder and its streams. */
     public long unreleased() {
         long marks = holder == null ? 0 : touchedBy(holder);
         for (Frame frame : tasks == null ? List.<Frame>of() : frames.unsettled()) {

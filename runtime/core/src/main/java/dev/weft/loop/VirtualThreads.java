@@ -86,12 +86,11 @@ public final class VirtualThreads {
 
     /** The gate that a loop was given for the thread, or null for any other thread. */
     public static Loop.@Nullable Gate gateOf(Thread thread) {
-        return Internals.VIRTUAL_THREAD.isInstance(thread)
-                        && Internals.SCHEDULER.get(thread) instanceof Relay relay
-                        && relay.owner instanceof Scheduled own
-                        && own.thread == thread
-                ? own.gate
-                : null;
+        Scheduled own =
+                Internals.VIRTUAL_THREAD.isInstance(thread) && Internals.SCHEDULER.get(thread) instanceof Relay relay
+                        ? relay.owner
+                        : null;
+        return own != null && own.thread == thread ? own.gate : null;
     }
 
     /** One virtual thread, which its subclass schedules. */
@@ -146,7 +145,8 @@ public final class VirtualThreads {
 
         @Override
         public void execute(Runnable runnable) {
-            if (owner instanceof Scheduled own && own.isOwn(runnable)) {
+            Scheduled own = owner;
+            if (own != null && own.isOwn(runnable)) {
                 own.submit();
             } else {
                 Internals.JDK_SCHEDULER.execute(runnable);

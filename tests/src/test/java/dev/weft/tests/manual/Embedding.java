@@ -101,6 +101,7 @@ public final class Embedding {
         }
     }
 
+    @SuppressWarnings("JUnitMethodInvoked") // this JVM has the agent, and no test runner
     public static void main(String[] args) throws Exception {
         clusterDir = args[0];
         String line = "rope";

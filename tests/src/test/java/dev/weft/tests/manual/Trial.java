@@ -87,9 +87,10 @@ record Trial(String name, Stop stop, Callable<Object> step, LogicalThread<Object
 
     void assertBecomes(Object expected, Callable<Object> actual) throws Exception {
         long start = System.nanoTime();
-        Object seen;
-        while (!expected.equals(seen = retrying(actual)) && since(start).compareTo(EVENTUALLY) < 0) {
+        Object seen = retrying(actual);
+        while (!expected.equals(seen) && since(start).compareTo(EVENTUALLY) < 0) {
             Thread.sleep(20);
+            seen = retrying(actual);
         }
         assertThat(seen).as(name).isEqualTo(expected);
     }

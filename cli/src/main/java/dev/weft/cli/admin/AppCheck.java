@@ -82,9 +82,9 @@ final class AppCheck {
 
     private static void check(SavedState object, Application after, List<RunningVersion> before) {
         Ref ref = object.ref();
-        Object body = takingOver(ref, () -> after.load(ref, object.state(), _ -> {}));
+        Object body = takingOver(ref, () -> after.lifecycle().load(ref, object.state(), _ -> {}));
         before.forEach(old -> old.requireSameKeys(object, body));
-        byte[] resaved = takingOver(ref, () -> after.save(body));
+        byte[] resaved = takingOver(ref, () -> after.encoding().save(body));
         if (!Arrays.equals(resaved, object.state())) {
             before.forEach(old -> old.requireReadable(ref, resaved));
         }

@@ -69,7 +69,7 @@ final class RunningVersion {
         }
         List<Object> before;
         try {
-            before = objectsOf(loading.load(object.ref(), object.state(), _ -> {}), object.state());
+            before = objectsOf(loading.lifecycle().load(object.ref(), object.state(), _ -> {}), object.state());
         } catch (RefusedError | RuntimeException | LinkageError _) {
             return; // the new code may be what mends it
         }
@@ -89,7 +89,7 @@ final class RunningVersion {
     /** During a roll-out shards move both ways, so the running code must read what the new code saves. */
     void requireReadable(Ref ref, byte[] resaved) {
         try {
-            EvolvedCodec.keepingFields(() -> keepingFields.load(ref, resaved, _ -> {}));
+            EvolvedCodec.keepingFields(() -> keepingFields.lifecycle().load(ref, resaved, _ -> {}));
         } catch (RefusedError | RuntimeException | LinkageError e) {
             throw new UserError(
                     "nothing was changed, because the running code could not read " + ref + " once the new code"

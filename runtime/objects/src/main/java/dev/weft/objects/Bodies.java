@@ -1,70 +1,32 @@
 package dev.weft.objects;
 
 import dev.weft.RefusedError;
-import dev.weft.ThreadFailedError;
-import dev.weft.context.Contexts;
-import dev.weft.inspect.Metric;
 import dev.weft.model.Ref;
-import dev.weft.model.Replaced;
-import dev.weft.model.StateDiff;
 import dev.weft.model.ThreadId;
 import dev.weft.objects.barrier.Parts;
 import dev.weft.objects.barrier.SemaphorePermits;
-import dev.weft.objects.shared.Caches;
 import dev.weft.objects.shared.Constructions;
 import dev.weft.objects.shared.Identity;
-import dev.weft.objects.shared.Immutables;
-import dev.weft.objects.shared.Operation;
 import dev.weft.objects.shared.SharedType;
-import dev.weft.objects.task.Runners;
 import dev.weft.spi.Callbacks;
-import dev.weft.spi.TimerOwner.Fired;
-import dev.weft.spi.TimerTable.WakeUp;
-import dev.weft.thread.api.Application;
-import dev.weft.thread.api.ThreadContext;
+import dev.weft.thread.api.Lifecycle;
 import dev.weft.thread.base.Stay;
-import dev.weft.thread.jvm.ClassInits;
 import dev.weft.thread.state.Frame;
 import dev.weft.values.Values;
 import dev.weft.values.codec.DeferredOrders;
-import dev.weft.values.jdk.JdkTypes;
-import dev.weft.values.lending.BorrowedValues;
 import dev.weft.values.reflect.JdkLocks;
-import dev.weft.wire.In;
-import java.lang.reflect.Field;
-import java.util.List;
-import java.util.Objects;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** The owner's side: makes, loads and saves bodies, and runs requests on them. */
-final class Bodies implements Application {
-
-    private static final Logger LOG = LoggerFactory.getLogger(Bodies.class);
-
-    /** The fields that {@link #savedWithHolder} has warned of, with their classes. */
-    private final Set<String> warned = ConcurrentHashMap.newKeySet();
-
+/** Makes and loads bodies, and lets go of them. It runs on the object's owner. */
+final class Bodies implements Lifecycle {
     private final ObjectSpace space;
     private final Catalog catalog;
     private final Values values;
-    private final Messages messages;
 
-    Bodies(ObjectSpace space, Catalog catalog, Values values, Messages messages) {
+    Bodies(ObjectSpace space, Catalog catalog, Values values) {
         this.space = space;
         this.catalog = catalog;
         this.values = values;
-        this.messages = messages;
-    }
-
-    @Override
-    public ThreadContext context() {
-        return space.contexts == null ? ThreadContext.NONE : space.contexts;
     }
 
     @Override
@@ -91,11 +53,6 @@ final class Bodies implements Application {
     }
 
     @Override
-    public boolean hasClass(String storedName) {
-        return catalog.has(storedName);
-    }
-
-    @Override
     public Object load(Ref ref, byte[] state, Consumer<Object> bind) {
         Identity identity = new Identity(catalog.typeOf(ref), ref);
         space.knownClasses.requireOneName(
@@ -117,39 +74,6 @@ final class Bodies implements Application {
         return body;
     }
 
-    /** This is the rest of the body's load, so the keys that it loads defer their own checks in turn. */
-    private static void checkOrders(Frame frame, Identity identity, DeferredOrders orders) {
-        var outer = frame.segment.loadingHere();
-        frame.segment.setLoading(outer, true);
-        try {
-            frame.reach(Frame.ALL_FIELDS);
-            orders.check();
-            identity.deferredOrders = null;
-        } finally {
-            frame.segment.setLoading(outer, false);
-        }
-    }
-
-    @Override
-    public byte @Nullable [] peek(Ref ref, byte[] state, byte[] request, boolean rather) {
-        return new Peeks(catalog, values, messages).peek(ref, state, request, rather);
-    }
-
-    @Override
-    public boolean isProbe(byte[] request) {
-        return Messages.mayBeProbe(request) && new In(request).i64() != TimerCalls.FIRE;
-    }
-
-    @Override
-    public boolean hasComputedFields(Object body) {
-        return Identity.require(body).hasAddedFields();
-    }
-
-    @Override
-    public @Nullable Thread runnerOf(Object blocker) {
-        return Runners.of(blocker);
-    }
-
     @Override
     public boolean mayLockWhenMade(Ref ref) {
         SharedType type = catalog.typeOf(ref);
@@ -157,126 +81,8 @@ final class Bodies implements Application {
     }
 
     @Override
-    public byte[] invoke(Frame frame, byte[] request) {
-        Identity identity = Identity.require(frame.body());
-        try {
-            In in = new In(request);
-            long id = in.i64();
-            if (identity.hasLent()) {
-                LendingCall.entering(identity);
-            }
-            DeferredOrders orders = identity.deferredOrders;
-            if (orders != null && !frame.segment.isInsideLoad()) {
-                checkOrders(frame, identity, orders);
-            }
-            Operation operation = identity.type.operation(id);
-            if (operation == null) {
-                return id == TimerCalls.FIRE ? fire(frame, identity, in) : invokeInner(frame, identity, id, in);
-            }
-            frame.setMethod(operation.method);
-            awaitRoomForResult(frame, operation);
-            BorrowedValues borrowed = identity.type.lendsValues(operation, id) ? messages.borrow(in) : null;
-            return run(
-                    frame,
-                    identity,
-                    operation,
-                    borrowed != null ? borrowed.values() : messages.arguments(in),
-                    borrowed);
-        } catch (Throwable thrown) {
-            return failureIn(frame, thrown);
-        } finally {
-            SemaphorePermits.settle(frame);
-            identity.left();
-        }
-    }
-
-    /** Serves a request that is for no operation of the shared class. */
-    private byte[] invokeInner(Frame frame, Identity identity, long id, In in) throws Throwable {
-        if (id != Operation.INNER && id != ~Operation.INNER) {
-            return Messages.noSuchOperation();
-        }
-        BorrowedValues borrowed = id == Operation.INNER ? null : messages.borrow(in);
-        @Nullable Object[] arguments = borrowed != null ? borrowed.values() : messages.arguments(in);
-        Operation operation = InnerMethods.maybeOf(arguments);
-        if (operation == null) {
-            return Messages.noSuchOperation();
-        }
-        frame.setMethod(operation.method);
-        return run(frame, identity, operation, arguments, borrowed);
-    }
-
-    private byte[] run(
-            Frame frame,
-            Identity identity,
-            Operation operation,
-            @Nullable Object[] arguments,
-            @Nullable BorrowedValues borrowed)
-            throws Throwable {
-        Dispatch.exposeFor(operation);
-        Contexts contexts = space.contexts;
-        if (frame.group() != null || frame.isBesideFailedCall()) {
-            frame.setExact(true);
-            Parts.watch(identity); // so that the barrier tells what a task changes from what it only reads
-        }
-        Object result;
-        try {
-            result = contexts == null
-                    ? operation.run(frame, arguments)
-                    : contexts.traced(frame, operation.method, () -> operation.run(frame, arguments));
-            awaitRoomForResult(frame, operation);
-        } catch (Throwable thrown) {
-            if (!frame.isDead()) {
-                refuseLateChanges(frame, identity, Frame.ALL_FIELDS); // an exception releases too
-                byte[] reply = borrowed == null ? null : maybeGiveBack(frame, thrown, operation, borrowed);
-                if (reply != null) {
-                    return reply;
-                }
-            }
-            throw thrown;
-        }
-        refuseLateChanges(frame, identity, Frame.ALL_FIELDS);
-        return reply(frame, result, operation, borrowed);
-    }
-
-    private static void awaitRoomForResult(Frame frame, Operation operation) {
-        if (frame.segment != null) {
-            frame.segment.calls.awaitRoomForResult(operation.method);
-        }
-    }
-
-    private byte @Nullable [] maybeGiveBack(
-            Frame frame, Throwable thrown, Operation operation, BorrowedValues borrowed) {
-        try {
-            return messages.maybeThrew(ClassInits.refusalBehind(thrown), operation, borrowed);
-        } catch (RuntimeException | Error e) {
-            frame.refuseResult();
-            throw e;
-        }
-    }
-
-    private byte[] reply(Frame frame, @Nullable Object result, Operation operation, @Nullable BorrowedValues borrowed) {
-        try {
-            return borrowed == null
-                    ? messages.returned(result, operation.resultName)
-                    : messages.returned(result, operation, borrowed);
-        } catch (RuntimeException | Error e) {
-            frame.refuseResult();
-            throw e;
-        }
-    }
-
-    private byte[] failureIn(Frame frame, Throwable thrown) {
-        if (thrown instanceof ThreadFailedError failed && frame.isDead()) {
-            throw failed; // a dead thread sends no reply, and thousands die at once
-        }
-        return messages.threw(ClassInits.refusalBehind(thrown), frame::refuseResult);
-    }
-
-    @Override
-    public boolean isSynchronized(Ref ref, byte[] request) {
-        long id = new In(request).i64();
-        Operation operation = catalog.typeOf(ref).operation(id);
-        return operation == null ? id == TimerCalls.FIRE : operation.isSynchronized;
+    public boolean hasComputedFields(Object body) {
+        return Identity.require(body).hasAddedFields();
     }
 
     @Override
@@ -289,80 +95,8 @@ final class Bodies implements Application {
     }
 
     @Override
-    public Fired fireTimer(Ref object, List<WakeUp> wakeUps, boolean failedBefore) {
-        return space.timers.fire(object, wakeUps, failedBefore);
-    }
-
-    @Override
-    public byte[] failure(Throwable thrown) {
-        return messages.threw(ClassInits.refusalBehind(thrown));
-    }
-
-    @Override
-    public byte[] save(Object body) {
-        Identity identity = Identity.require(body);
-        long walk = Parts.saving(identity);
-        byte[] state = values.save(body);
-        Parts.savedWhole(identity, walk);
-        return state;
-    }
-
-    @Override
-    public StateDiff compare(Object body, byte[] state) {
-        Identity identity = Identity.require(body);
-        return values.compare(body, state, () -> Parts.saving(identity));
-    }
-
-    @Override
-    public boolean wasPart(Object body, byte[] state, Object object) {
-        return Identity.require(body).wasPart(state, object);
-    }
-
-    @Override
-    public Predicate<Object> parts(Object body) {
-        return Parts.partsNow(Identity.require(body))::contains;
-    }
-
-    @Override
-    public boolean isConcurrent(Object object) {
-        return JdkTypes.isConcurrent(object.getClass());
-    }
-
-    @Override
-    public boolean isPlain(@Nullable Object value) {
-        return value == null || Immutables.isAtom(value);
-    }
-
-    @Override
-    public void savedWithHolder(Object body, long fields) {
-        String names = values.fieldNames(body, fields);
-        if (warned.add(names)) {
-            LOG.warn(
-                    "A call without the monitor changed {}, and so had the monitor's holder. {} was saved whole, so that"
-                            + " holder's work so far stays even if it fails. If a hold must be all or nothing, change such"
-                            + " fields only under the monitor. This is logged once; {} counts it.",
-                    names,
-                    Identity.require(body).ref,
-                    Metric.UNRELEASED_SAVES.key());
-        }
-    }
-
-    @Override
-    public void outliving(Object body, byte[] state) {
-        Parts.outliving(Identity.require(body), state);
-    }
-
-    @Override
-    public Replaced restore(Object body, byte[] state, long keep, long walked) {
-        Parts.undoing(Identity.require(body));
-        Replaced replaced = catalog.filling(body, () -> values.restore(body, state, keep, walked));
-        Parts.undone(Identity.require(body));
-        return replaced;
-    }
-
-    @Override
-    public boolean hasCaches(Object body) {
-        return Caches.anyIn(body);
+    public boolean hasClass(String storedName) {
+        return catalog.has(storedName);
     }
 
     @Override
@@ -397,31 +131,5 @@ final class Bodies implements Application {
             }
         }
         Parts.deleted(identity);
-    }
-
-    /** In one process, what a method writes after it has deleted its object is in the new one. */
-    private void refuseLateChanges(Frame frame, Identity identity, long fields) {
-        byte[] state = identity.deletedAs();
-        long changed = state == null
-                ? 0
-                : ((frame.written | Parts.changedSinceDeletion(identity)) & fields)
-                        | values.compare(frame.body(), state, () -> {}).differing(fields);
-        if (changed != 0) {
-            frame.refuseResult();
-            throw new RefusedError(identity.ref + " was deleted by its own method, which then changed "
-                    + values.fieldNames(frame.body(), changed)
-                    + ". That change would be lost. Delete the object last, or"
-                    + " change the new one that Weft.get gives.");
-        }
-    }
-
-    /** A firing goes on to change the timers itself. */
-    private byte[] fire(Frame frame, Identity identity, In request) {
-        byte[] reply = space.timers.serve(frame, request);
-        if (identity.deletedAs() != null) {
-            Field timers = Objects.requireNonNull(identity.type.callbacks.timersField());
-            refuseLateChanges(frame, identity, ~(1L << SharedType.bit(timers)));
-        }
-        return reply;
     }
 }

@@ -22,7 +22,7 @@ public final class ObjectSpace implements AutoCloseable {
     final Messages messages;
     private final Dispatch calls;
     final TimerCalls timers;
-    final Bodies bodies;
+    private final Application application;
     final KnownClasses knownClasses;
 
     /** Null unless the application carries context. */
@@ -54,13 +54,17 @@ public final class ObjectSpace implements AutoCloseable {
         this.messages = new Messages(values);
         this.calls = new Dispatch(threads, messages);
         this.timers = new TimerCalls(threads, messages);
-        this.bodies = new Bodies(this, catalog, values, messages);
+        this.application = new Application(
+                new Invoker(this, catalog, values, messages),
+                new Bodies(this, catalog, values),
+                new StateEncoder(values),
+                new StateRestorer(catalog, values));
         this.backend = new ClusterBackend(this, threads, nodeName);
     }
 
     /** What the thread runtime calls. */
     public Application application() {
-        return bodies;
+        return application;
     }
 
     /** For a node whose application has that digest, and shared classes with those stored names. */

@@ -77,7 +77,7 @@ final class Peeks {
         return silence.any ? null : result;
     }
 
-    /** See {@code Application.peek}. */
+    /** See {@code Invoking.peek}. */
     byte @Nullable [] peek(Ref ref, byte[] state, byte[] request, boolean rather) {
         SharedType type = catalog.typeOf(ref);
         In in = new In(request);

@@ -18,6 +18,13 @@ import java.util.concurrent.ConcurrentHashMap;
  * come back along the same few stacks again and again, so each is named once.
  */
 final class Traces {
+    /** The classes through which the runtime enters a shared object's code. */
+    private static final Set<String> ENTRIES = Set.of(
+            Invoker.class.getName(),
+            Bodies.class.getName(),
+            StateEncoder.class.getName(),
+            StateRestorer.class.getName());
+
     /** Past this many elements, further callers are left out: each hop would copy them all again. */
     private static final int MAX_ELEMENTS = 256;
 
@@ -125,7 +132,7 @@ final class Traces {
         int count = 0;
         for (StackTraceElement element : trace) {
             String type = element.getClassName();
-            if (type.equals(Bodies.class.getName())) {
+            if (ENTRIES.contains(type)) {
                 break;
             }
             if (!isRuntime(type)) {

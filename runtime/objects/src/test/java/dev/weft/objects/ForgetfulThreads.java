@@ -82,7 +82,7 @@ public final class ForgetfulThreads implements Threads {
         }
         Frame frame = Objects.requireNonNull(begin(target, null));
         try {
-            return application.invoke(frame, request);
+            return application.invoking().invoke(frame, request);
         } finally {
             leave(frame);
         }
@@ -120,10 +120,12 @@ public final class ForgetfulThreads implements Threads {
         synchronized (cell) {
             if (cell.state != null && cell.body != null && frame.touched() != 0) {
                 SAVES.incrementAndGet();
-                StateDiff diff = application.compare(cell.body, cell.state);
+                StateDiff diff = application.encoding().compare(cell.body, cell.state);
                 cell.state = diff.save(diff.sharing(frame.touched()), Map.of());
             }
-            if (--cell.frames == 0 && cell.body != null && application.stay(cell.body) == Stay.NOT_AT_ALL) {
+            if (--cell.frames == 0
+                    && cell.body != null
+                    && application.lifecycle().stay(cell.body) == Stay.NOT_AT_ALL) {
                 cell.body = null;
             }
         }
@@ -138,15 +140,15 @@ public final class ForgetfulThreads implements Threads {
             if (cell.state == null) {
                 cell.constructing = frame;
                 try {
-                    cell.body = application.construct(frame);
-                    cell.state = application.save(cell.body);
+                    cell.body = application.lifecycle().construct(frame);
+                    cell.state = application.encoding().save(cell.body);
                 } catch (Throwable thrown) {
                     throw SharedClasses.rethrow(thrown);
                 } finally {
                     cell.constructing = null;
                 }
             } else if (cell.body == null) {
-                cell.body = application.load(frame.ref(), cell.state, _ -> {});
+                cell.body = application.lifecycle().load(frame.ref(), cell.state, _ -> {});
             }
             frame.bind(cell.body);
         }

@@ -100,7 +100,7 @@ final class WakeUps implements TimerHost {
 
         @Override
         public Fired fire(Ref object, List<WakeUp> wakeUps, boolean failedBefore) {
-            return app.fireTimer(object, wakeUps, failedBefore);
+            return app.invoking().fireTimer(object, wakeUps, failedBefore);
         }
 
         @Override

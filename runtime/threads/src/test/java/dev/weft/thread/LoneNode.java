@@ -16,7 +16,11 @@ import dev.weft.placement.ShardMap;
 import dev.weft.replication.Shards;
 import dev.weft.store.delta.Patch;
 import dev.weft.thread.api.Application;
+import dev.weft.thread.api.Encoding;
+import dev.weft.thread.api.Invoking;
+import dev.weft.thread.api.Lifecycle;
 import dev.weft.thread.api.ThreadContext;
+import dev.weft.thread.api.Undoing;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.MonitorNames;
 import dev.weft.thread.base.Stay;
@@ -181,7 +185,7 @@ final class LoneNode implements AutoCloseable {
     }
 
     private Application application() {
-        return fake(Application.class, (name, arguments) -> switch (name) {
+        Answers answers = (name, arguments) -> switch (name) {
             case "construct" -> constructor.get();
             case "load" -> put(new Counter(), arguments[1]);
             case "invoke" -> new byte[] {method.apply((Frame) arguments[0])};
@@ -202,7 +206,12 @@ final class LoneNode implements AutoCloseable {
             }
             case "failure" -> throw new AssertionError(arguments[0]);
             default -> false;
-        });
+        };
+        return new Application(
+                fake(Invoking.class, answers),
+                fake(Lifecycle.class, answers),
+                fake(Encoding.class, answers),
+                fake(Undoing.class, answers));
     }
 
     /** The counter's one field is also its one part. */

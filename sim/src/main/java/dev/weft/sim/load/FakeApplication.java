@@ -5,7 +5,10 @@ import dev.weft.model.Ref;
 import dev.weft.model.Replaced;
 import dev.weft.model.StateDiff;
 import dev.weft.sim.cluster.Stack;
-import dev.weft.thread.api.Application;
+import dev.weft.thread.api.Encoding;
+import dev.weft.thread.api.Invoking;
+import dev.weft.thread.api.Lifecycle;
+import dev.weft.thread.api.Undoing;
 import dev.weft.thread.base.Stay;
 import dev.weft.thread.state.Frame;
 import dev.weft.wire.In;
@@ -17,7 +20,7 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The runtime's view of the application. A request names a step, and a reply is empty or names what was thrown. */
-final class FakeApplication implements Application {
+final class FakeApplication implements Invoking, Lifecycle, Encoding, Undoing {
     private final Workload workload;
     private final Stack stack;
 

@@ -58,7 +58,8 @@ public final class Workload {
     }
 
     public Application application(Stack stack) {
-        return new FakeApplication(this, stack);
+        FakeApplication fake = new FakeApplication(this, stack);
+        return new Application(fake, fake, fake, fake);
     }
 
     public void observe(Observer observer) {

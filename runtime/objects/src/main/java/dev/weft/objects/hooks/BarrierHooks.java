@@ -29,7 +29,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The {@link Hooks} that woven code calls around whatever may change an object. They feed the write barrier. */
+/** The hooks that woven code calls around whatever may change an object. They feed the write barrier. */
 public final class BarrierHooks {
     private static final ClassValue<Boolean> EXTENDS_JDK = new ClassValue<>() {
         @Override

@@ -95,7 +95,7 @@ final class IndirectCalls {
     @SuppressWarnings("UnusedMethod") // INVOKE names it
     private static @Nullable Object invoke(MethodHandle handle, @Nullable Object[] arguments) throws Throwable {
         Parts.expose();
-        Hooks.publishing(null);
+        ThreadHooks.publishing(null);
         List<@Nullable Object> targets = new ArrayList<>();
         for (int place = -1; place < arguments.length; place++) {
             targets.add(before(handle, place < 0 ? null : arguments[place], place));
@@ -128,7 +128,7 @@ final class IndirectCalls {
                 continue;
             }
             if (member.accessor != null) {
-                Hooks.reflecting(member.accessor, operand, member.writes);
+                FieldHooks.reflecting(member.accessor, operand, member.writes);
             }
             if (Identity.of(operand) != null) {
                 continue;

@@ -3,7 +3,7 @@ package dev.weft.objects.hooks;
 import dev.weft.loop.Attention;
 import dev.weft.thread.ThreadPolls;
 
-/** As {@link Hooks}, for keeping a thread whose member has no lease from acting on the outside. */
+/** As hooks, for keeping a thread whose member has no lease from acting on the outside. */
 public final class LeaseHooks {
     private LeaseHooks() {}
 

@@ -2,7 +2,7 @@ package dev.weft.objects.hooks;
 
 import dev.weft.values.bytecode.Weaving;
 
-/** As {@link Hooks}, for code that brings in classes of its own. */
+/** As hooks, for code that brings in classes of its own. */
 public final class LoaderHooks {
     private LoaderHooks() {}
 

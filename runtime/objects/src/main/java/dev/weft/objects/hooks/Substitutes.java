@@ -62,7 +62,7 @@ public final class Substitutes {
     public static void wait(Object monitor, long millis, int nanos) throws InterruptedException {
         Identity identity = Identity.of(monitor);
         if (identity == null) {
-            Hooks.awaitingOn(monitor);
+            MonitorHooks.awaitingOn(monitor);
             monitor.wait(millis, nanos);
             woke(monitor::notify);
         } else if (millis < 0) {
@@ -79,7 +79,7 @@ public final class Substitutes {
     /** After a private wait, with the lock. A thread that fails here passes on the notification that it may have had. */
     private static void woke(Runnable passOn) {
         try {
-            Hooks.woke();
+            ThreadHooks.woke();
         } catch (ThreadFailedError e) {
             passOn.run();
             throw e;
@@ -122,7 +122,7 @@ public final class Substitutes {
     // Locks, which belong to a Java thread and are not saved as held
 
     public static void lock(Lock lock) {
-        Hooks.locking();
+        MonitorHooks.locking();
         int before = heldAround(lock);
         if (CurrentThreads.frame() != null && !(lock instanceof SuperLock) && !OWN_LOCKING.anyIn(lock)) {
             lockUnlessDead(lock);
@@ -142,7 +142,7 @@ public final class Substitutes {
                 }
                 break;
             } catch (InterruptedException e) {
-                Hooks.woke();
+                ThreadHooks.woke();
                 interrupted = true;
             }
         }
@@ -162,14 +162,14 @@ public final class Substitutes {
     }
 
     public static void lockInterruptibly(Lock lock) throws InterruptedException {
-        Hooks.locking();
+        MonitorHooks.locking();
         int before = heldAround(lock);
         lock.lockInterruptibly();
         count(lock, 1, before);
     }
 
     public static boolean tryLock(Lock lock) {
-        Hooks.locking();
+        MonitorHooks.locking();
         int before = heldAround(lock);
         boolean locked = lock.tryLock();
         count(lock, locked ? 1 : 0, before);
@@ -177,7 +177,7 @@ public final class Substitutes {
     }
 
     public static boolean tryLock(Lock lock, long time, TimeUnit unit) throws InterruptedException {
-        Hooks.locking();
+        MonitorHooks.locking();
         int before = heldAround(lock);
         boolean locked = lock.tryLock(time, unit);
         count(lock, locked ? 1 : 0, before);
@@ -186,7 +186,7 @@ public final class Substitutes {
 
     public static void unlock(Lock lock) {
         try {
-            Hooks.unlocking(SuperLock.unwrap(lock));
+            MonitorHooks.unlocking(SuperLock.unwrap(lock));
         } finally {
             int before = heldAround(lock);
             lock.unlock();
@@ -328,15 +328,15 @@ public final class Substitutes {
     }
 
     public static int identityHashCode(@Nullable Object value) {
-        return Hooks.identityHash(value);
+        return IdentityHooks.identityHash(value);
     }
 
     public static String toIdentityString(Object value) {
-        return value.getClass().getName() + "@" + Integer.toHexString(Hooks.identityHash(value));
+        return value.getClass().getName() + "@" + Integer.toHexString(IdentityHooks.identityHash(value));
     }
 
     public static boolean compareAndSet(AtomicReference<Object> atomic, Object expected, Object value) {
-        return Hooks.same(compareAndExchange(atomic, expected, value), expected);
+        return IdentityHooks.same(compareAndExchange(atomic, expected, value), expected);
     }
 
     public static boolean weakCompareAndSetPlain(AtomicReference<Object> atomic, Object expected, Object value) {
@@ -353,7 +353,7 @@ public final class Substitutes {
 
     public static boolean compareAndSet(
             AtomicReferenceArray<Object> atomics, int index, Object expected, Object value) {
-        return Hooks.same(compareAndExchange(atomics, index, expected, value), expected);
+        return IdentityHooks.same(compareAndExchange(atomics, index, expected, value), expected);
     }
 
     public static Object compareAndExchange(
@@ -392,14 +392,14 @@ public final class Substitutes {
                 throw SharedClasses.rethrow(e);
             }
         });
-        return sets ? Hooks.same(found, expected) : found;
+        return sets ? IdentityHooks.same(found, expected) : found;
     }
 
     /** Tries again while what it finds is another instance that stands for the expected object. */
     private static Object exchange(Object expected, Function<Object, Object> attempt) {
         Object instance = expected;
         Object found = attempt.apply(instance);
-        while (found != instance && Hooks.same(found, expected)) {
+        while (found != instance && IdentityHooks.same(found, expected)) {
             instance = found;
             found = attempt.apply(instance);
         }
@@ -410,7 +410,7 @@ public final class Substitutes {
         Object instance = expected;
         while (!attempt.test(instance)) {
             Object found = current.get();
-            if (found == instance || !Hooks.same(found, expected)) {
+            if (found == instance || !IdentityHooks.same(found, expected)) {
                 return false;
             }
             instance = found;

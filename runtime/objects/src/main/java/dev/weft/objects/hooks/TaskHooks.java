@@ -12,7 +12,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ForkJoinTask;
 import org.jspecify.annotations.Nullable;
 
-/** The {@link Hooks} that woven code calls where it hands code to another thread, or may help a pool with other threads' code. */
+/** The hooks that woven code calls where it hands code to another thread, or may help a pool with other threads' code. */
 public final class TaskHooks {
     private TaskHooks() {}
 

@@ -147,7 +147,7 @@ public final class WaitSubstitutes {
             } finally {
                 frame.segment.endWait();
             }
-            Hooks.woke();
+            ThreadHooks.woke();
         }
     }
 }

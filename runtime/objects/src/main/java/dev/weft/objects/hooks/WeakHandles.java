@@ -22,7 +22,7 @@ public final class WeakHandles {
 
     static boolean refersTo(Reference<Object> reference, @Nullable Object value) {
         Object kept = Identity.of(value) == null ? null : REFERENTS.get(reference);
-        return reference.refersTo(kept != null && Hooks.same(kept, value) ? kept : value);
+        return reference.refersTo(kept != null && IdentityHooks.same(kept, value) ? kept : value);
     }
 
     /** What {@code new WeakHashMap} makes in woven code. */

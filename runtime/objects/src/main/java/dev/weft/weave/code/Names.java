@@ -1,11 +1,16 @@
 package dev.weft.weave.code;
 
 import dev.weft.objects.hooks.BarrierHooks;
-import dev.weft.objects.hooks.Hooks;
+import dev.weft.objects.hooks.CallHooks;
+import dev.weft.objects.hooks.ClassHooks;
+import dev.weft.objects.hooks.FieldHooks;
+import dev.weft.objects.hooks.IdentityHooks;
 import dev.weft.objects.hooks.LeaseHooks;
 import dev.weft.objects.hooks.LoaderHooks;
 import dev.weft.objects.hooks.LockHooks;
+import dev.weft.objects.hooks.MonitorHooks;
 import dev.weft.objects.hooks.TaskHooks;
+import dev.weft.objects.hooks.ThreadHooks;
 import dev.weft.objects.hooks.TransientHooks;
 import dev.weft.objects.shared.Identity;
 import dev.weft.objects.shared.SharedObject;
@@ -22,7 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 
-/** The names that woven code uses, and how it calls {@link Hooks}. Class names in this package are internal ones. */
+/** The names that woven code uses, and how it calls hooks. Class names in this package are internal ones. */
 public final class Names {
     public static final String OBJECT = "java/lang/Object";
     public static final String CONSTRUCTOR = ConstantDescs.INIT_NAME;
@@ -44,7 +49,12 @@ public final class Names {
 
     static {
         for (Class<?> owner : List.of(
-                Hooks.class,
+                ClassHooks.class,
+                IdentityHooks.class,
+                CallHooks.class,
+                FieldHooks.class,
+                MonitorHooks.class,
+                ThreadHooks.class,
                 BarrierHooks.class,
                 LeaseHooks.class,
                 TaskHooks.class,

@@ -1,5 +1,6 @@
 package dev.weft.weave.rewrite;
 
+import dev.weft.objects.hooks.MonitorHooks;
 import dev.weft.weave.code.Listing;
 import dev.weft.weave.code.Operands;
 import java.lang.classfile.ClassFile;
@@ -23,9 +24,9 @@ import org.jspecify.annotations.Nullable;
  * Weaves one method's {@code synchronized} blocks, and the method itself if it is {@code synchronized}.
  *
  * <p>The JIT compiles a method only if it can pair its monitor instructions, so they stay and their operand is swapped:
- * for a shared object, {@link Hooks#enter} gives a fresh object that nobody contends for. The compiler's handler around
+ * for a shared object, {@link MonitorHooks#enter} gives a fresh object that nobody contends for. The compiler's handler around
  * a block covers its own {@code monitorexit}, and would loop if a hook threw there. So that range is cut short at the
- * instruction, and {@link Hooks#exited} comes after it, still within every outer range.
+ * instruction, and {@link MonitorHooks#exited} comes after it, still within every outer range.
  *
  * <p>Where the lock is known to be shared, the instructions go altogether: a thread that parks with a JVM monitor takes
  * the JVM's slow path back, one frame at a time.

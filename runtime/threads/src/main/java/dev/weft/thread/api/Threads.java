@@ -27,7 +27,7 @@ public interface Threads {
         return true;
     }
 
-    /** Runs the request in a new frame on the object's owner, through {@link Application#invoke}. */
+    /** Runs the request in a new frame on the object's owner, through {@link Invoking#invoke}. */
     byte[] call(Ref target, byte[] request);
 
     /**

@@ -92,7 +92,7 @@ public final class BodyMaker {
             return null;
         }
         try {
-            return app.save(call.body());
+            return app.encoding().save(call.body());
         } catch (RefusedError | ConcurrentModificationException _) {
             return null; // the call then counts as a change if it reaches any part
         }
@@ -142,7 +142,7 @@ public final class BodyMaker {
             return null;
         }
         migration.requireOpenable(resident, state);
-        return app.peek(resident.ref, state, request, isBusy || segment.stack.depth() > DEEP_CALLS);
+        return app.invoking().peek(resident.ref, state, request, isBusy || segment.stack.depth() > DEEP_CALLS);
     }
 
     private Object load(ThreadSegment segment, ResidentObject resident) {
@@ -153,10 +153,10 @@ public final class BodyMaker {
             byte[] state = Objects.requireNonNull(resident.state());
             migration.requireOpenable(resident, state);
             Object body = wasLoading
-                    ? app.loadAsKey(resident.ref, state, resident::setBody)
-                    : app.load(resident.ref, state, resident::setBody);
+                    ? app.lifecycle().loadAsKey(resident.ref, state, resident::setBody)
+                    : app.lifecycle().load(resident.ref, state, resident::setBody);
             segment.setLoading(resident, false);
-            boolean mayHaveChanged = app.hasComputedFields(body);
+            boolean mayHaveChanged = app.lifecycle().hasComputedFields(body);
             try (var _ = local.loop.lock()) {
                 resident.setBody(body);
                 mayHaveChanged |= resident.hasLetIn();
@@ -177,7 +177,7 @@ public final class BodyMaker {
     /** A maker that has the monitor has run nothing else under it, and the hook's writes must not be undone with what follows. */
     private void runHook(ThreadSegment segment, ResidentObject resident, Object body) {
         try {
-            if (app.loaded(body)) {
+            if (app.lifecycle().loaded(body)) {
                 calling(segment); // its hook counts as a call, so the body stays in the heap for a while
             }
         } finally {
@@ -188,7 +188,7 @@ public final class BodyMaker {
     }
 
     private Object construct(ThreadSegment segment, ResidentObject resident) {
-        app.initialise(resident.ref);
+        app.lifecycle().initialise(resident.ref);
         Frame frame;
         try (var _ = local.loop.lock()) {
             frame = resident.push(segment);
@@ -196,7 +196,7 @@ public final class BodyMaker {
         try {
             Object body;
             try {
-                body = app.construct(frame);
+                body = app.lifecycle().construct(frame);
             } catch (Throwable e) {
                 unmake(segment, resident);
                 throw new Thrown(e);

@@ -187,7 +187,7 @@ public final class BodyWaits {
         if (thread == null || blocker == null || thread.getState() != Thread.State.WAITING) {
             return null;
         }
-        Thread runner = app.runnerOf(blocker);
+        Thread runner = app.invoking().runnerOf(blocker);
         ThreadSegment running = runner == null ? null : ThreadSegments.of(runner);
         return running == null || !running.isOn(local) ? null : running.id;
     }

@@ -147,7 +147,7 @@ public final class Calls {
         if (segment.frame() != null) {
             segment.frame().forgetReads();
         }
-        if (app.context() != ThreadContext.NONE
+        if (app.invoking().context() != ThreadContext.NONE
                 || call.payload.length > LargeTransfers.LARGEST_WHOLE_BYTES
                 || local.isGone(call.owner)
                 || !heads.mayCallAtOnce(segment, call.owner)) {
@@ -161,7 +161,7 @@ public final class Calls {
 
     private void prepareAndLeave(Outgoing call) {
         ThreadSegment segment = call.segment;
-        segment.calls.setContext(app.context().capture());
+        segment.calls.setContext(app.invoking().context().capture());
         heads.beforeCall(segment, call.owner);
         byte[] payload = transfers.sendAhead(segment, call.owner, call.op, call.payload);
         try (var _ = local.loop.lock()) {
@@ -202,7 +202,7 @@ public final class Calls {
 
     /** Null if the operation must be tried again. */
     private @Nullable Reply take(Outgoing call) {
-        app.context().update(call.segment.calls.context());
+        app.invoking().context().update(call.segment.calls.context());
         call.segment.calls.setContext(Reply.EMPTY); // a member that carries no context must not send those changes on
         Reply reply = transfers.whole(call.segment, call.op, Objects.requireNonNull(call.reply));
         if (reply.kind() == Reply.Kind.REFUSED) {

@@ -90,7 +90,7 @@ public final class Deletions {
                 saves.delete(segment, resident);
             }
             if (resident.body() != null) {
-                app.deleted(resident.body());
+                app.lifecycle().deleted(resident.body());
             }
             try (var _ = segment.loop().lock()) {
                 resident.deleteInHold();

@@ -235,7 +235,7 @@ public final class Entries {
             }
             if (entry.asksClass) {
                 entry.asksClass = false;
-                entry.makingMayLock = app.mayLockWhenMade(entry.resident.ref);
+                entry.makingMayLock = app.lifecycle().mayLockWhenMade(entry.resident.ref);
             }
             if (entry.makesBody) {
                 entry.makesBody = false;

@@ -79,7 +79,8 @@ public final class Frames {
         ResidentObject resident = frame.resident;
         ThreadSegment segment = frame.segment;
         int departures = resident.frames.departures();
-        Stay stay = frame.maybeBody() == null ? Stay.NOT_AT_ALL : app.stay(frame.maybeBody());
+        Stay stay =
+                frame.maybeBody() == null ? Stay.NOT_AT_ALL : app.lifecycle().stay(frame.maybeBody());
         try (var _ = segment.loop().lock()) {
             if (frame.maybeBody() == resident.body()) {
                 // If another call has left since that look, it may know better.

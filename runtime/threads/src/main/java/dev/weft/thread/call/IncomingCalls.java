@@ -101,7 +101,7 @@ public final class IncomingCalls {
         Call message = Objects.requireNonNull(segment.calls.incoming());
         Incoming call = new Incoming(segment, message);
         segment.stack.setDepth(message.depth());
-        ThreadContext.Attached attached = app.context().attach(segment.calls.context());
+        ThreadContext.Attached attached = app.invoking().context().attach(segment.calls.context());
         ResultGate outerGate = segment.calls.setResultGate(call);
         Reply reply;
         try {

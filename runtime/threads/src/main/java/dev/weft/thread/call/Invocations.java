@@ -51,7 +51,7 @@ public final class Invocations {
 
     byte[] invoke(ThreadSegment segment, ResidentObject resident, Route route, byte[] request) {
         try {
-            if (app.isProbe(request)) {
+            if (app.invoking().isProbe(request)) {
                 return probe(segment, resident, request);
             }
             if (segment.isInsideLoad()) {
@@ -63,7 +63,10 @@ public final class Invocations {
                 }
             }
             Entries.Entry entry = entries.ofCall(
-                    segment, resident, app.isSynchronized(resident.ref, request), route.op == Op.INVOKE_EXISTING);
+                    segment,
+                    resident,
+                    app.invoking().isSynchronized(resident.ref, request),
+                    route.op == Op.INVOKE_EXISTING);
             try {
                 Frame frame = entries.begin(entry);
                 route.frame = frame;
@@ -71,7 +74,7 @@ public final class Invocations {
                 byte[] reply;
                 try {
                     byte[] unfinished = bodies.entering(frame);
-                    reply = app.invoke(frame, request);
+                    reply = app.invoking().invoke(frame, request);
                     bodies.returning(frame, unfinished);
                 } finally {
                     frames.end(frame);
@@ -101,7 +104,7 @@ public final class Invocations {
                 return null;
             }
         }
-        return app.peek(resident.ref, Bytes.NONE, request, false);
+        return app.invoking().peek(resident.ref, Bytes.NONE, request, false);
     }
 
     private byte[] probe(ThreadSegment segment, ResidentObject resident, byte[] request) {
@@ -111,11 +114,14 @@ public final class Invocations {
                 state = resident.exists() ? resident.state() : null;
             }
         }
-        byte[] reply = state == null ? null : app.peek(resident.ref, state, request, true);
+        byte[] reply = state == null ? null : app.invoking().peek(resident.ref, state, request, true);
         return reply != null
                 ? reply
-                : app.failure(
-                        state == null ? UnansweredKeys.absent(resident.ref) : UnansweredKeys.needsBody(resident.ref));
+                : app.invoking()
+                        .failure(
+                                state == null
+                                        ? UnansweredKeys.absent(resident.ref)
+                                        : UnansweredKeys.needsBody(resident.ref));
     }
 
     /** Gives no bytes, and runs nothing, if the hold is gone. */
@@ -127,7 +133,7 @@ public final class Invocations {
             undone = request.undone(resident, restorer);
         }
         if (undone != null) {
-            return app.failure(undone.refusal());
+            return app.invoking().failure(undone.refusal());
         }
         if (ties == null) {
             return Reply.EMPTY;
@@ -138,6 +144,7 @@ public final class Invocations {
     private byte[] failure(ThreadSegment segment, Throwable thrown) {
         OutOfMemory.inRuntime(thrown);
         segment.checkAlive();
-        return app.failure(thrown instanceof BodyMaker.Thrown ? Objects.requireNonNull(thrown.getCause()) : thrown);
+        return app.invoking()
+                .failure(thrown instanceof BodyMaker.Thrown ? Objects.requireNonNull(thrown.getCause()) : thrown);
     }
 }

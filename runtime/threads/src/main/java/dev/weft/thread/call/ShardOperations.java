@@ -55,8 +55,8 @@ public final class ShardOperations {
 
     Reply run(ThreadSegment segment, Op op, Route route, byte[] payload) {
         if (op == Op.HAS_CLASS) {
-            return Reply.of(
-                    app.hasClass(new String(payload, StandardCharsets.UTF_8))); // may load it, so without the lock
+            return Reply.of(app.lifecycle()
+                    .hasClass(new String(payload, StandardCharsets.UTF_8))); // may load it, so without the lock
         }
         int shard = route.shard;
         try (var _ = local.loop.lock()) {

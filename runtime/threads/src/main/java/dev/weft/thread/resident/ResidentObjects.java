@@ -149,7 +149,7 @@ public final class ResidentObjects {
             if (segment.locks().held() > 0) {
                 discard(resident, "thread " + segment.id + " ended holding a lock inside " + resident.ref);
                 if (resident.body() != null) {
-                    app.abandon(resident.body(), segment.id);
+                    app.lifecycle().abandon(resident.body(), segment.id);
                 }
             }
             leave(resident);

@@ -65,7 +65,7 @@ public final class ChangeWatcher implements Frame.Observer {
     /** For the saver, once the holder is watched. */
     static void takeBaseline(Application app, Frame frame, ChangeLog log, SharedHold hold, long fields) {
         ChangeLog holders = Objects.requireNonNull(hold.log());
-        StateDiff now = app.compare(frame.body(), Objects.requireNonNull(frame.resident.state()));
+        StateDiff now = app.encoding().compare(frame.body(), Objects.requireNonNull(frame.resident.state()));
         log.addBaseline(new Baseline(fields, now.checksums(fields), holders, holders.tick()));
     }
 
@@ -99,7 +99,8 @@ public final class ChangeWatcher implements Frame.Observer {
                 log.add(target);
             }
         } while (frame.segment.keepOut());
-        if (frame.isUndone() && (target == null || app.parts(frame.body()).test(target))) {
+        if (frame.isUndone()
+                && (target == null || app.encoding().parts(frame.body()).test(target))) {
             throw Objects.requireNonNull(frame.group()).refusal();
         }
     }
@@ -125,7 +126,7 @@ public final class ChangeWatcher implements Frame.Observer {
         ChangeLog log = logOf(frame);
         if (log != null
                 && log == frame.log()
-                && (!app.isPlain(value) || (fields & frame.read & held(frame.resident)) != 0)) {
+                && (!app.encoding().isPlain(value) || (fields & frame.read & held(frame.resident)) != 0)) {
             watchHolder(frame, frame.touched() | fields);
         }
         do {
@@ -191,9 +192,10 @@ public final class ChangeWatcher implements Frame.Observer {
     /** An object that becomes a part later does so by a change that is reported in its turn. */
     private void dropGarbage(Frame frame, ChangeLog log) {
         byte[] state = frame.resident.state();
-        Predicate<Object> isPart = app.parts(frame.body());
+        Predicate<Object> isPart = app.encoding().parts(frame.body());
         log.makeRoom(log.targets().stream()
-                .filter(target -> state != null && !isPart.test(target) && !app.wasPart(frame.body(), state, target))
+                .filter(target ->
+                        state != null && !isPart.test(target) && !app.encoding().wasPart(frame.body(), state, target))
                 .toList());
     }
 
@@ -203,12 +205,12 @@ public final class ChangeWatcher implements Frame.Observer {
         if (state == null) {
             return;
         }
-        if (app.wasPart(frame.body(), state, target)) {
+        if (app.encoding().wasPart(frame.body(), state, target)) {
             watchHolder(frame, frame.touched());
             log.foundPart(0);
-        } else if (app.isConcurrent(target) && (frame.touched() & held(frame.resident)) != 0) {
+        } else if (app.encoding().isConcurrent(target) && (frame.touched() & held(frame.resident)) != 0) {
             // The holder may have made it, and may empty and drop it before the call saves. A lock would rule that out.
-            long fields = app.compare(frame.body(), state).fieldsWith(List.of(target), 0, 0);
+            long fields = app.encoding().compare(frame.body(), state).fieldsWith(List.of(target), 0, 0);
             if (fields != 0) {
                 log.foundPart(fields);
             }
@@ -271,7 +273,7 @@ public final class ChangeWatcher implements Frame.Observer {
         long unknown = hold.uncompared() & ~hold.changed();
         long compared = state.length < LARGE_BYTES ? unknown : unknown & fields;
         if (compared != 0) {
-            hold.addChanged(app.compare(frame.body(), state).differing(compared));
+            hold.addChanged(app.encoding().compare(frame.body(), state).differing(compared));
         }
         hold.setUncompared(unknown & ~compared);
     }

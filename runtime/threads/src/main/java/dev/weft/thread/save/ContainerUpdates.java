@@ -142,7 +142,7 @@ public final class ContainerUpdates {
         if (update.tears()
                 && !frame.isInHold()
                 && state != null
-                && app.wasPart(frame.body(), state, update.container())) {
+                && app.encoding().wasPart(frame.body(), state, update.container())) {
             try (var _ = local.loop.lock()) {
                 residents.discard(
                         frame.resident, "a thread failed in the middle of an update in " + frame.resident.ref);

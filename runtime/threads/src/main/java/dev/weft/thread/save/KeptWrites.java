@@ -114,7 +114,7 @@ public final class KeptWrites {
             }
             Snapshots.freeze(saver, resident);
             ContainerUpdates.requireReadable(resident);
-            StateDiff diff = app.compare(Objects.requireNonNull(resident.body()), last);
+            StateDiff diff = app.encoding().compare(Objects.requireNonNull(resident.body()), last);
             long differing = diff.differing(marks.fields());
             if (differing == 0) {
                 return last;
@@ -141,7 +141,7 @@ public final class KeptWrites {
             Map<Integer, @Nullable Object> values = new HashMap<>();
             if (hold != null) {
                 values.putAll(hold.valuesOf(fields));
-                values.values().removeIf(value -> !app.isPlain(value));
+                values.values().removeIf(value -> !app.encoding().isPlain(value));
             }
             return values;
         }

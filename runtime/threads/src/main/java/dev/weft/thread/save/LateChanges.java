@@ -130,7 +130,7 @@ public final class LateChanges {
             return dead.touched();
         }
         try {
-            return app.compare(dead.body(), state).fieldsWith(List.of(target), 0, 0);
+            return app.encoding().compare(dead.body(), state).fieldsWith(List.of(target), 0, 0);
         } catch (RuntimeException e) {
             return Frame.ALL_FIELDS; // a dead thread cannot stop the others, and one has changed what it was walking
         }

@@ -171,7 +171,7 @@ public final class Restorer {
         if (ContainerUpdates.anyLocksItsContainer(resident)) {
             return !failAll(saver, ContainerUpdates.of(resident));
         }
-        UnsavedChanges changes = new UnsavedChanges(resident, app.compare(body, state));
+        UnsavedChanges changes = new UnsavedChanges(resident, app.encoding().compare(body, state));
         boolean holdGoes = resident.holder() == saver;
         boolean holdStays = !holdGoes
                 && !resident.holdIsVoid()
@@ -198,17 +198,18 @@ public final class Restorer {
         }
         List<Frame> spared = framesIn(saver, resident);
         if (!spared.isEmpty()) {
-            app.outliving(body, state);
+            app.undoing().outliving(body, state);
         }
         changes.diff.detach(changes.lentBy(Frame::isDead) & undone);
         boolean differs = changes.diff.differing(undone) != 0;
         long walked = spared.stream().mapToLong(frame -> frame.walked).reduce(0, (a, b) -> a | b);
         Replaced replaced;
         try (var _ = StuckUndoing.maybeWatch(saver, () -> letOthersOut(resident, saver))) {
-            replaced = app.restore(body, state, ~undone, walked);
+            replaced = app.undoing().restore(body, state, ~undone, walked);
         }
         // Caches are looked for only now, since a part that has come back may have one.
-        if ((differs || (holdGoes && mayHaveUsedCaches(saver, resident))) && app.hasCaches(body)) {
+        if ((differs || (holdGoes && mayHaveUsedCaches(saver, resident)))
+                && app.undoing().hasCaches(body)) {
             giveUp(resident, saver, "and its transient fields start again");
             return true;
         }

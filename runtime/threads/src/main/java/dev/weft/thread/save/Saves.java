@@ -165,7 +165,7 @@ public final class Saves {
         Object body = Objects.requireNonNull(resident.body());
         Snapshots.freeze(saver, resident);
         requireNoUpdate(resident, body);
-        byte[] state = app.save(body);
+        byte[] state = app.encoding().save(body);
         requireNoUpdate(resident, body); // a thread that waited in a queue may have woken meanwhile
         if (resident.frames.anyWatchedOrUnsaved()
                 || resident.frames.isCrowded()
@@ -185,7 +185,7 @@ public final class Saves {
         byte[] last = resident.state();
         if (last != null && !ContainerUpdates.of(resident).isEmpty()) {
             ContainerUpdates.requireReadable(resident);
-            ContainerUpdates.requireWhole(resident, app.compare(body, last), Frame.ALL_FIELDS);
+            ContainerUpdates.requireWhole(resident, app.encoding().compare(body, last), Frame.ALL_FIELDS);
         }
     }
 

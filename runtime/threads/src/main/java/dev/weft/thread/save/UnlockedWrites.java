@@ -323,7 +323,7 @@ public final class UnlockedWrites {
             Map<Integer, @Nullable Object> values = plainAssignments(resident);
             if (values != null) {
                 Snapshots.thaw(resident);
-                byte[] state = app.compare(frame.body(), last).save(0, values);
+                byte[] state = app.encoding().compare(frame.body(), last).save(0, values);
                 cover(resident, List.of(frame));
                 return state;
             }
@@ -354,7 +354,7 @@ public final class UnlockedWrites {
                 return false;
             }
             Snapshots.freezeReferences(saver, resident);
-            UnsavedChanges changes = new UnsavedChanges(resident, app.compare(frame.body(), last));
+            UnsavedChanges changes = new UnsavedChanges(resident, app.encoding().compare(frame.body(), last));
             if (changes.fieldsWith(log.targets(), 0, frame) != 0 || changes.unreported(frame, Frame.ALL_FIELDS) != 0) {
                 return false;
             }
@@ -391,15 +391,15 @@ public final class UnlockedWrites {
                     }
                 }
                 Map<Integer, @Nullable Object> values = hold.valuesOf(assigned);
-                boolean plain = values.values().stream().allMatch(app::isPlain);
+                boolean plain = values.values().stream().allMatch(app.encoding()::isPlain);
                 return plain && SharedHold.fieldsOf(values) == assigned ? values : null;
             }
         }
 
         private byte[] besideHolder(ThreadSegment saver, ResidentObject resident) {
             ContainerUpdates.requireReadable(resident);
-            UnsavedChanges changes =
-                    new UnsavedChanges(resident, app.compare(frame.body(), Objects.requireNonNull(resident.state())));
+            UnsavedChanges changes = new UnsavedChanges(
+                    resident, app.encoding().compare(frame.body(), Objects.requireNonNull(resident.state())));
             UnsavedChanges.Unsaved own = changes.withNeighbours(changes.of(frame));
             byte[] state = encodeOwn(saver, resident, changes, own, own.all() == 0 ? 0 : changes.byHolder());
             if (frame.segment == saver) {
@@ -442,7 +442,7 @@ public final class UnlockedWrites {
         }
         saver.checkAlive();
         byte[] state = saves.whole(saver, resident);
-        app.savedWithHolder(Objects.requireNonNull(resident.body()), contested);
+        app.encoding().savedWithHolder(Objects.requireNonNull(resident.body()), contested);
         try (var _ = local.loop.lock()) {
             meters.savedWithHolder();
         }

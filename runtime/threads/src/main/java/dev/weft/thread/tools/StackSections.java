@@ -31,12 +31,13 @@ final class StackSections {
 
     private static final String INVOKE = Invocations.class.getName() + ".invoke";
 
-    /** A handle's method passes its call on with this, so the line before it is the callee's, and has not begun to run. */
-    private static final String FORWARD = "dev.weft.objects.hooks.Hooks.call";
+    /** A handle's method passes its call on with one of these, so the line before it is the callee's, and has not begun to run. */
+    private static final Set<String> FORWARDS =
+            Set.of("dev.weft.objects.hooks.CallHooks.call", "dev.weft.objects.hooks.CallHooks.callInner");
 
     /** Each of these runs in a frame of its own. */
     private static final Set<String> ENTRIES = Set.of(
-            "dev.weft.objects.Bodies.invoke",
+            "dev.weft.objects.Invoker.invoke",
             "dev.weft.objects.Bodies.construct",
             "dev.weft.objects.Dispatch.runInside",
             "dev.weft.objects.Dispatch.inside");
@@ -107,7 +108,7 @@ final class StackSections {
                 }
                 inApplication = false;
                 invoking |= method.equals(INVOKE);
-                forwarding |= method.equals(FORWARD);
+                forwarding |= FORWARDS.contains(method);
                 if (previous.equals(PERFORM) && !method.equals(RUN) && !outcalls.isEmpty()) {
                     callOut(forwarding && !lines.isEmpty() ? lines.removeFirst() : "");
                 } else if (isEntry(method) && !method.equals(previous)) {

@@ -1,0 +1,37 @@
+package dev.weft.objects;
+
+import dev.weft.model.Replaced;
+import dev.weft.objects.barrier.Parts;
+import dev.weft.objects.shared.Caches;
+import dev.weft.objects.shared.Identity;
+import dev.weft.thread.api.Undoing;
+import dev.weft.values.Values;
+
+/** Puts a body back to a saved state. It runs on the object's owner. */
+final class StateRestorer implements Undoing {
+    private final Catalog catalog;
+    private final Values values;
+
+    StateRestorer(Catalog catalog, Values values) {
+        this.catalog = catalog;
+        this.values = values;
+    }
+
+    @Override
+    public boolean hasCaches(Object body) {
+        return Caches.anyIn(body);
+    }
+
+    @Override
+    public Replaced restore(Object body, byte[] state, long keep, long walked) {
+        Parts.undoing(Identity.require(body));
+        Replaced replaced = catalog.filling(body, () -> values.restore(body, state, keep, walked));
+        Parts.undone(Identity.require(body));
+        return replaced;
+    }
+
+    @Override
+    public void outliving(Object body, byte[] state) {
+        Parts.outliving(Identity.require(body), state);
+    }
+}

@@ -1,0 +1,63 @@
+package dev.weft.objects.hooks;
+
+import dev.weft.objects.InnerMethods;
+import dev.weft.objects.ObjectSpace;
+import dev.weft.objects.OwnCall;
+import dev.weft.objects.shared.FieldMarks;
+import dev.weft.objects.shared.Identity;
+import dev.weft.thread.state.Frame;
+import java.lang.invoke.MethodHandle;
+import org.jspecify.annotations.Nullable;
+
+/** What the start of a woven method, lambda or inner object calls, to run where it must. */
+public final class CallHooks {
+    private CallHooks() {}
+
+    /** The frame in which the calling thread may use this instance's fields, or null if it must {@link #call}. */
+    public static @Nullable Frame frameIn(@Nullable Identity identity) {
+        return identity == null ? FieldMarks.PLAIN : identity.frame();
+    }
+
+    public static @Nullable Object call(Object target, String key, @Nullable Object[] arguments) throws Throwable {
+        Identity identity = Identity.require(target);
+        return ObjectSpace.currentDispatch().call(identity, identity.type.operation(key), arguments);
+    }
+
+    /** Before a lambda or an inner object calls a method of its own object. */
+    public static void callingSelf(@Nullable Object self) {
+        Identity identity = Identity.of(self);
+        if (identity != null && identity.frame() == null) {
+            OwnCall.announce(identity);
+        }
+    }
+
+    /** Whether an inner object of this one would have to call it for each of its parts. */
+    public static boolean isAway(@Nullable Object outer) {
+        Identity identity = Identity.of(outer);
+        return identity != null
+                && identity.frame() == null
+                && ObjectSpace.currentDispatch().isAway(identity);
+    }
+
+    /** Runs a method of an inner object on the owner of its outer one. */
+    public static @Nullable Object callInner(
+            Object outer, Class<?> owner, String signature, Object inner, @Nullable Object[] arguments)
+            throws Throwable {
+        return ObjectSpace.currentDispatch()
+                .callInner(Identity.require(outer), InnerMethods.values(owner, signature, inner, arguments));
+    }
+
+    /** Whether this is a live body that the calling thread is not in. */
+    public static boolean isOutside(@Nullable Object outer) {
+        Identity identity = Identity.of(outer);
+        return identity != null && frameIn(identity) == null && identity.mayBeLive();
+    }
+
+    /** {@code self} is null for a static method. */
+    public static @Nullable Object inside(
+            Object outer, MethodHandle method, @Nullable Object self, @Nullable Object[] arguments) throws Throwable {
+        MethodHandle fixed = method.asFixedArity();
+        return ObjectSpace.currentDispatch()
+                .inside(Identity.require(outer), self == null ? fixed : fixed.bindTo(self), arguments);
+    }
+}

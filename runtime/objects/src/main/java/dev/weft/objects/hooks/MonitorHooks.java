@@ -1,0 +1,108 @@
+package dev.weft.objects.hooks;
+
+import dev.weft.model.Ref;
+import dev.weft.objects.shared.CurrentThreads;
+import dev.weft.objects.shared.Identity;
+import dev.weft.objects.shared.SharedObject;
+import dev.weft.thread.api.Threads;
+import dev.weft.thread.jvm.ClassInits;
+import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.ThreadSegments;
+import java.lang.reflect.Proxy;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** What woven code calls around monitors, and around waits on private locks. */
+public final class MonitorHooks {
+    /** What the JVM locks in place of a shared object. */
+    private record Hold(Threads threads, Ref ref) {}
+
+    private MonitorHooks() {}
+
+    /** Returns what the JVM is to lock. */
+    public static @Nullable Object enter(@Nullable Object lock) {
+        Identity identity = Identity.of(lock);
+        if (identity == null) {
+            if (lock instanceof SharedObject || lock instanceof Proxy) {
+                Proxies.refuseAsLock(lock);
+            }
+            locking();
+            ThreadSegments.entering(lock);
+            LockHooks.countPlainMonitors(1);
+            return lock;
+        }
+        if (identity.isScratch()) {
+            return lock; // no other thread has it
+        }
+        ClassInits.requireNone();
+        Hold hold = new Hold(CurrentThreads.require(), identity.ref);
+        hold.threads().enter(identity.ref);
+        return hold;
+    }
+
+    /** Stands in for the JVM's locking of what {@link #enter} returned. */
+    public static void requireLock(@Nullable Object locked) {
+        Objects.requireNonNull(locked, "Cannot enter synchronized block because the lock is null");
+    }
+
+    /** Before the JVM unlocks, unless an exception is under way. */
+    public static void releasing(Object locked) {
+        if (!(locked instanceof Hold)) {
+            ThreadSegments.entering(null);
+            unlocking(locked);
+        }
+    }
+
+    public static void exited(Object locked) {
+        if (locked instanceof Hold hold) {
+            hold.threads().exit(hold.ref());
+        } else if (Identity.of(locked) == null) {
+            LockHooks.countPlainMonitors(-1);
+        }
+    }
+
+    public static void exitedAbruptly(Object locked) {
+        try {
+            releasing(locked);
+        } finally {
+            exited(locked);
+        }
+    }
+
+    public static void requireUnshared(@Nullable Object lock) {
+        Identity identity = Identity.of(lock);
+        if (identity != null) {
+            ClassHooks.refuse(identity.ref
+                    + " was locked by code that no Java compiler wrote, which Weft cannot follow. Lock it in"
+                    + " a synchronized method, or from Java.");
+        }
+    }
+
+    static void locking() {
+        CurrentThreads.tell(Threads::locking);
+    }
+
+    /** Before a private lock is released. */
+    public static void checkpoint() {
+        unlocking(null);
+    }
+
+    /** The same, if the lock is known. */
+    static void unlocking(@Nullable Object lock) {
+        CurrentThreads.tell(Threads::checkpoint);
+    }
+
+    /** Before a wait on a private lock or its condition. */
+    public static void awaiting() {
+        awaitingOn(null);
+    }
+
+    /** The same, if the lock is known. */
+    static void awaitingOn(@Nullable Object lock) {
+        unlocking(lock);
+        Frame frame = CurrentThreads.frame();
+        if (frame != null) {
+            frame.beginPrivateWait();
+        }
+    }
+}

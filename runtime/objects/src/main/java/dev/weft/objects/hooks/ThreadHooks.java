@@ -1,0 +1,80 @@
+package dev.weft.objects.hooks;
+
+import dev.weft.loop.Attention;
+import dev.weft.objects.barrier.Parts;
+import dev.weft.objects.shared.Constructions;
+import dev.weft.objects.shared.CurrentThreads;
+import dev.weft.objects.task.TaskSignals;
+import dev.weft.thread.state.Frame;
+import java.util.concurrent.locks.StampedLock;
+import org.jspecify.annotations.Nullable;
+
+/** What woven code calls where its thread may be stopped, may block, or may be seen from outside. */
+public final class ThreadHooks {
+    private ThreadHooks() {}
+
+    /** Before a call on that object, or some other step, may tell another thread or the outside that this went on. */
+    public static void publishing(@Nullable Object via) {
+        if (via instanceof StampedLock lock) {
+            Frame frame = CurrentThreads.frame();
+            if (frame != null) {
+                Constructions.identityIn(frame).using(lock);
+                frame.useStamps();
+            }
+        }
+        if (TaskSignals.any()) {
+            TaskSignals.publishing(via);
+        }
+    }
+
+    /** Before a store into a volatile field of that object. */
+    public static void publishingIn(@Nullable Object target) {
+        if (TaskSignals.any()) {
+            TaskSignals.publishingIn(target);
+        }
+    }
+
+    public static void poll() {
+        if (Attention.wanted()) {
+            CurrentThreads.tell(CurrentThreads.POLL);
+        }
+    }
+
+    /** The compilers would give each frame of the recursion room for all that {@link #poll} inlines. */
+    public static void pollInRecursion() {
+        if (Attention.wantedLately()) {
+            woke();
+        }
+    }
+
+    public static void pollInHandler() {
+        if (Attention.wanted()) {
+            CurrentThreads.tell(CurrentThreads.POLL_IN_HANDLER);
+        }
+    }
+
+    /** Before a call that may block in the JDK, or that hands work to another thread. */
+    public static void pausing() {
+        if (TaskSignals.any()) {
+            TaskSignals.pausing();
+        }
+    }
+
+    /** After a call that may have blocked for so long that the process has lost its lease. */
+    public static void woke() {
+        CurrentThreads.tell(CurrentThreads.POLL);
+    }
+
+    /** The same after a call of a blocking queue has returned, but a dead thread goes on to its next poll. */
+    public static void wokeInQueue() {
+        CurrentThreads.tell(CurrentThreads.POLL_WITHOUT_STOPPING);
+    }
+
+    /** Takes and gives whether this run of the calling method has been exposed. */
+    public static boolean expose(boolean already) {
+        if (!already) {
+            Parts.expose();
+        }
+        return true;
+    }
+}

@@ -1,0 +1,37 @@
+package dev.weft.thread.api;
+
+import dev.weft.model.StateDiff;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Writes a body's state, and tells what is in it. A part of the {@link Application}. */
+public interface Encoding {
+    /** The body's state. Unchanged state gives equal bytes. Throws an error that names a field that cannot be saved. */
+    byte[] save(Object body);
+
+    /** Lays the body beside that state, which is its last saved one. */
+    StateDiff compare(Object body, byte[] state);
+
+    /** Whether the object was in the body when that state was saved. It is only a hint. */
+    default boolean wasPart(Object body, byte[] state, Object object) {
+        return false;
+    }
+
+    /** Tells the objects that are in the body now. Other threads may go on meanwhile. */
+    default Predicate<Object> parts(Object body) {
+        return _ -> true;
+    }
+
+    /** Whether threads can hand each other values through the object without a lock. */
+    default boolean isConcurrent(Object object) {
+        return false;
+    }
+
+    /** Whether nothing in the value can change. */
+    default boolean isPlain(@Nullable Object value) {
+        return true;
+    }
+
+    /** A call without the monitor has saved the holder's unreleased writes, since both had changed these fields. */
+    default void savedWithHolder(Object body, long fields) {}
+}

@@ -1,0 +1,58 @@
+package dev.weft.thread.api;
+
+import dev.weft.model.Ref;
+import dev.weft.model.ThreadId;
+import dev.weft.thread.base.Stay;
+import dev.weft.thread.state.Frame;
+import java.util.function.Consumer;
+
+/** Makes and loads bodies, and lets go of them. A part of the {@link Application}. */
+public interface Lifecycle {
+    /** Runs the static initialisers of the object's class, which must not find a frame that has no body yet. */
+    default void initialise(Ref ref) {}
+
+    /** Runs the constructor of {@code frame.ref()}, and calls {@link Frame#bind} before any code can use the body. */
+    Object construct(Frame frame) throws Throwable;
+
+    /**
+     * A body with that saved state. Runs no constructor. Throws if this version of the class would misread it. If
+     * loading runs application code, such as a comparator, {@code bind} is given the body first.
+     */
+    Object load(Ref ref, byte[] state, Consumer<Object> bind);
+
+    /** The same, for a load that another load has caused. It leaves calls on its own sorted keys to its first ordinary call. */
+    default Object loadAsKey(Ref ref, byte[] state, Consumer<Object> bind) {
+        return load(ref, state, bind);
+    }
+
+    /** False only if constructing or loading the object cannot lead to its monitor. */
+    default boolean mayLockWhenMade(Ref ref) {
+        return true;
+    }
+
+    /** Whether {@link #load} has worked out values for fields that the state lacks, and could give others next time. */
+    default boolean hasComputedFields(Object body) {
+        return false;
+    }
+
+    /** Comes after {@link #load}, before other threads may enter. Returns whether it has run the application's hook. */
+    default boolean loaded(Object body) {
+        return false;
+    }
+
+    /** Whether a shared class stores its objects under this name. */
+    default boolean hasClass(String storedName) {
+        return true;
+    }
+
+    Stay stay(Object body);
+
+    /**
+     * The thread has ended or is fenced, and the body is given up. Unlocks the locks that it left held there, which
+     * threads that are blocked in the JDK need before they can fail. Runs under the lock, and no application code.
+     */
+    default void abandon(Object body, ThreadId thread) {}
+
+    /** The body's object has been deleted, so changes to the body no longer count. */
+    default void deleted(Object body) {}
+}

@@ -36,7 +36,21 @@ These were found by reading it. Each but the last has a program in the different
 
 ## Cost
 
-BENCH
+Microseconds for one callback, with both objects on one of three nodes. Each range is of three runs in turn, on three cores of a busy machine, and each run is the best of six loops.
+
+| the callback | 0.4.0 | first draft | now |
+| --- | --- | --- | --- |
+| none: an ordinary call with a record | 3.4–5.9 | 4.1–6.6 | 4.4–5.3 |
+| none: an ordinary call with a list of 20 | 8.3–13.1 | 8.7–12.9 | 8.7–11.0 |
+| reads a record | 1.7–2.3 | 3.2–5.2 | 1.8–2.9 |
+| reads one booking | 2.0–2.6 | 3.6–5.2 | 2.8–3.6 |
+| changes it | refused | 4.1–5.4 | 4.4–7.9 |
+| reads it, and re-enters a dock of 10,000 | 22–30 | 23–34 | 23–42 |
+| reads a list of 10,000 | 6,400–10,900 | 9,100–12,700 | 6,300–7,900 |
+| changes one of them | refused | 9,600–12,300 | 7,500–9,800 |
+| changes all of them | refused | 12,700–18,300 | 15,900–21,900 |
+
+Values that cannot change are not lent, and so keep the codec's short cut. A callback that has changed nothing sends an ordinary reply.
 
 Listing the parts at each re-entry first took 1,620 µs for a dock of 10,000 bookings. `PartPaths` keeps one path to each part, and checks only the paths of what is lent.
 A loop that lends a new mutable value each time, and re-enters a large object, still pays for a walk each time. Claims would answer at once, but a claim outlasts its

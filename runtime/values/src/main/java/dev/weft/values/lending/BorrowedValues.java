@@ -74,7 +74,8 @@ public final class BorrowedValues {
     private @Nullable String maybeObstacle(Entry entry) {
         Class<?> type = entry.object().getClass();
         // A synchronized wrapper or an atomic array guards the plain collection or array inside it.
-        Class<?> guard = entry.holder() instanceof Entry holder
+        Entry holder = entry.holder();
+        Class<?> guard = holder != null
                         && holder.codec() instanceof ObjectCodec
                         && !(holder.object() instanceof AtomicReference)
                         && JdkTypes.isConcurrent(holder.object().getClass())

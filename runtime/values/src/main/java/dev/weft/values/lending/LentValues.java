@@ -67,7 +67,8 @@ public final class LentValues {
                         graphs.writeAfter(List.of(), out, values, what).objects();
                 if (!before.overlaps(shadow)) {
                     for (int i = 0; i < sent.size(); i++) {
-                        if (shadow.maybeEntry(sent.get(i)) instanceof Entry entry && entry.holder() == null) {
+                        Entry entry = shadow.maybeEntry(sent.get(i));
+if (entry != null && entry.holder() == null) {
                             out.varint(i);
                         }
                     }
@@ -128,10 +129,11 @@ public final class LentValues {
         boolean isAlike = copy != null
                 && (copy.getClass() == original.getClass()
                         || (entry != null && entry.codec().isJdkObject()));
+        Object owner = lender.maybeReenteredOwner(original);
         String reason;
         if (!isAlike) {
             reason = "that is copied as an object of another class. Return the new value instead";
-        } else if (lender.maybeReenteredOwner(original) instanceof Object owner) {
+        } else if (owner != null) {
             reason = "that is in the state of " + owner + ", which the thread entered again meanwhile. Make the change"
                     + " in a method of that object";
         } else if (entry == null || refill.isTaken(original) || shadow.hasChanged(entry)) {

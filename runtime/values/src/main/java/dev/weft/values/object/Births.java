@@ -65,7 +65,8 @@ public final class Births {
             return;
         }
         for (FieldSlot slot : SLOTS.get(object.getClass())) {
-            if (slot.field().getName().equals(field) && slot.get(object) instanceof Object value) {
+            Object value = slot.field().getName().equals(field) ? slot.get(object) : null;
+if (value != null) {
                 FieldContents contents = birth.noted.computeIfAbsent(slot, _ -> new FieldContents(object, value));
                 if (assigns) {
                     contents.markAssigned();

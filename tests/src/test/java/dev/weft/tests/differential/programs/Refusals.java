@@ -202,7 +202,6 @@ public final class Refusals {
         return run.get(Depot.class).iterator().next();
     }
 
-    @Differs({"RefusedError", "Depot.items"})
     public static Object anEscapedInnerObjectThatChangesAList(Run run) {
         run.get(Depot.class).ticket().punch();
         return run.get(Depot.class).items();

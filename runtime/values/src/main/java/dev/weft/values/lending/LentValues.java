@@ -68,7 +68,7 @@ public final class LentValues {
                 if (!before.overlaps(shadow)) {
                     for (int i = 0; i < sent.size(); i++) {
                         Entry entry = shadow.maybeEntry(sent.get(i));
-if (entry != null && entry.holder() == null) {
+                        if (entry != null && entry.holder() == null) {
                             out.varint(i);
                         }
                     }

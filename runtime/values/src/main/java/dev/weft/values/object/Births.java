@@ -66,7 +66,7 @@ public final class Births {
         }
         for (FieldSlot slot : SLOTS.get(object.getClass())) {
             Object value = slot.field().getName().equals(field) ? slot.get(object) : null;
-if (value != null) {
+            if (value != null) {
                 FieldContents contents = birth.noted.computeIfAbsent(slot, _ -> new FieldContents(object, value));
                 if (assigns) {
                     contents.markAssigned();

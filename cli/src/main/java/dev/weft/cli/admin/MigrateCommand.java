@@ -30,8 +30,8 @@ public final class MigrateCommand implements Callable<Integer> {
             if (acceptApp) {
                 watch.acceptApp();
             }
-            MigrationStatus status;
-            while (!(status = watch.awaitMoment()).finished()) {
+            MigrationStatus status = watch.awaitMoment();
+            for (; !status.finished(); status = watch.awaitMoment()) {
                 if (status.refusal() == null) {
                     sayProgress(status, watch.cluster());
                 } else if (acceptApp) {

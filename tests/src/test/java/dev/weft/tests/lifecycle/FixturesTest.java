@@ -6,6 +6,7 @@ import dev.weft.local.ClusterSpec;
 import dev.weft.local.Lifetime;
 import dev.weft.local.LocalCluster;
 import dev.weft.tests.harness.Command;
+import dev.weft.tests.harness.TestApps;
 import dev.weft.tests.harness.TestCluster;
 import java.nio.file.Path;
 import java.util.List;
@@ -16,6 +17,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Every release must open what earlier ones wrote: stopped clusters and backups, with {@link Heirloom}s and timers. */
 class FixturesTest {
     private static final Path FIXTURES = TestCluster.APP.resolve("fixtures");
+    private static final Path APP = TestApps.of(FixturesTest.class);
 
     @TempDir
     Path dir;
@@ -61,7 +63,7 @@ class FixturesTest {
     }
 
     private LocalCluster up(int nodes) throws InterruptedException {
-        return LocalCluster.up(dir, ClusterSpec.of(nodes, List.of(TestCluster.APP)), Lifetime.OWNED, _ -> {});
+        return LocalCluster.up(dir, ClusterSpec.of(nodes, List.of(APP)), Lifetime.OWNED, _ -> {});
     }
 
     /** No value is read before the migration has saved it anew. */
@@ -76,7 +78,6 @@ class FixturesTest {
     }
 
     private void run(Class<?> main) throws InterruptedException {
-        Command.weft("run", "--dir", dir, "--app", TestCluster.APP, main.getName())
-                .awaitSuccess();
+        Command.weft("run", "--dir", dir, "--app", APP, main.getName()).awaitSuccess();
     }
 }

@@ -44,6 +44,11 @@ class MigrationTest {
                 // The nodes that are braked have read accounts which have now been changed or deleted.
                 holder.awaitLine("holding");
                 Files.delete(signals.resolve("brake"));
+                // Only the house waits, for its tenant's monitor.
+                try (Command migrate = Command.weft("migrate", "--dir", dir)) {
+                    migrate.awaitLine("with 1 object to go");
+                }
+                holder.send("");
                 assertThat(weft(0, "migrate")).contains("has left 1 object ", "Estate$Scale[s]");
                 holder.send("");
                 holder.awaitSuccess();
@@ -87,7 +92,7 @@ class MigrationTest {
             assertThat(weft(0, "migrate", "--accept-app"))
                     .contains("has left 2 objects", "Estate$Retired[r]", "Estate$Scale[s]", "Estate$Unit.uses");
             assertThat(run(cluster, "read", "units", "weigh", "units"))
-                    .containsSubsequence("units [kg]", "weigh is refused", "Estate$Unit.uses", "units [kg]")
+                    .containsSubsequence("units [kg][kg]", "weigh is refused", "Estate$Unit.uses", "units [kg][kg]")
                     .doesNotContain("read is refused");
 
             restart(cluster, version("int uses;", "transient int uses;"));

@@ -89,9 +89,8 @@ public final class Migration {
 
     /** Throws RefusedError if this node's application may not read that state of the object. Needs no lock. */
     public void requireOpenable(ResidentObject resident, byte[] state) {
-        if (!refusing.isEmpty()
-                && state[0] < upgrader.format()
-                && refusing.get(resident.shard) instanceof String digest) {
+        String digest = refusing.isEmpty() ? null : refusing.get(resident.shard);
+        if (digest != null && state[0] < upgrader.format()) {
             throw new RefusedError(resident.ref + " cannot be opened yet, because " + refusal(digest) + ".");
         }
     }
@@ -125,11 +124,13 @@ public final class Migration {
     }
 
     private MigrationProgress progress(int shard) {
-        if (passes.get(shard) instanceof ShardPass last && last.hasEnded() && last.isOutdated()) {
+        ShardPass last = passes.get(shard);
+        if (last != null && last.hasEnded() && last.isOutdated()) {
             beginPass(shard);
         }
         ShardPass pass = passes.get(shard);
-        String refusal = refusing.get(shard) instanceof String digest ? refusal(digest) : "";
+        String digest = refusing.get(shard);
+        String refusal = digest == null ? "" : refusal(digest);
         return pass == null
                 ? new MigrationProgress(1, 0, 0, 0, List.of(), "")
                 : new MigrationProgress(

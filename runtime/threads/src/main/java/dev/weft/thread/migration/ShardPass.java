@@ -113,7 +113,8 @@ final class ShardPass {
 
     /** It is too high by those that their own methods have saved or deleted since they were counted. */
     long waiting() {
-        return partsListed == parts ? (long) due.size() + postponed.size() : found - taken;
+        long left = partsListed == parts ? (long) due.size() + postponed.size() : found - taken;
+        return found == 0 || hasEnded() ? 0 : Math.max(1, left); // the last may be being tried
     }
 
     void end(long stamp) {

@@ -201,6 +201,10 @@ public final class Member implements AutoCloseable {
             }
             closed = true;
             threadsAbroad |= !threads.isIdle();
+        }
+        threads.closing().failCalls();
+        try (var _ = loop.lock()) {
+            threadsAbroad |= !threads.isIdle();
             membership.fallSilent();
             threads.close();
         }

@@ -26,8 +26,19 @@ public final class Closing {
     /** Fails every thread, and lets no other begin. They keep their locks, and have their grace. */
     public void failThreads() {
         try (var _ = loop.lock()) {
-            current.failThreads();
+            current.failThreads(_ -> true);
         }
+    }
+
+    /**
+     * Fails this member's own threads that are in calls, and waits briefly for their chains to hear. A member that has left
+     * can tell nobody, so those threads would keep their locks until their vouchers were over.
+     */
+    public void failCalls() {
+        try (var _ = loop.lock()) {
+            current.failThreads(segment -> segment.lifetime() != null && segment.calls.outcall() != null);
+        }
+        awaitNone(ThreadSegment::isDeathUntold);
     }
 
     /** Waits briefly, and returns whether every thread is out of all shared calls and monitors. */

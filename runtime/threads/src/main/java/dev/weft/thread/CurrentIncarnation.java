@@ -59,12 +59,12 @@ final class CurrentIncarnation {
     }
 
     /** Fails every thread, and lets no other begin. The member goes on answering for them. */
-    void failThreads() {
+    void failThreads(Predicate<ThreadSegment> chosen) {
         closed = true;
         lastExpulsion = LEFT;
         ifPresent(present -> {
             leftOver.addAll(present.segments()); // one that is fenced may still be cleaning up
-            present.segments().forEach(segment -> segment.kill(LEFT));
+            present.segments().stream().filter(chosen).forEach(segment -> segment.kill(LEFT));
         });
         awaitingJoin.forEach(LockSupport::unpark);
     }

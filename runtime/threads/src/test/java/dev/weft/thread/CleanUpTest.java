@@ -83,6 +83,7 @@ class CleanUpTest {
             node.threads.enter(COUNTER);
             increment(frame);
             node.kill(node.threads.current());
+            node.threads.exit(COUNTER);
             return 0;
         };
         assertThat(ended(node.call()).thrown()).isInstanceOf(ThreadFailedError.class);

@@ -76,6 +76,7 @@ class BesideTheDeadTest {
             node.threads.enter(COUNTER);
             change(frame, 3);
             node.kill(node.threads.current());
+            node.threads.exit(COUNTER);
             return node.threads.call(COUNTER, Reply.EMPTY)[0];
         };
         ended(node.call());

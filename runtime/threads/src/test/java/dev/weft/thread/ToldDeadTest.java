@@ -148,6 +148,39 @@ class ToldDeadTest {
     }
 
     @Test
+    void anInterruptEndsAWaitAlthoughTheOriginIsSilent() throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            CompletableFuture<Frame> inside = new CompletableFuture<>();
+            CompletableFuture<Boolean> interrupted = new CompletableFuture<>();
+            node.method = frame -> {
+                node.threads.enter(LoneNode.COUNTER);
+                try {
+                    inside.complete(frame);
+                    node.threads.await(LoneNode.COUNTER, 0);
+                } catch (InterruptedException e) {
+                    node.threads.pollInHandler();
+                    interrupted.complete(true);
+                } finally {
+                    node.threads.exit(LoneNode.COUNTER);
+                }
+                return 0;
+            };
+            callWithVoucher(node, 2_000);
+            while (!inside.get().segment.voucher.hasLapsed()) {
+                node.awaitTicks(1);
+            }
+
+            node.hear(new Message.Interrupt(VISITOR, PEER, 1, Deps.NONE, Message.Interrupt.Leg.TO_HEAD));
+            assertThat(interrupted.get()).isTrue();
+            node.awaitTicks(2);
+            assertThat(node.hasSent(Return.class)).isFalse();
+
+            vouch(node, 60_000);
+            assertThat(((Return) node.next(Return.class)).thread()).isEqualTo(VISITOR);
+        }
+    }
+
+    @Test
     void aCondemnedThreadsCallIsTurnedAway() throws Exception {
         try (LoneNode node = new LoneNode()) {
             ThreadId condemned = new ThreadId(PEER, 1);

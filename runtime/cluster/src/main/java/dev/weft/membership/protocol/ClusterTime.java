@@ -10,9 +10,9 @@ public final class ClusterTime {
 
     private ClusterTime() {}
 
-    /** @param clock positive */
+    /** A clock's name is positive. */
     public static long of(int clock, long millis) {
-        return (long) clock << Integer.SIZE | Integer.toUnsignedLong((int) millis);
+        return ((long) clock << Integer.SIZE) | Integer.toUnsignedLong((int) millis);
     }
 
     public static int clock(long time) {

@@ -452,7 +452,7 @@ public final class ThreadSegment implements Loop.Gate, SocketWaits.Waiter, Local
 
     /** An interrupted thread may pass a poll, and take back the monitor that it has waited on. */
     private boolean needsVoucher() {
-        return atPoll || monitors.released() != null ? voucher.holdsAtPolls() : voucher.hasLapsed();
+        return (atPoll || monitors.released() != null) ? voucher.holdsAtPolls() : voucher.hasLapsed();
     }
 
     private boolean mayRun() {

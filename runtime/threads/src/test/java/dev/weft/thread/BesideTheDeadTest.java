@@ -71,18 +71,20 @@ class BesideTheDeadTest {
     @Test
     void oneToWhatADeadHolderHasChangedFails() throws Exception {
         ended(node.call());
-        node.openBarrier();
+        CompletableFuture<Boolean> leave = new CompletableFuture<>();
         node.method = frame -> {
             node.threads.enter(COUNTER);
             change(frame, 3);
             node.kill(node.threads.current());
+            leave.join();
             node.threads.exit(COUNTER);
-            return node.threads.call(COUNTER, Reply.EMPTY)[0];
+            return 0;
         };
         ended(node.call());
         node.method = frame -> change(frame, 4);
 
         assertThat(ended(node.call()).thrown()).isInstanceOf(ThreadFailedError.class);
+        leave.complete(true);
         fence();
         assertKept(0);
     }

@@ -198,7 +198,7 @@ public final class UnlockedWrites {
         }
         frame.unpause();
         entered(frame);
-        segment.keepOut();
+        segment.awaitSaver();
     }
 
     /** Saves what the innermost frame has written without the monitor, so that a failure further on keeps it. */

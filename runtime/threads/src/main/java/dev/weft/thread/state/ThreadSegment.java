@@ -399,7 +399,7 @@ public final class ThreadSegment implements Loop.Gate, SocketWaits.Waiter, Local
     private boolean tryStep(BooleanSupplier step, boolean alive) {
         boolean done = tryLocked(step, alive);
         if (done) {
-            Activity.keepOut(this);
+            awaitSaver();
         }
         return done;
     }
@@ -638,7 +638,7 @@ public final class ThreadSegment implements Loop.Gate, SocketWaits.Waiter, Local
                         || (frame.resident.exposed && (!deps.isEmpty() || frame.resident.borrowed))) {
             await(() -> frame != null || upcalls.allSaved(this));
         }
-        Activity.keepOut(this); // a saver may have begun while the segment was in another object
+        awaitSaver(); // a saver may have begun while the segment was in another object
     }
 
     /** The thread has made, seen or followed these records. */
@@ -687,6 +687,11 @@ public final class ThreadSegment implements Loop.Gate, SocketWaits.Waiter, Local
             return true;
         }
         return Activity.keepOut(this);
+    }
+
+    /** As {@link #keepOut}, where no change follows yet. */
+    public void awaitSaver() {
+        Activity.keepOut(this);
     }
 
     /** Whether another thread is reading or restoring the whole state of the object that this one runs in. */

@@ -20,7 +20,7 @@ Holds are still undone in place. [Undoing](../docs/internals/undoing.md#failed-c
 | Refuse a write that builds on the holder's | yes | It refused one correct program of the differential suite, with no fault. |
 | The error waits for the fence | no | [It misses the 5 s](bugs/lone-head.md). |
 | The next access waits for the fence | no | Dead frames would close hot objects throughout a failover, and deadlock on private locks. |
-| Fail over only when in doubt | chosen | None of those 3,000 fails. Four kinds of late store each lost a write before; none of nine does now. |
+| Fail over only when in doubt | chosen | None of those 3,000 fails. Four kinds of late store each lost a write before; none of ten does now. |
 
 The price is that other threads in the object fail when a handler meets a busy field, as in `finally { active.decrementAndGet(); }` on a hot counter. The barrier sees that
 the counter changes, but not that the change commutes.
@@ -29,6 +29,7 @@ the counter changes, but not that the change commutes.
 
 - It looked only before an assignment, and before the wait at the barrier. A writer can come between that look and the store. A store into a claimed part had no second look either.
 - It kept one set of changed fields for each object, from its first dead frame on. While one thread was stuck there, old writes counted against every later failure. Failures are now numbered.
+- It missed a read that fills half of an array and then blocks. I did too, until the script of `leads/06` showed it for a task.
 - It missed the changes of a call that a crowded object had set aside.
 - It claimed the parts of every object that had a dead frame, which turns the barrier on for good, and it saved for dead frames that had nothing to save. After a node's loss that would
   have been every hot object of Kestrel's. Neither happens now for a frame that was parked with nothing unsaved. The cost was reasoned, not timed.

@@ -14,6 +14,8 @@ import dev.weft.Weft;
 import dev.weft.tests.FailedCallsWritesTest.Stop;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.OnCluster;
+import java.io.IOException;
+import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -208,6 +210,7 @@ class ObjectFailoverTest {
         private Map<String, String> rates = new ConcurrentHashMap<>();
         private final Map<String, String> plain = new HashMap<>(Map.of("rate", "none"));
         private final int[] lengths = {0};
+        private final byte[] code = new byte[2];
         private final Tag tag = new Tag();
         private final List<String> todo = new ArrayList<>(List.of("job"));
         private final List<String> done = new ArrayList<>();
@@ -249,6 +252,25 @@ class ObjectFailoverTest {
             todo.add("another");
             todo.replaceAll(job -> (job.equals("another") ? second : first).fetch());
             return 0;
+        }
+
+        @SuppressWarnings("InputStreamSlowMultibyteRead") // the JDK's own loop is to fill the array
+        int readCode(Library first, Library second) throws IOException {
+            InputStream slow = new InputStream() {
+                private int reads;
+
+                @Override
+                public int read() {
+                    return (reads++ == 0 ? first : second).fetch().length();
+                }
+            };
+            return slow.read(code);
+        }
+
+        synchronized int setCode(int value) {
+            int before = code[0];
+            code[0] = (byte) value;
+            return before;
         }
 
         synchronized String rename(String job) {
@@ -340,6 +362,21 @@ class ObjectFailoverTest {
         String found = lane.rename("last");
         second.open();
         assertThat(found).isEqualTo("manual");
+    }
+
+    /** leads/06 */
+    @Test
+    void norDoesAReadThatHasFilledHalfOfAnArray() throws Exception {
+        Lane lane = fresh(Lane.class);
+        Library first = new Library();
+        Library second = new Library();
+        first.failInside(() -> lane.readCode(first, second));
+        retrying(() -> lane.setCode(42));
+        first.open();
+        second.awaitCall();
+        int found = lane.setCode(0);
+        second.open();
+        assertThat(found).isEqualTo(42);
     }
 
     /** recheck7/01 */

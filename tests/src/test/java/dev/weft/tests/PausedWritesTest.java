@@ -129,12 +129,15 @@ class PausedWritesTest {
                 return null;
             });
             while (numbers.get() < 2 * CALLS) {
-                assertThatThrownBy(() -> relay.releaseAndSpoil(tray)).isInstanceOf(RefusedError.class);
+                // A writer that the last undoing failed may still add to the queue, and the tray then fails over.
+                assertThatThrownBy(() -> relay.releaseAndSpoil(tray))
+                        .isInstanceOfAny(RefusedError.class, ThreadFailedError.class)
+                        .hasMessageContaining("Tray");
             }
             for (LogicalThread<Object> writer : writers) {
                 writer.join(Promises.EVENTUALLY);
             }
-            assertThat(tray.all()).containsAll(acknowledged);
+            assertThat(Promises.retrying(tray::all)).containsAll(acknowledged);
         }
     }
 

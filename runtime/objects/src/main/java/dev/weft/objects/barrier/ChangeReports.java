@@ -4,6 +4,8 @@ import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Identity;
 import dev.weft.thread.jvm.WriteBarrier;
 import dev.weft.thread.state.Frame;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +49,25 @@ public final class ChangeReports {
         if (frame != null) {
             frame.changing(null);
         }
+    }
+
+    /** The JDK is about to fill the target from the outside, and may block between its stores. */
+    public static void readingInto(Object target) {
+        Frame frame = CurrentThreads.frame();
+        if (frame == null || frame.touched() == 0) {
+            return; // a frame has marked a field before it changes a part
+        }
+        List<Object> filled = new ArrayList<>(List.of(target));
+        for (int i = 0; i < filled.size(); i++) {
+            Object each = filled.get(i);
+            for (var getter : PartType.of(each).backings) {
+                Object backing = getter.apply(each);
+                if (backing != null && backing != each) {
+                    filled.add(backing);
+                }
+            }
+        }
+        frame.setInputs(filled);
     }
 
     /** A getter keeps its result in the target. That may alter the target's bytes, and is still no change. */

@@ -108,6 +108,15 @@ public final class BarrierHooks {
         return changingByCall(target);
     }
 
+    /** As {@link #changingArgument}, for a call that reaches the outside. */
+    public static @Nullable Object readingInto(@Nullable Object target) {
+        changingArgument(target);
+        if (target != null) {
+            ChangeReports.readingInto(target);
+        }
+        return target;
+    }
+
     /** Before a call that may change what no operand shows: a collector's container, or whatever native code is given. */
     public static void changingUnseen() {
         if (WriteBarrier.isOn()) {

@@ -48,6 +48,7 @@ final class ChangeSites {
     private static final String CHANGING = "changing";
     private static final String BY_CALL = "changingByCall";
     private static final String CACHING_IF_FIRST = "cachingIfFirst";
+    private static final String ARGUMENT = "changingArgument";
     private static final String READING = "reading";
     private static final String LENDING = "lending";
     private static final String COMPOSING = "composing";
@@ -392,7 +393,7 @@ final class ChangeSites {
             if (JdkEffects.fillsLater(jdk, name, type.parameterType(i))) {
                 operands.add(new Operand(i, LENDING));
             } else if (JdkEffects.changesArgument(jdk, name, type, i)) {
-                operands.add(new Operand(i, JdkEffects.isAccessor(jdk) ? "changingByReflection" : "changingArgument"));
+                operands.add(new Operand(i, JdkEffects.isAccessor(jdk) ? "changingByReflection" : ARGUMENT));
             } else if (type.parameterType(i).isClassOrInterface()
                     && JdkEffects.mayBeStatistics(Names.of(type.parameterType(i)))) {
                 operands.add(new Operand(i, consuming));
@@ -405,10 +406,15 @@ final class ChangeSites {
     private boolean mayChangeUnseen(InvokeInstruction call) {
         String owner = call.owner().asInternalName();
         String name = call.name().stringValue();
-        return site.owner.purity.exposes(owner, name, call.typeSymbol())
+        return reachesOutside(call)
                 && !JdkEffects.isKnown(owner, name)
                 && !call.typeSymbol().parameterList().stream()
                         .allMatch(parameter -> parameter.isPrimitive() || site.owner.hierarchy.isImmutable(parameter));
+    }
+
+    private boolean reachesOutside(InvokeInstruction call) {
+        return site.owner.purity.exposes(
+                call.owner().asInternalName(), call.name().stringValue(), call.typeSymbol());
     }
 
     private void call(int index, InvokeInstruction call) {
@@ -457,7 +463,7 @@ final class ChangeSites {
             } else {
                 site.code.aload(slots[operand.index]);
             }
-            site.hook(operand.hook);
+            site.hook(operand.hook.equals(ARGUMENT) && reachesOutside(call) ? "readingInto" : operand.hook);
             if (!ONLY_BEFORE.contains(operand.hook)) {
                 inLocals.add(site.newLocal(TypeKind.REFERENCE));
                 site.code.astore(inLocals.getLast());

@@ -8,6 +8,7 @@ import dev.weft.thread.resident.ResidentObjects;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.ThreadSegment;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -86,19 +87,24 @@ public final class LateChanges {
         }
     }
 
-    /** Comes before a save. A dead call that is in an update, such as a sort, may store and block again with no barrier. */
+    /** Comes before a save. A failed call that is in a read, or in an update such as a sort, may store and block again with no barrier. */
     void saving(ResidentObject resident) {
         if (resident.laterChanges() == null) {
             return;
         }
+        List<Map.Entry<Frame, Object>> reads = new ArrayList<>();
         try (var _ = loop.lock()) {
             for (Frame frame : resident.frames.unsettled()) {
                 ContainerUpdate update = frame.update();
                 if (update != null && update.awake() == null) {
                     assigning(frame, frame.touched());
                 }
+                for (Object input : frame.inputs()) {
+                    reads.add(Map.entry(frame, input));
+                }
             }
         }
+        reads.forEach(read -> changing(read.getKey(), read.getValue())); // this may walk the state, so it has no lock
     }
 
     /** What living threads may have changed since the call failed. A hold is undone, so its stores overwrite nothing. */

@@ -8,6 +8,7 @@ import dev.weft.thread.change.ContainerUpdate;
 import dev.weft.thread.change.LaterChanges;
 import dev.weft.thread.jvm.WriteBarrier;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
@@ -194,6 +195,9 @@ public final class Frame {
 
     /** It had nothing unsaved when its thread died, and the barrier has seen no change since. */
     private volatile boolean diedClean;
+
+    /** What its code last gave to the JDK to fill from the outside, as by a read, with all that lies behind that. */
+    private volatile List<Object> inputs = List.of();
 
     // Private locks
 
@@ -404,6 +408,14 @@ public final class Frame {
     /** Whether it is a call without the monitor, whose writes go neither with a hold nor with a deleted body. */
     public boolean savesForItself() {
         return !isInHold() && !isUndone() && !isInDeletedBody();
+    }
+
+    public void setInputs(List<Object> filled) {
+        inputs = filled;
+    }
+
+    public List<Object> inputs() {
+        return inputs;
     }
 
     public void markCutShort() {

@@ -37,6 +37,9 @@ methods whose tasks may write, and none of the others.
 A task that writes now pays a save of its own. If it changes a field that the holder has changed, it saves the whole object, so it is
 refused if the holder has a future in a saved field just then, and waits if the holder is in the middle of a sort.
 
+A plain flag still brings no save. So a running task's latest write can go in a crash, or with the hold if it is in the holder's field,
+although a thread in a data race has seen that flag. The task then fails, as any call without the monitor would.
+
 ## Wrong guesses
 
 - The prototype no longer had a task's calls name their hold, since the task is no part of it. But only a holder's tasks may construct

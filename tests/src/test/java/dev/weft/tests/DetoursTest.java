@@ -169,6 +169,7 @@ class DetoursTest {
     @Shared
     static class Depot {
         private int booked;
+        private final byte[] slots = new byte[1];
         private final StringBuffer history = new StringBuffer();
 
         @SuppressWarnings("UnusedVariable")
@@ -202,6 +203,8 @@ class DetoursTest {
                             .bindTo(Outside.MEETING));
             Outside.task = POOL.submit(() -> {
                 booked++;
+                history.append("booked");
+                slots[0]++;
                 step.take(notes, sleeper);
                 meet.run();
                 meet.run();
@@ -209,6 +212,11 @@ class DetoursTest {
             });
             meet.run();
             spoil();
+        }
+
+        synchronized void bookAndHoldBesideTheTask(Step step) throws Exception {
+            book();
+            holdBesideTheTask(step, null, null);
         }
 
         /** It keeps its task's result to itself, whatever else it says. */
@@ -246,6 +254,10 @@ class DetoursTest {
             spoil();
         }
 
+        synchronized String parts() {
+            return history + " " + slots[0];
+        }
+
         synchronized int booked() {
             return booked;
         }
@@ -260,7 +272,7 @@ class DetoursTest {
         Map<Step, String> found = new TreeMap<>();
         Map<Step, String> expected = new TreeMap<>();
         for (Step way : Step.values()) {
-            Depot depot = Weft.get(Depot.class, UUID.randomUUID().toString());
+            Depot depot = Weft.get(Depot.class, "{" + UUID.randomUUID() + "}");
             Notes notes = Weft.get(Notes.class, UUID.randomUUID().toString());
             notes.add("first");
             assertThat(catchThrowable(() -> hold.run(way, depot, notes)))
@@ -315,8 +327,20 @@ class DetoursTest {
             } finally {
                 assertThat(Weft.get(Box.class, Weft.keyOf(depot)).call(Outside::letTheTaskGoOn))
                         .isEqualTo("ThreadFailedError");
+                assertThat(depot.parts()).isEqualTo("booked 1");
             }
         });
+    }
+
+    /** A plain flag brings no save, so it acknowledges nothing. */
+    @Test
+    void aTaskFailsWithItsUnsavedChangeToTheHoldersField() throws Exception {
+        String key = "{" + UUID.randomUUID() + "}";
+        Depot depot = Weft.get(Depot.class, key);
+        assertThat(catchThrowable(() -> depot.bookAndHoldBesideTheTask(Step.PLAIN_FIELD)))
+                .hasMessageContaining("Depot.kept");
+        assertThat(Weft.get(Box.class, key).call(Outside::letTheTaskGoOn)).isEqualTo("ThreadFailedError");
+        assertThat(depot.booked()).isZero();
     }
 
     @Test

@@ -42,7 +42,7 @@ final class StackSections {
             "dev.weft.objects.Dispatch.runInside",
             "dev.weft.objects.Dispatch.inside");
 
-    /** A task has a frame only once it has changed its giver's state. */
+    /** A task may enter its owner's frame only when it first changes the state. */
     private static final String TASK = "dev.weft.objects.task.Tasks.perform";
 
     private static final String WRAPPER = "dev.weft.objects.task.TaskWrapper$$";

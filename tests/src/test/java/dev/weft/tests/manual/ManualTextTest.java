@@ -34,7 +34,9 @@ class ManualTextTest {
                         .flatMap(page -> EXAMPLE.matcher(page).results())
                         .flatMap(example -> AFTER_A_DECLARATION.splitAsStream(example.group(1))))
                 .isNotEmpty()
-                .allMatch(example -> tested.contains(essence(example)), "is in " + SOURCES + ", where a test runs it");
+                .filteredOn(example -> !tested.contains(essence(example)))
+                .as("examples to copy into %s, and to run in a test there", SOURCES)
+                .isEmpty();
     }
 
     private static String essence(String code) {

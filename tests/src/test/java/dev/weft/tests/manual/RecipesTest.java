@@ -101,6 +101,7 @@ class RecipesTest {
         payments();
         docks();
         plans();
+        callbacks();
         for (Box box : Box.apart(2)) {
             Box.Code<String> look = () -> Roads.GRAPH.edges().size() + " on " + Roads.POOL.process();
             assertThat(List.of(box.locked(look), box.call(look))).containsOnly("1 on " + box.node());
@@ -161,6 +162,15 @@ class RecipesTest {
             startedByAHolder = List.of(Readme.interruptedPlan(), Readme.interruptedRetry(shipment));
         }
         startedByAHolder.forEach(RecipesTest::assertInterrupted);
+    }
+
+    private static void callbacks() {
+        Clerk clerk = Weft.get(Clerk.class, "desk");
+        Clerk.Dock dock = Weft.get(Clerk.Dock.class, "north");
+        assertThat(clerk.assign(dock, "rail")).containsExactly("signed for rail");
+        synchronized (dock) {
+            assertThat(clerk.assign(dock, "road")).containsExactly("signed for road");
+        }
     }
 
     private static void assertInterrupted(LogicalThread<?> thread) {

@@ -37,7 +37,7 @@ The last pays for a deep copy, from which its checksum is taken.
 | --- | --- |
 | Banning saved lambdas, constants or initialisers | It deletes about 3,000 lines, but breaks documented programs. Corda can, since it whitelists classes and turns library collections into standard ones. |
 | Checking only at deployment, like Temporal's replay tests | Objects that are written afterwards escape it. |
-| Refusing every changeable pooled value | It refused 60 of Joda's 72 constants. Sparing those with `equals`, a prototype refused 3 of 1,322 library constants. That prototype also spared classes with `writeReplace`, which lost their writes just the same, so they are now refused too. The count was not taken again. |
+| Refusing every changeable pooled value | It refused 60 of Joda's 72 constants. Sparing those with `equals`, a prototype refused 3 of 1,322 library constants. That prototype also spared classes with `writeReplace`, which lost their writes just the same, so they are now refused too. Of 2,095 public constants in ten libraries, 11 are refused: three of Jackson's `PropertyMetadata`, seven of Commons' `ToStringStyle` and `scala.util.Random`. |
 | Trying `readResolve` on a shallow copy | It changed live state. |
 | Deleting `Peeks` | Loads after any edit would wait for keys' monitors. |
 | One hash of all supertypes | Smaller, but an added interface would then start the check too. Reasoned. |

@@ -15,7 +15,7 @@ from everything can tell nobody (`unheard-origin`). See `bugs/lone-head.md` and 
 | A deadline on the origin's clock, and a round trip when it is over (`attempts/vouchers-by-round-trip.patch`) | Right in both scenarios, with 0.6% more events. But a thread waits for its origin after any wait of 3.6 s, which 40% of `peak`'s plans have, and whenever a node's sample of that origin's clock is stale. In a large cluster that would be most hops. |
 | A grant vouches for every origin but those that it names | Not built. A clean renewal would count for 0.75 s at the controllers and 2.75 s more on a node. To give its error by 4.7 s, an origin would have to name itself after 1.2 s without news of any one call. Moving heads are reported only after 1.5 s, so a busy origin would always be named. |
 | A lease for each pair of origin and node | Not built. First contact costs a round trip, and one doubtful call shortens the lease of all. |
-| **A deadline on a controller's clock, renewed behind the heartbeats** | Chosen. Grants supply the clock, so a short call needs no message, and a long one waits for none. |
+| **A deadline on a controller's clock, renewed behind the heartbeats** | Chosen. Grants supply the clock, so a short call needs no message, and a long one waits for none. No seed of those scenarios loses the write or is late. Of 3,000 random seeds, 1 has a late error, with a node that freezes again and again; it was not traced. There are 2.0% more events. |
 
 A hop carries 8 bytes more, and a step makes one more comparison. An idle node sends no more messages than before. `peak` has not been timed with it.
 

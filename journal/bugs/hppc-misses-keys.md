@@ -11,6 +11,7 @@ Find `connect4/03`. A model's test found it.
 **Tests.** `UnnoticedEditsTest.aTableThatListsItsKeysByCursors` and `aTableWhoseKeySetIsCalledKeys`, and `LibraryTablesTest.soDoesOneOfCommons`.
 
 **Dropped.** Taking any `keys` method, or any interface whose name ends in `Set`. HPPC's own iterators give cursors, and a `RuleSet` may list rules and look up orders. Each element would be taken for a lost key,
-and a sound state refused after any edit. So a table with other names still cannot be asked (`tools/02`).
+and a sound state refused after any edit. So a table with other names still cannot be asked by a load (`tools/02`).
+`check-app --beside` has both versions, and compares the hashes and orders beneath such a table (`HiddenTables`).
 
 **Cost.** The same as for [other tables](library-table-after-an-edit.md). The docs no longer say that all of Guava's and Eclipse's can be laid out anew: the tester found five that are refused.

@@ -12,7 +12,8 @@ Find `connect/06`, by a model's test.
 
 **Cost.** None.
 
-**Open.** If the client's class does not declare `equals`, `hashCode` or `toString` and the owner's does, the handle answers by itself (`anOlderClientReachesTheOwnersToString`).
+**A limit.** If the client's class does not declare `equals`, `hashCode` or `toString` and the owner's does, the handle answers by itself (`anOlderClientPrintsAHandleWithoutTheOwnersToString`).
+`check-app --beside` now refuses to roll in the first two (`anAddedEqualsOrHashCodeCannotBeRolledOut`).
 
 **Tried.** The weaver gave each shared class a `toString` of its own, so that every handle asked the owner. The test then passed, but programs with one version broke: printing a handle made its object,
 so that `Weft.exists` became true, and printing one in a static initialiser was refused. It would also block, and could fail, in any log line. It was not kept.

@@ -77,10 +77,11 @@ public final class KeyCalls {
 
     private void follow(InvokeInstruction call, ClassLoader loader, Set<String> followed) {
         String owner = call.owner().asInternalName();
-        if (call.opcode() == Opcode.INVOKESTATIC
+        boolean isNew = call.opcode() == Opcode.INVOKESTATIC
                 && !owner.startsWith("java/")
-                && followed.add(owner + "." + call.name() + call.type())
-                && ClassFiles.maybeOf(owner, loader) instanceof ClassModel model) {
+                && followed.add(owner + "." + call.name() + call.type());
+        ClassModel model = isNew ? ClassFiles.maybeOf(owner, loader) : null;
+        if (model != null) {
             model.methods().stream()
                     .filter(method -> method.methodName()
                                     .equalsString(call.name().stringValue())

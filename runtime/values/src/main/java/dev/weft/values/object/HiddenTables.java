@@ -49,8 +49,9 @@ public final class HiddenTables {
             tables.edited.put(before.get(i), after.get(i));
         }
         for (int i = 0; i < before.size(); i++) {
-            if (isOne(after.get(i))
-                    && tables.maybeLostKey(before.get(i), after.get(i).getClass()) instanceof String lost) {
+            Object table = after.get(i);
+            String lost = isOne(table) ? tables.maybeLostKey(before.get(i), table.getClass()) : null;
+            if (lost != null) {
                 return lost;
             }
         }

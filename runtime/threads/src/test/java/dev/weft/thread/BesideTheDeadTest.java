@@ -90,6 +90,31 @@ class BesideTheDeadTest {
     }
 
     @Test
+    void oneIsNotOverwrittenByACallThatDiedBetweenTheBarrierAndItsStore() throws Exception {
+        CompletableFuture<Boolean> dead = new CompletableFuture<>();
+        CompletableFuture<Boolean> goOn = new CompletableFuture<>();
+        CompletableFuture<Boolean> stored = new CompletableFuture<>();
+        node.method = frame -> {
+            frame.assigning(1);
+            node.kill(node.threads.current());
+            dead.complete(true);
+            goOn.join();
+            ((Counter) frame.body()).value = 9;
+            frame.assigned(1);
+            stored.complete(true);
+            return 0;
+        };
+        node.call();
+        dead.get();
+        node.method = frame -> change(frame, 5);
+        assertThat(ended(node.call()).thrown()).isNull();
+        goOn.complete(true);
+        stored.get();
+
+        assertKept(5);
+    }
+
+    @Test
     void oneThatIsUnderWayIsNotUndone() throws Exception {
         dieAfterReaching(false);
         CompletableFuture<Boolean> changed = new CompletableFuture<>();

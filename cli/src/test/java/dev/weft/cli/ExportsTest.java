@@ -64,7 +64,8 @@ class ExportsTest {
                     .lines()
                     .filter(line -> !line.startsWith("#"))
                     .map(line -> List.of(line.split(" +")))
-                    .forEach(words -> words.stream().skip(1).forEach(name -> names.add(ROOT + words.getFirst() + "." + name)));
+                    .forEach(words ->
+                            words.stream().skip(1).forEach(name -> names.add(ROOT + words.getFirst() + "." + name)));
         }
         return names;
     }

@@ -95,8 +95,9 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- The agent's jar has a second copy of the runtime. -->
+          <!-- The agent's jar has a second copy of the runtime, so the tests get only its own classes. -->
           <classpathDependencyExcludes>dev.weft:weft-agent</classpathDependencyExcludes>
+          <additionalClasspathElements>${project.basedir}/../agent/target/classes</additionalClasspathElements>
         </configuration>
       </plugin>
       <plugin>

@@ -1,5 +1,10 @@
 package dev.weft.values.lending;
 
+import java.security.NoSuchAlgorithmException;
+import java.security.MessageDigest;
+import java.lang.reflect.Array;
+import dev.weft.values.reflect.RawMemory;
+import dev.weft.values.codec.ArrayCodec;
 import dev.weft.values.codec.TypeCodec;
 import dev.weft.values.format.Scalars;
 import dev.weft.values.format.ValueException;
@@ -22,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * change that a copy would show, whatever code has made it. For one thread.
  */
 final class Shadow {
+    /** A larger array of primitives is noted by its digest, so that a call which waits keeps no second copy of it. */
+    private static final int MOST_ARRAY_BYTES = 16 * 1024;
+
     /**
      * One object.
      *
@@ -65,7 +73,7 @@ final class Shadow {
             TypeCodec codec = codecs.of(object.getClass()).forValue(object);
             if (codec.hasIdentity() && numbers.find(object) < 0) {
                 int from = heads.out().size();
-                @Nullable Object[] parts = heads.writeHead(object, codec);
+                @Nullable Object[] parts = writeHead(object, codec);
                 numbers.numberOrAdd(object);
                 entries.add(new Entry(
                         object, codec, from, heads.out().size(), parts == object ? parts.clone() : parts, holder));
@@ -75,6 +83,35 @@ final class Shadow {
             // The request's writer refuses the object and says where it lies, unless it is inside a constant that goes
             // by name.
         }
+    }
+
+    /** Adds the object's head to the buffer, and returns its parts. */
+    private @Nullable Object[] writeHead(Object object, TypeCodec codec) {
+        long size = codec instanceof ArrayCodec array && !(object instanceof Object[])
+                ? (long) Array.getLength(object) * array.width()
+                : 0;
+        if (size <= MOST_ARRAY_BYTES) {
+            return heads.writeHead(object, codec);
+        }
+        heads.out().bytes(digest(object, size));
+        return TypeCodec.NO_PARTS;
+    }
+
+    private static byte[] digest(Object array, long size) {
+        MessageDigest digest;
+        try {
+            digest = MessageDigest.getInstance("SHA-256");
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException(e);
+        }
+        byte[] piece = new byte[MOST_ARRAY_BYTES];
+        long first = RawMemory.firstElement(array.getClass());
+        for (long at = 0; at < size; at += piece.length) {
+            int length = (int) Math.min(piece.length, size - at);
+            RawMemory.copy(array, first + at, piece, RawMemory.firstElement(byte[].class), length);
+            digest.update(piece, 0, length);
+        }
+        return digest.digest();
     }
 
     List<Entry> entries() {
@@ -103,7 +140,7 @@ final class Shadow {
         }
         Out out = heads.out();
         int end = out.size();
-        @Nullable Object[] parts = heads.writeHead(entry.object, entry.codec);
+        @Nullable Object[] parts = writeHead(entry.object, entry.codec);
         boolean sameHead = Arrays.equals(out.array(), entry.from, entry.to, out.array(), end, out.size());
         out.truncate(end);
         return !sameHead || firstOtherPart(entry, parts) >= 0;

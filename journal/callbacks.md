@@ -56,7 +56,8 @@ Listing the parts at each re-entry first took 1,620 µs for a dock of 10,000 boo
 A loop that lends a new mutable value each time, and re-enters a large object, still pays for a walk each time. Claims would answer at once, but a claim outlasts its
 part's removal, so `action.accept(queue.poll())` would be an error.
 
-A shadow first kept a copy of each array. With 48 callers that each lent 1 MB, a node of 256 MB then ran out of heap (`MemoryTest`). A large array of primitives is now noted by its SHA-256.
+A shadow first kept a copy of each array. With 48 callers that each lent 1 MB, a node of 256 MB then ran out of heap (`MemoryTest`). A large array of primitives is now noted by its SHA-256. That alone did not mend the test:
+a request that turns out to lend also had to be written again into the same buffer, not into a second one.
 
 ## What stays
 

@@ -63,37 +63,41 @@ final class Messages {
             arguments[i] = argument;
             lendsAll |= isOwnCall && argument != null && !Immutables.isAtom(argument);
         }
-        Request lending = lendsAll
-                ? maybeLending(operation, arguments, Arrays.asList(arguments), operation.mayReturnAnObject())
+        Out out = scratch.take();
+        LentValues lent = lendsAll
+                ? maybeLend(out, operation, arguments, Arrays.asList(arguments), operation.mayReturnAnObject())
                 : null;
-        if (lending != null) {
-            return lending;
+        if (lent == null) {
+            List<Object> callbacks = copy(out, operation, arguments);
+            if (!isOwnCall && !callbacks.isEmpty()) {
+                lent = maybeLend(out, operation, arguments, callbacks, false);
+                if (lent == null) {
+                    var _ = copy(out, operation, arguments);
+                }
+            }
         }
-        Out out = begin(operation.id);
-        List<Object> callbacks =
-                arguments.length == 0 ? List.of() : values.writeArguments(out, arguments, operation.argumentsName);
-        byte[] copying = scratch.finish(out);
-        lending = isOwnCall || callbacks.isEmpty() ? null : maybeLending(operation, arguments, callbacks, false);
-        return lending != null ? lending : new Request(copying, null);
+        return new Request(scratch.finish(out), lent);
     }
 
-    private @Nullable Request maybeLending(
-            Operation operation,
-            @Nullable Object[] arguments,
-            List<? extends @Nullable Object> roots,
-            boolean mayComeBack) {
-        Out out = begin(~operation.id);
-        LentValues lent = values.lend(out, arguments, roots, mayComeBack, operation.argumentsName);
-        byte[] bytes = scratch.finish(out);
-        return lent == null ? null : new Request(bytes, lent);
+    /** Returns the callbacks with data among the arguments. */
+    private List<Object> copy(Out out, Operation operation, @Nullable Object[] arguments) {
+        begin(out, operation.id);
+        return arguments.length == 0 ? List.of() : values.writeArguments(out, arguments, operation.argumentsName);
     }
 
-    private Out begin(long id) {
-        Out out = scratch.take().i64(id);
+    private @Nullable LentValues maybeLend(
+            Out out, Operation operation, @Nullable Object[] arguments, List<? extends @Nullable Object> roots, boolean mayComeBack) {
+        begin(out, ~operation.id);
+        return values.lend(out, arguments, roots, mayComeBack, operation.argumentsName);
+    }
+
+    /** Each attempt at a request uses the same buffer, since that may be large. */
+    private static void begin(Out out, long id) {
+        out.truncate(0);
+        out.i64(id);
         if (KeyUse.current() != KeyUse.NONE) {
             out.u8(markOf(KeyUse.current()));
         }
-        return out;
     }
 
     /** Reads what follows the ID. */

@@ -86,7 +86,11 @@ final class Messages {
     }
 
     private @Nullable LentValues maybeLend(
-            Out out, Operation operation, @Nullable Object[] arguments, List<? extends @Nullable Object> roots, boolean mayComeBack) {
+            Out out,
+            Operation operation,
+            @Nullable Object[] arguments,
+            List<? extends @Nullable Object> roots,
+            boolean mayComeBack) {
         begin(out, ~operation.id);
         return values.lend(out, arguments, roots, mayComeBack, operation.argumentsName);
     }

@@ -1,9 +1,5 @@
 package dev.weft.values.lending;
 
-import java.security.NoSuchAlgorithmException;
-import java.security.MessageDigest;
-import java.lang.reflect.Array;
-import dev.weft.values.reflect.RawMemory;
 import dev.weft.values.codec.ArrayCodec;
 import dev.weft.values.codec.TypeCodec;
 import dev.weft.values.format.Scalars;
@@ -14,9 +10,13 @@ import dev.weft.values.object.ObjectCodec;
 import dev.weft.values.reflect.FieldSlot;
 import dev.weft.values.reflect.Fields;
 import dev.weft.values.reflect.IdentityIndex;
+import dev.weft.values.reflect.RawMemory;
 import dev.weft.values.registry.CodecRegistry;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
+import java.lang.reflect.Array;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

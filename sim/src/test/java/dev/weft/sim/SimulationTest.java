@@ -112,14 +112,14 @@ class SimulationTest {
         assertPasses(10, Scenario.PERMIT_COMES_BACK);
     }
 
-    /** The open bug {@code leads/07}. All else must hold, also that the late interrupt follows the save. */
+    /** The open bug {@code interrupt-behind-a-save}. All else must hold, also that the late interrupt follows the save. */
     @Test
     void anInterruptIsInTimeBehindAStalledSave() throws InterruptedException {
         assertThat(sweep(10, Scenario.INTERRUPT_BEHIND_A_SAVE))
-                .as("if leads/07 is fixed, require these seeds to pass, and let no invariant know of it")
+                .as("if interrupt-behind-a-save is fixed, require these seeds to pass, and let no invariant know of it")
                 .allMatch(result -> result.violation() == null)
-                .anyMatch(result -> String.valueOf(result.knownBug()).startsWith("leads/07"));
-        Assumptions.abort("the known bug leads/07 shows");
+                .anyMatch(result -> String.valueOf(result.knownBug()).startsWith("interrupt-behind-a-save"));
+        Assumptions.abort("the known bug interrupt-behind-a-save shows");
     }
 
     @Test
@@ -141,7 +141,7 @@ class SimulationTest {
     @Test
     void alsoIfEveryMemberIsShortOfCpu() throws InterruptedException {
         assertThat(sweep(5, Scenario.BUSY_WITH_FREEZES))
-                .as("if busy-errors is fixed, require these seeds to pass, and take its line from the README")
+                .as("if busy-errors is fixed, require these seeds to pass, and take its line from the known issues")
                 .allMatch(result -> String.valueOf(result.violation()).endsWith("has no error after 5 s"));
         Assumptions.abort("the known bug busy-errors shows");
     }
@@ -150,7 +150,7 @@ class SimulationTest {
     @Test
     void alsoIfOneMethodMeetsFourFreezesInARow() throws InterruptedException {
         assertThat(sweep(5, Scenario.FAULTS_IN_A_ROW))
-                .as("if faults-in-a-row is fixed, require these seeds to pass, and take its line from the README")
+                .as("if faults-in-a-row is fixed, require these seeds to pass, and take its line from the known issues")
                 .allMatch(result -> String.valueOf(result.violation()).endsWith("has no error after 5 s"));
         Assumptions.abort("the known bug faults-in-a-row shows");
     }

@@ -35,7 +35,10 @@ import org.junit.jupiter.api.Test;
 @Timed
 class LatenessTest {
     @Test
-    @KnownBug(value = "audit/02", racy = true)
+    @KnownBug(
+            value = "queued-errors-late",
+            failsWith = "failed the check:.*TimeoutException: thread .* has not ended",
+            racy = true)
     void aLongQueueForALockFailsInTimeWhenWhatItsHoldersNeedIsLost() throws Exception {
         List<Box> boxes = Box.apart(3);
         Box gate = boxes.get(0);
@@ -54,7 +57,7 @@ class LatenessTest {
     }
 
     @Test
-    @KnownBug("leads/07")
+    @KnownBug(value = "interrupt-behind-a-save", failsWith = "TimeoutException: thread .* has not ended")
     void anInterruptIsInTimeWhileItsSendersSaveIsStalled() throws Exception {
         List<Box> boxes = Box.apart(3);
         Box log = boxes.getFirst();
@@ -75,7 +78,7 @@ class LatenessTest {
     }
 
     @Test
-    @KnownBug(value = "late-waiter", racy = true)
+    @KnownBug(value = "late-waiter", failsWith = "to be less than:\\s+0.2S", racy = true)
     void alsoForAWaiterWhoseCodeCannotReachTheOutside() throws Exception {
         List<Box> boxes = Box.apart(3);
         Box log = boxes.getFirst();
@@ -115,7 +118,7 @@ class LatenessTest {
     }
 
     @Test
-    @KnownBug("dead-waiter")
+    @KnownBug(value = "dead-waiter", failsWith = "failed the check:.*TimeoutException")
     void anOrdinaryThreadThatDiesInAWaitHasItsErrorInTimeThoughTheHolderStays() throws Exception {
         List<Box> boxes = Box.apart(2);
         Box dock = boxes.get(0);
@@ -155,7 +158,7 @@ class LatenessTest {
     }
 
     @Test
-    @KnownBug(value = "large-change", racy = true)
+    @KnownBug(value = "large-change", failsWith = "to be less than:", racy = true)
     void aSmallChangeToALargeStateCostsAboutWhatItDoesInASmallOne() {
         assertThat(quickestPut(200_000)).isLessThan(quickestPut(10).multipliedBy(3));
     }
@@ -190,7 +193,7 @@ class LatenessTest {
     }
 
     @Test
-    @KnownBug(value = "late-interrupts", racy = true)
+    @KnownBug(value = "late-interrupts", failsWith = "to be less than:\\s+0.2S", racy = true)
     void interruptsAreInTimeOnANodeThatSavesALargeState() throws Exception {
         Archive archive = Weft.get(Archive.class, "all");
         String node = archive.node();

@@ -116,7 +116,7 @@ class PauseTest {
         assertThat(awaitedTheSave)
                 .as("the target's end waits for the release that it inherited")
                 .isTrue();
-        assertThat(outside.join()).as("leads/07").isGreaterThan(resumedAt);
+        assertThat(outside.join()).as("interrupt-behind-a-save").isGreaterThan(resumedAt);
     }
 
     @Test

@@ -19,7 +19,7 @@ class SlowLoopTest {
     }
 
     @Test
-    @KnownBug("slow-steps")
+    @KnownBug(value = "slow-steps", failsWith = "Expecting value to be true but was false")
     void soDoesOneWhoseSavesTakeTwoSeconds() {
         assertThat(savesAreReported(2_000)).isTrue();
     }

@@ -24,7 +24,7 @@ class UnboundedBytesTest {
     private static final int COPIES = 512;
 
     @Test
-    @KnownBug("unbounded-bytes")
+    @KnownBug(value = "unbounded-bytes", failsWith = "its process died|OutOfMemoryError")
     void manyLargeArgumentsThatWaitForAMonitorEndNoNode() throws Exception {
         String evictions = Faults.evictions();
         List<Box> boxes = Box.apart(2);
@@ -49,7 +49,10 @@ class UnboundedBytesTest {
     }
 
     @Test
-    @KnownBug(value = "unbounded-bytes", racy = true) // the copies may leave as fast as they are made
+    @KnownBug(
+            value = "unbounded-bytes",
+            failsWith = "its process died|OutOfMemoryError",
+            racy = true) // the copies may leave as fast as they are made
     void manyLargeExceptionsEndNoNode() throws Exception {
         String evictions = Faults.evictions();
         Box box = Box.fresh();
@@ -69,7 +72,10 @@ class UnboundedBytesTest {
     }
 
     @Test
-    @KnownBug(value = "unbounded-bytes", racy = true) // the copies may leave as fast as they are made
+    @KnownBug(
+            value = "unbounded-bytes",
+            failsWith = "its process died|OutOfMemoryError",
+            racy = true) // the copies may leave as fast as they are made
     void manyJoinersOfOneLargeResultEndNoNode() throws Exception {
         String evictions = Faults.evictions();
         Box box = Box.fresh();

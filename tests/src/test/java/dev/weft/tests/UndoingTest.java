@@ -941,7 +941,7 @@ class UndoingTest {
 
     /** In one process the comparator could wait for whatever the counter does next. */
     @Test
-    @KnownBug("save-waits-for-a-sort")
+    @KnownBug(value = "save-waits-for-a-sort", failsWith = "TimeoutException: thread .* has not ended")
     void aReleaseDoesNotWaitForASortOfAnotherField() throws Exception {
         Board board = Weft.get(Board.class, UUID.randomUUID().toString());
         Box gate = Box.fresh();
@@ -1012,7 +1012,7 @@ class UndoingTest {
     }
 
     @Test
-    @KnownBug("walker-fails")
+    @KnownBug(value = "walker-fails", failsWith = "ThreadFailedError: .* when writes there were undone")
     void alsoOneWhoseWalkThroughItIsOver() throws Exception {
         assertThat(reportBesideARefusal(true)).isEqualTo(2);
     }

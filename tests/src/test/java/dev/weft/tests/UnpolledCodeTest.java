@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 /** An operator kills a holder that is deep in a recursion, which has no loop. */
 class UnpolledCodeTest {
     @Test
-    @KnownBug("unpolled-recursion")
+    @KnownBug(value = "unpolled-recursion", failsWith = "the lock is held.*to contain")
     void aRecursionThroughTwoClassesIsStopped() throws Exception {
         try (TestCluster cluster = TestCluster.start("unpolled-code", 1)) {
             Command client = cluster.run(Search.class);

@@ -265,7 +265,7 @@ class DisksTest {
         cluster.ledgers.getFirst().waived = true;
         cluster.await("service", () -> cluster.entry(0).term() > term && cluster.served(0));
         assertThat(cluster.primary(0).shards.saved(0, term))
-                .as("if two-old-disks is fixed, require at least that, and take its line from the README")
+                .as("if two-old-disks is fixed, require at least that, and take its line from the known issues")
                 .isLessThan(saved);
         Assumptions.abort("the known bug two-old-disks shows");
     }

@@ -163,7 +163,7 @@ class LostWritesTest {
         }
     }
 
-    /** leads/07 */
+    /** interrupt-behind-a-save */
     @Test
     void aThreadOutsideAllObjectsIsInterruptedOnlyOnceTheSendersWritesAreSaved() throws Exception {
         try (LoneNode node = new LoneNode()) {
@@ -188,7 +188,7 @@ class LostWritesTest {
         }
     }
 
-    /** leads/07 */
+    /** interrupt-behind-a-save */
     @Test
     void inAnObjectItIsRaisedAtOnceAndTheThreadWaitsBeforeItTellsTheOutside() throws Exception {
         try (LoneNode node = new LoneNode()) {
@@ -213,7 +213,7 @@ class LostWritesTest {
         }
     }
 
-    /** leads/07 */
+    /** interrupt-behind-a-save */
     @Test
     void aSenderRepeatsItsInterruptWhenItsWritesAreSaved() throws Exception {
         try (LoneNode node = new LoneNode()) {

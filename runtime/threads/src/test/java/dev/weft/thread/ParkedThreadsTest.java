@@ -49,7 +49,7 @@ class ParkedThreadsTest {
         }
     }
 
-    /** audit/01 */
+    /** lock-queues-hold-starts */
     @Test
     void aWaitBehindASleepingHolderIsNotReportedAsOverload() throws Exception {
         try (LoneNode node = new LoneNode()) {

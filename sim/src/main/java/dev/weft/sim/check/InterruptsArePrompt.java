@@ -17,7 +17,7 @@ import java.util.Set;
 /**
  * P3. A sleeping head wakes within 200 ms if no fault touches it or the interrupter, whatever other members do.
  *
- * <p>The open bug {@code leads/07} holds an interrupt back while all three are true: the head's code has reached the outside,
+ * <p>The open bug {@code interrupt-behind-a-save} holds an interrupt back while all three are true: the head's code has reached the outside,
  * the sender waits for a save, and the cluster has not settled after a fault. That lateness is reported apart, and the 200 ms
  * then run from its end. A sender that fails in that wait withdraws its interrupt, wherever the head is, so it is never due.
  */
@@ -90,7 +90,8 @@ public final class InterruptsArePrompt implements Observer {
                 awaitsSave = sender.saveWait() != null && !weather.isSettled();
                 heldBack = awaitsSave && (head.object < 0 || exposed.contains(head));
             } else if (awaitsSave && !heldBack) {
-                timeline.showsKnownBug("leads/07", "the interrupt of " + target + " failed with its sender");
+                timeline.showsKnownBug(
+                        "interrupt-behind-a-save", "the interrupt of " + target + " failed with its sender");
                 return;
             }
             if (heldBack) {
@@ -106,7 +107,7 @@ public final class InterruptsArePrompt implements Observer {
                     timeline.fail("P3", late);
                     return;
                 }
-                timeline.showsKnownBug("leads/07", late);
+                timeline.showsKnownBug("interrupt-behind-a-save", late);
             }
             timeline.after(Timeline.MILLI, this::look);
         }

@@ -386,7 +386,7 @@ public final class Scripts {
 
     /**
      * Two threads write to an object whose saves are stalled, and each interrupts a sleeper. One of those is in its own code,
-     * which shows the open bug {@code leads/07} and must wake after the save. The other must wake in time.
+     * which shows the open bug {@code interrupt-behind-a-save} and must wake after the save. The other must wake in time.
      */
     public void interruptBehindASave() {
         Ref written = workload.hotObject();

@@ -105,7 +105,7 @@ public final class Timeline {
         }
     }
 
-    /** A promise is broken by an open bug of the README. The run goes on, and keeps the first. */
+    /** A promise is broken by a known issue. The run goes on, and keeps the first. */
     public void showsKnownBug(String name, String detail) {
         trace(() -> "KNOWN BUG " + name + ": " + detail);
         if (knownBug == null) {

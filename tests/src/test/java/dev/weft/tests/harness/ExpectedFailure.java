@@ -1,5 +1,7 @@
 package dev.weft.tests.harness;
 
+import java.util.regex.Pattern;
+import org.assertj.core.util.Throwables;
 import org.junit.jupiter.api.extension.AfterTestExecutionCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.extension.TestExecutionExceptionHandler;
@@ -17,14 +19,14 @@ public final class ExpectedFailure implements TestExecutionExceptionHandler, Aft
         try {
             test.execute();
         } catch (AssertionError failure) {
-            throw shown(bug, failure);
+            throw verdict(bug, failure);
         }
         passed(bug);
     }
 
     @Override
-    public void handleTestExecutionException(ExtensionContext context, Throwable failure) {
-        throw shown(bugOf(context), failure);
+    public void handleTestExecutionException(ExtensionContext context, Throwable failure) throws Throwable {
+        throw verdict(bugOf(context), failure);
     }
 
     @Override
@@ -38,14 +40,20 @@ public final class ExpectedFailure implements TestExecutionExceptionHandler, Aft
         return context.getRequiredTestMethod().getAnnotation(KnownBug.class);
     }
 
-    private static TestAbortedException shown(KnownBug bug, Throwable failure) {
+    private static Throwable verdict(KnownBug bug, Throwable failure) {
+        if (!Pattern.compile(bug.failsWith(), Pattern.DOTALL)
+                .matcher(Throwables.getStackTrace(failure))
+                .find()) {
+            return new AssertionError(
+                    "this is not the known bug " + bug.value() + ", which fails with " + bug.failsWith(), failure);
+        }
         return new TestAbortedException("the known bug " + bug.value() + " shows: " + failure, failure);
     }
 
     private static void passed(KnownBug bug) {
         if (!bug.racy()) {
             throw new AssertionError("the known bug " + bug.value()
-                    + " did not show; if it is fixed, take away @KnownBug and its line in the README");
+                    + " did not show; if it is fixed, take away @KnownBug and its line in the known issues");
         }
     }
 }

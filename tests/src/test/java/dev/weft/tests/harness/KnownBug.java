@@ -8,14 +8,17 @@ import org.junit.jupiter.api.extension.ExtendWith;
 
 /**
  * Marks a test, or a program of the differential suite, that shows an open bug. It asserts the right behaviour, and is
- * expected to fail. The README's known issues describe each such bug.
+ * expected to fail. {@code docs/known-issues.md} describes each such bug.
  */
 @Retention(RetentionPolicy.RUNTIME)
 @Target(ElementType.METHOD)
 @ExtendWith(ExpectedFailure.class)
 public @interface KnownBug {
-    /** The bug's name in the README. */
+    /** The bug's name on that page. */
     String value();
+
+    /** A regular expression that is found in the failure's stack trace. Any other failure fails the test. */
+    String failsWith();
 
     /** Whether the bug shows only in some runs. Otherwise a pass fails the test, so that a fix takes the mark away. */
     boolean racy() default false;

@@ -250,7 +250,7 @@ class MakingTest {
         }
     }
 
-    /** threads/09 */
+    /** constructor-deadlock */
     @Test
     void soAreHooksThatWaitForEachOtherThroughAnExecutor() throws Exception {
         List<Twin> twins = List.of(fresh(Twin.class), fresh(Twin.class));
@@ -284,7 +284,7 @@ class MakingTest {
         return Weft.get(Box.class, "depot of " + Weft.keyOf(truck));
     }
 
-    /** threads/09 */
+    /** constructor-deadlock */
     @Test
     void aHolderThatTheMakerWaitsForIsLetIn() throws Exception {
         for (boolean joins : List.of(false, true)) {
@@ -371,14 +371,14 @@ class MakingTest {
         assertThat(weighWhileItIsMade("lock", LIMIT)).isEqualTo(7);
     }
 
-    /** threads/09 */
+    /** constructor-deadlock */
     @Test
     void soIsTheHolderOfAPlainObjectsMonitor() throws Exception {
         assertThat(weighWhileItIsMade("monitor", LIMIT)).isEqualTo(7);
     }
 
     @Test
-    @KnownBug("threads/09")
+    @KnownBug(value = "constructor-deadlock", failsWith = "TimeoutException: thread .* has not ended")
     void alsoIfTheMakerNeedsItForASynchronizedMethod() throws Exception {
         assertThat(weighWhileItIsMade("method", Duration.ofSeconds(3))).isEqualTo(7);
     }

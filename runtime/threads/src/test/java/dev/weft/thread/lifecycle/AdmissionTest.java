@@ -40,7 +40,7 @@ class AdmissionTest {
         assertThat(offer(8, 100)).isEqualTo(8 * 100);
     }
 
-    /** The open bug {@code audit/01}. It is reported as skipped while it shows, and fails once it does not. */
+    /** The open bug {@code lock-queues-hold-starts}. It is reported as skipped while it shows, and fails once it does not. */
     @Test
     void aMonitorThatHasFallenBehindHoldsBackNoStartThatNeedsAnother() {
         int admitted = 0;
@@ -51,9 +51,10 @@ class AdmissionTest {
             admitted += offer(1, 10);
         }
         assertThat(admitted)
-                .as("if audit/01 is fixed, require starts within these 6 s, and take its line from the README")
+                .as(
+                        "if lock-queues-hold-starts is fixed, require starts within these 6 s, and take its line from the known issues")
                 .isZero();
-        Assumptions.abort("the known bug audit/01 shows");
+        Assumptions.abort("the known bug lock-queues-hold-starts shows");
     }
 
     @Test

@@ -52,7 +52,7 @@ final class CurrentIncarnation {
         ifPresent(ended -> {
             last = ended.threadParts();
             leftOver.addAll(ended.segments());
-            ended.expel(reason);
+            ended.memberEvents().expel(reason);
         });
         leftOver.removeIf(segment -> !ThreadSegments.runs(segment));
         wiring = null;

@@ -2,9 +2,9 @@ package dev.weft.thread;
 
 import dev.weft.loop.Loop;
 import dev.weft.thread.interrupt.HeadRequests;
+import dev.weft.thread.interrupt.InterruptMessages.ToHead;
 import dev.weft.thread.jvm.Permits;
 import dev.weft.thread.jvm.ThreadStatus;
-import dev.weft.thread.message.Message.ToHead;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
 import java.util.concurrent.CompletableFuture;

@@ -10,7 +10,7 @@ import dev.weft.thread.lifecycle.Joins;
 import dev.weft.thread.lifecycle.Origin;
 import dev.weft.thread.lifecycle.StartQueue;
 import dev.weft.thread.message.Deps;
-import dev.weft.thread.message.Message.Interrupt;
+import dev.weft.thread.message.Interrupt;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.Lifetime;

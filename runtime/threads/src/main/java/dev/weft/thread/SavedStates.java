@@ -6,6 +6,8 @@ import dev.weft.model.Ref;
 import dev.weft.model.SavedState;
 import dev.weft.placement.ShardMap;
 import dev.weft.thread.base.LocalMember;
+import dev.weft.thread.call.BackupOps;
+import dev.weft.thread.call.DirectoryOps;
 import dev.weft.thread.causality.SaveTracker;
 import dev.weft.thread.change.History;
 import dev.weft.thread.message.Deps;
@@ -49,12 +51,13 @@ public final class SavedStates {
 
     public boolean isEmpty() {
         return IntStream.range(0, shards())
-                .allMatch(shard -> ask(Op.IS_EMPTY, shard, Reply.EMPTY).yes());
+                .allMatch(shard -> ask(BackupOps.IS_EMPTY, shard, Reply.EMPTY).yes());
     }
 
     /** Whether the nodes' application could use objects that are stored under this class name. One node is asked. */
     public boolean hasClass(String storedName) {
-        return ask(Op.HAS_CLASS, 0, storedName.getBytes(StandardCharsets.UTF_8)).yes();
+        return ask(BackupOps.HAS_CLASS, 0, storedName.getBytes(StandardCharsets.UTF_8))
+                .yes();
     }
 
     /** How many pages {@link #keys} has. An object is always on the same one. */
@@ -67,7 +70,7 @@ public final class SavedStates {
         Ref shard = Ref.of(storedName, Integer.toString(page / PAGES_OF_A_SHARD));
         Out share = new Out().varint(page % PAGES_OF_A_SHARD).varint(PAGES_OF_A_SHARD);
         List<String> keys = new ArrayList<>();
-        for (In in = new In(ask(Op.LIST, shard, share.toBytes()).payload()); in.remaining() > 0; ) {
+        for (In in = new In(ask(DirectoryOps.LIST, shard, share.toBytes()).payload()); in.remaining() > 0; ) {
             keys.add(Ref.read(in).key());
         }
         return keys;
@@ -79,7 +82,7 @@ public final class SavedStates {
         for (int shard = 0, shards = shards(); shard < shards; shard++) {
             byte[] page;
             do {
-                page = ask(Op.EXPORT, shard, Reply.EMPTY).payload();
+                page = ask(BackupOps.EXPORT, shard, Reply.EMPTY).payload();
                 withoutVoidVersions(SavedState.readAll(page)).forEach(sink);
             } while (page.length > 0);
         }
@@ -90,7 +93,10 @@ public final class SavedStates {
      * restore has gone past that step.
      */
     public void add(Restoration filling, int shard, byte[] page) {
-        ask(Op.IMPORT, shard, new Out().varint(filling.step()).bytes(page).toBytes());
+        ask(
+                BackupOps.IMPORT,
+                shard,
+                new Out().varint(filling.step()).bytes(page).toBytes());
     }
 
     private void cut() {
@@ -98,9 +104,9 @@ public final class SavedStates {
         Map<Long, Integer> oneShardOfEachNode = new HashMap<>();
         IntStream.range(0, map.count()).forEach(shard -> oneShardOfEachNode.putIfAbsent(map.primary(shard), shard));
         Collection<Integer> shards = oneShardOfEachNode.values();
-        askAtOnce(Op.IS_EMPTY, shards); // so that no write is held back while a connection is made
-        long[] atCut = stamps(askAtOnce(Op.CUT, shards), map.count());
-        long[] atResume = stamps(askAtOnce(Op.RESUME, shards), map.count());
+        askAtOnce(BackupOps.IS_EMPTY, shards); // so that no write is held back while a connection is made
+        long[] atCut = stamps(askAtOnce(BackupOps.CUT, shards), map.count());
+        long[] atResume = stamps(askAtOnce(BackupOps.RESUME, shards), map.count());
         if (!Arrays.equals(atCut, atResume) || Arrays.stream(atCut).anyMatch(stamp -> stamp == 0)) {
             throw new ThreadFailedError("a shard was moving, or a node was slow to answer");
         }

@@ -10,6 +10,7 @@ import dev.weft.thread.api.Application;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.call.Calls;
+import dev.weft.thread.call.WakeUpOps;
 import dev.weft.thread.lifecycle.Joins;
 import dev.weft.thread.lifecycle.Origin;
 import dev.weft.thread.message.Op;
@@ -105,7 +106,7 @@ final class WakeUps implements TimerHost {
 
         @Override
         public void drop(List<WakeUpKey> keys) {
-            change(segment, Op.DROP_WAKE_UPS, keys);
+            change(segment, WakeUpOps.DROP_WAKE_UPS, keys);
         }
     }
 

@@ -5,8 +5,8 @@ import static dev.weft.thread.LoneNode.ended;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.model.ThreadId;
-import dev.weft.thread.message.Message.Join;
-import dev.weft.thread.message.Message.Joined;
+import dev.weft.thread.lifecycle.LifecycleMessages.Join;
+import dev.weft.thread.lifecycle.LifecycleMessages.Joined;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.state.Outcome;
 import java.time.Duration;

@@ -9,16 +9,17 @@ import dev.weft.model.ThreadId;
 import dev.weft.thread.LoneNode.Counter;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.SlicedScan;
+import dev.weft.thread.deadline.DeadlineMessages.Heartbeat;
+import dev.weft.thread.deadline.DeadlineMessages.Ping;
+import dev.weft.thread.deadline.DeadlineMessages.Unserved;
+import dev.weft.thread.fencing.FencingMessages.Dead;
+import dev.weft.thread.fencing.FencingMessages.Stopped;
 import dev.weft.thread.head.Progress;
 import dev.weft.thread.message.Baggage;
-import dev.weft.thread.message.Message;
-import dev.weft.thread.message.Message.Call;
-import dev.weft.thread.message.Message.Heartbeat;
-import dev.weft.thread.message.Message.Ping;
-import dev.weft.thread.message.Message.Return;
-import dev.weft.thread.message.Message.Unserved;
+import dev.weft.thread.message.Call;
 import dev.weft.thread.message.OutageLength;
 import dev.weft.thread.message.Reply;
+import dev.weft.thread.message.Return;
 import dev.weft.thread.state.Outcome;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,13 +46,13 @@ class HeldUpTest {
             node.kill(caller.thread());
             ended(caller);
             long fence = node.openBarrier();
-            assertThat(((Message.Dead) node.next(Message.Dead.class)).thread()).isEqualTo(caller.thread());
+            assertThat(((Dead) node.next(Dead.class)).thread()).isEqualTo(caller.thread());
             node.awaitTicks(3);
             assertThat(node.reports).contains(fence);
             node.underLock(
                     wiring -> assertThat(wiring.segments.get(caller.thread())).isNotNull());
 
-            node.hear(new Message.Stopped(caller.thread(), false));
+            node.hear(new Stopped(caller.thread(), false));
             node.awaitTicks(3);
             node.underLock(wiring -> assertThat(wiring.segments.values()).isEmpty());
         }

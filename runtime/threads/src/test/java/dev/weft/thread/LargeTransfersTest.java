@@ -3,13 +3,13 @@ package dev.weft.thread;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.ThreadFailedError;
+import dev.weft.thread.call.CallMessages.Piece;
+import dev.weft.thread.call.CallMessages.PieceTaken;
 import dev.weft.thread.call.LargeTransfers;
+import dev.weft.thread.message.Call;
 import dev.weft.thread.message.Message;
-import dev.weft.thread.message.Message.Call;
-import dev.weft.thread.message.Message.Piece;
-import dev.weft.thread.message.Message.PieceTaken;
-import dev.weft.thread.message.Message.Return;
 import dev.weft.thread.message.Reply;
+import dev.weft.thread.message.Return;
 import dev.weft.thread.state.Outcome;
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;

@@ -24,7 +24,9 @@ import dev.weft.thread.api.Undoing;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.MonitorNames;
 import dev.weft.thread.base.Stay;
+import dev.weft.thread.deadline.DeadlineMessages.Heartbeat;
 import dev.weft.thread.message.Baggage;
+import dev.weft.thread.message.Call;
 import dev.weft.thread.message.CallChain;
 import dev.weft.thread.message.Deps;
 import dev.weft.thread.message.Message;
@@ -33,6 +35,7 @@ import dev.weft.thread.message.Reply;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.Outcome;
 import dev.weft.wire.In;
+import dev.weft.wire.Out;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -154,11 +157,17 @@ final class LoneNode implements AutoCloseable {
     }
 
     private boolean send(long to, Message message) {
-        if (to == SELF && message instanceof Message.Heartbeat) {
-            loop.execute(() -> wiring.receive(SELF, message));
+        if (to == SELF && message instanceof Heartbeat) {
+            loop.execute(() -> wiring.receive(SELF, onWire(message)));
             return true;
         }
         return toPeer.add(message);
+    }
+
+    private static In onWire(Message message) {
+        Out out = new Out();
+        message.write(out);
+        return new In(out.toBytes());
     }
 
     private boolean isEvicted(Object member) {
@@ -281,7 +290,7 @@ final class LoneNode implements AutoCloseable {
         try (var _ = loop.lock()) {
             stableUpTo = Math.min(epoch, stableUpTo);
             epoch++;
-            wiring.viewChanged(wiring.local.view(), wiring.local.view());
+            wiring.memberEvents().viewChanged(wiring.local.view(), wiring.local.view());
             return epoch;
         }
     }
@@ -305,7 +314,7 @@ final class LoneNode implements AutoCloseable {
     void endBarrier() {
         try (var _ = loop.lock()) {
             stableUpTo = Long.MAX_VALUE;
-            wiring.viewChanged(wiring.local.view(), wiring.local.view());
+            wiring.memberEvents().viewChanged(wiring.local.view(), wiring.local.view());
         }
     }
 
@@ -337,7 +346,7 @@ final class LoneNode implements AutoCloseable {
     /** The peer calls the counter. */
     void hearCall(ThreadId thread, int delayMillis) {
         Baggage baggage = baggage(0, Deps.NONE);
-        hear(new Message.Call(thread, 1, delayMillis, fromPeer(), baggage, Op.INVOKE, COUNTER, Reply.EMPTY));
+        hear(new Call(thread, 1, delayMillis, fromPeer(), baggage, Op.INVOKE, COUNTER, Reply.EMPTY));
     }
 
     static CallChain fromPeer() {
@@ -369,7 +378,7 @@ final class LoneNode implements AutoCloseable {
 
     void hear(Message message) {
         try (var _ = loop.lock()) {
-            wiring.receive(PEER, message);
+            wiring.receive(PEER, onWire(message));
         }
     }
 
@@ -387,7 +396,7 @@ final class LoneNode implements AutoCloseable {
     @Override
     public void close() {
         try (var _ = loop.lock()) {
-            wiring.expel("the test is over");
+            wiring.memberEvents().expel("the test is over");
         }
         loop.close();
         assertThat(bug).isNotDone();

@@ -9,11 +9,11 @@ import dev.weft.ThreadFailedError;
 import dev.weft.model.Stamp;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.LoneNode.Counter;
+import dev.weft.thread.causality.SaveMessages.TellSaved;
 import dev.weft.thread.change.History;
+import dev.weft.thread.interrupt.InterruptMessages.Raised;
 import dev.weft.thread.message.Deps;
-import dev.weft.thread.message.Message.Interrupt;
-import dev.weft.thread.message.Message.Raised;
-import dev.weft.thread.message.Message.TellSaved;
+import dev.weft.thread.message.Interrupt;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.Outcome;
@@ -55,7 +55,7 @@ class LostWritesTest {
                 loseAVersion(node, resident);
             } else {
                 loseUnnoticed(node, resident);
-                node.underLock(wiring -> wiring.viewChanged(wiring.local.view(), wiring.local.view()));
+                node.underLock(wiring -> wiring.memberEvents().viewChanged(wiring.local.view(), wiring.local.view()));
             }
             assertThat(ended(waiter).value()).isEqualTo((byte) 0);
         }

@@ -8,14 +8,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weft.model.Stamp;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.LoneNode.Counter;
+import dev.weft.thread.causality.SaveMessages.AskSaved;
+import dev.weft.thread.causality.SaveMessages.TellSaved;
+import dev.weft.thread.message.Call;
 import dev.weft.thread.message.CallChain;
 import dev.weft.thread.message.Deps;
-import dev.weft.thread.message.Message;
-import dev.weft.thread.message.Message.Call;
-import dev.weft.thread.message.Message.Return;
-import dev.weft.thread.message.Message.TellSaved;
 import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
+import dev.weft.thread.message.Return;
 import dev.weft.thread.state.ThreadSegment;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -75,7 +75,7 @@ class OverlappedSavesTest {
                         },
                         _ -> Reply.EMPTY);
                 if (!holds) {
-                    node.next(Message.AskSaved.class);
+                    node.next(AskSaved.class);
                     assertThat(node.hasSent(Call.class)).isFalse();
                     node.hear(new TellSaved(new long[] {0, unsaved.stamp(0)}));
                 }

@@ -7,11 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.model.Stamp;
 import dev.weft.model.ThreadId;
+import dev.weft.thread.causality.SaveMessages.AskSaved;
+import dev.weft.thread.causality.SaveMessages.TellSaved;
+import dev.weft.thread.lifecycle.LifecycleMessages.Queued;
 import dev.weft.thread.message.Deps;
-import dev.weft.thread.message.Message.AskSaved;
-import dev.weft.thread.message.Message.Queued;
-import dev.weft.thread.message.Message.Return;
-import dev.weft.thread.message.Message.TellSaved;
+import dev.weft.thread.message.Return;
 import dev.weft.thread.state.Outcome;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;

@@ -9,16 +9,20 @@ import dev.weft.ThreadFailedError;
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.base.Limits;
+import dev.weft.thread.deadline.DeadlineMessages.AskVouchers;
+import dev.weft.thread.deadline.DeadlineMessages.Vouched;
+import dev.weft.thread.fencing.FencingMessages.Dead;
+import dev.weft.thread.fencing.FencingMessages.Heard;
+import dev.weft.thread.fencing.FencingMessages.Stopped;
 import dev.weft.thread.jvm.WriteBarrier;
 import dev.weft.thread.message.Baggage;
+import dev.weft.thread.message.Call;
 import dev.weft.thread.message.CallChain;
 import dev.weft.thread.message.Deps;
-import dev.weft.thread.message.Message;
-import dev.weft.thread.message.Message.AskVouchers;
-import dev.weft.thread.message.Message.Call;
-import dev.weft.thread.message.Message.Return;
+import dev.weft.thread.message.Interrupt;
 import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
+import dev.weft.thread.message.Return;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.Outcome;
 import java.util.ArrayList;
@@ -45,7 +49,7 @@ class ToldDeadTest {
             node.awaitTicks(4);
             assertThat(call.isDone()).isFalse();
 
-            node.hear(new Message.Heard(thread));
+            node.hear(new Heard(thread));
             assertThatThrownBy(() -> call.get(3, TimeUnit.SECONDS)).hasCauseInstanceOf(ThreadFailedError.class);
         }
     }
@@ -63,12 +67,12 @@ class ToldDeadTest {
             chain.push(3, 0);
             node.hear(new Call(thread, 1, 0, chain, LoneNode.NO_BAGGAGE, Op.INVOKE, LoneNode.COUNTER, Reply.EMPTY));
             node.next(Call.class);
-            node.hear(new Message.Dead(thread, Message.Dead.Answer.WHEN_STOPPED, 0, "by the test"));
+            node.hear(new Dead(thread, Dead.Answer.WHEN_STOPPED, 0, "by the test"));
             node.awaitTicks(2);
-            assertThat(node.hasSent(Message.Heard.class)).isFalse();
+            assertThat(node.hasSent(Heard.class)).isFalse();
 
-            node.hear(new Message.Heard(thread));
-            assertThat(node.next(Message.Heard.class)).isEqualTo(new Message.Heard(thread));
+            node.hear(new Heard(thread));
+            assertThat(node.next(Heard.class)).isEqualTo(new Heard(thread));
         }
     }
 
@@ -80,7 +84,7 @@ class ToldDeadTest {
             long before = System.nanoTime();
             Outcome failed = node.call();
             node.next(Call.class);
-            node.underLock(wiring -> wiring.expel("evicted by the test"));
+            node.underLock(wiring -> wiring.memberEvents().expel("evicted by the test"));
 
             assertThat(ended(failed).thrown()).isInstanceOf(ThreadFailedError.class);
             assertThat(System.nanoTime() - before)
@@ -99,7 +103,7 @@ class ToldDeadTest {
             assertThat(replies.getFirst()).isNotDone();
 
             node.noticed = true;
-            node.underLock(Wiring::fencesNoticed);
+            node.underLock(wiring -> wiring.memberEvents().fencesNoticed());
             assertThat(replies.getFirst()).isCompletedWithValueMatching(reply -> reply.kind() == Reply.Kind.FAILED);
         }
     }
@@ -114,7 +118,7 @@ class ToldDeadTest {
     private static void vouch(LoneNode node, long millis) throws InterruptedException {
         AskVouchers question = (AskVouchers) node.next(AskVouchers.class);
         assertThat(question.threads()).containsExactly(VISITOR.number());
-        node.hear(new Message.Vouched(question.askedNanos(), new long[] {VISITOR.number(), millis, 0}));
+        node.hear(new Vouched(question.askedNanos(), new long[] {VISITOR.number(), millis, 0}));
     }
 
     /** cut-off-together. The head is in library code, with no poll before its store. */
@@ -170,7 +174,7 @@ class ToldDeadTest {
                 node.awaitTicks(1);
             }
 
-            node.hear(new Message.Interrupt(VISITOR, PEER, 1, Deps.NONE, Message.Interrupt.Leg.TO_HEAD));
+            node.hear(new Interrupt(VISITOR, PEER, 1, Deps.NONE, Interrupt.Leg.TO_HEAD));
             assertThat(interrupted.get()).isTrue();
             node.awaitTicks(2);
             assertThat(node.hasSent(Return.class)).isFalse();
@@ -206,8 +210,8 @@ class ToldDeadTest {
             };
             node.hearCall(new ThreadId(PEER, 1), 0);
             inside.join();
-            node.hear(new Message.Dead(VISITOR, Message.Dead.Answer.WHEN_STOPPED, 0, "by the test"));
-            assertThat(node.next(Message.Heard.class, Message.Stopped.class)).isEqualTo(new Message.Heard(VISITOR));
+            node.hear(new Dead(VISITOR, Dead.Answer.WHEN_STOPPED, 0, "by the test"));
+            assertThat(node.next(Heard.class, Stopped.class)).isEqualTo(new Heard(VISITOR));
             result.complete((byte) 0);
             assertThat(dead.join()).isTrue();
         }
@@ -243,7 +247,7 @@ class ToldDeadTest {
             node.leased = false;
             Outcome evicted = node.threads.start(null, () -> 1, _ -> Reply.EMPTY);
             node.awaitTicks(3);
-            node.underLock(wiring -> wiring.expel("evicted by the test"));
+            node.underLock(wiring -> wiring.memberEvents().expel("evicted by the test"));
             assertThat(ended(evicted).thrown()).isInstanceOf(ThreadFailedError.class);
         }
     }

@@ -7,6 +7,7 @@ import dev.weft.membership.Membership;
 import dev.weft.membership.View;
 import dev.weft.model.Ref;
 import dev.weft.replication.Shards;
+import dev.weft.thread.message.Deps;
 import dev.weft.thread.message.Message;
 import dev.weft.thread.message.Messenger;
 import java.util.LinkedHashSet;
@@ -63,6 +64,11 @@ public final class LocalMember implements Messenger {
 
     public Shards shards() {
         return Objects.requireNonNull(shards);
+    }
+
+    /** A dependency on every record that this node has written to the shard so far. */
+    public Deps allWritten(int shard) {
+        return Deps.of(shard, shards().written(shard));
     }
 
     public void willUse(Ref ref) {

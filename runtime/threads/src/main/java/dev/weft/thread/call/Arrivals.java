@@ -1,10 +1,13 @@
 package dev.weft.thread.call;
 
 import dev.weft.thread.base.LocalMember;
-import dev.weft.thread.message.Message.Call;
-import dev.weft.thread.message.Message.Return;
+import dev.weft.thread.message.Call;
+import dev.weft.thread.message.Inbox;
+import dev.weft.thread.message.Op;
+import dev.weft.thread.message.Return;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
+import java.util.function.IntFunction;
 
 /** Takes in the calls and returns of other members, on the loop, and wakes or starts the Java thread that goes on. */
 public final class Arrivals {
@@ -13,6 +16,7 @@ public final class Arrivals {
     private final ThreadSegments segments;
     private final HeadMoves heads;
     private final LargeTransfers transfers;
+    private final IntFunction<Op> ops;
     private final Runnable visit;
 
     public Arrivals(
@@ -20,15 +24,22 @@ public final class Arrivals {
             ThreadSegments segments,
             HeadMoves heads,
             LargeTransfers transfers,
+            Operations operations,
             IncomingCalls incoming) {
         this.local = local;
         this.segments = segments;
         this.heads = heads;
         this.transfers = transfers;
+        this.ops = operations::withTag;
         this.visit = incoming::visit;
     }
 
-    public void returned(long from, Return message) {
+    public void register(Inbox inbox) {
+        inbox.on(Call.TAG, (from, in) -> called(from, Call.read(in, ops)));
+        inbox.on(Return.TAG, (from, in) -> returned(from, Return.read(in)));
+    }
+
+    private void returned(long from, Return message) {
         transfers.headArrived(message.thread());
         ThreadSegment segment = segments.get(message.thread());
         if (segment == null
@@ -44,7 +55,7 @@ public final class Arrivals {
         heads.arrive(segment, message.baggage(), true);
     }
 
-    public void called(long from, Call call) {
+    private void called(long from, Call call) {
         transfers.headArrived(call.thread());
         ThreadSegment known = segments.get(call.thread());
         if ((known != null && known.death() != null)

@@ -5,8 +5,9 @@ import dev.weft.model.ThreadId;
 import dev.weft.thread.api.Application;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
+import dev.weft.thread.call.CallMessages.Probe;
 import dev.weft.thread.head.Outcall;
-import dev.weft.thread.message.Message.Probe;
+import dev.weft.thread.message.Inbox;
 import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.TaskGroup;
 import dev.weft.thread.state.ThreadSegment;
@@ -93,6 +94,10 @@ public final class BodyWaits {
         this.segments = segments;
     }
 
+    public void register(Inbox inbox) {
+        inbox.on(Probe.TAG, (_, in) -> follow(Probe.read(in)));
+    }
+
     /** The segment waits for the object's body, until {@link #end}. Returns whether it would wait for ever. */
     boolean closesCycle(ThreadSegment segment, ResidentObject resident) {
         ThreadSegment awaited = Objects.requireNonNull(resident.awaitedForBody());
@@ -119,7 +124,7 @@ public final class BodyWaits {
     }
 
     /** Takes the probe as far as it can go on this member. */
-    public void follow(Probe probe) {
+    private void follow(Probe probe) {
         ThreadId thread = probe.thread();
         long path = probe.path();
         for (int steps = probe.steps(); thread != null && steps < MOST_STEPS; steps++) {

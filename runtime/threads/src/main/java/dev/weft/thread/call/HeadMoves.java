@@ -10,10 +10,12 @@ import dev.weft.thread.head.Outcall;
 import dev.weft.thread.interrupt.Interrupts;
 import dev.weft.thread.jvm.Permits;
 import dev.weft.thread.message.Baggage;
+import dev.weft.thread.message.Call;
 import dev.weft.thread.message.CallChain;
 import dev.weft.thread.message.Message;
 import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
+import dev.weft.thread.message.Return;
 import dev.weft.thread.state.ThreadSegment;
 import java.util.Objects;
 
@@ -64,7 +66,7 @@ public final class HeadMoves {
         send(
                 segment,
                 route.owner,
-                new Message.Call(
+                new Call(
                         segment.id,
                         segment.stack.depth(),
                         delay,
@@ -81,7 +83,7 @@ public final class HeadMoves {
         if (!causality.mayReturn(segment, caller)) {
             return false;
         }
-        send(segment, caller, new Message.Return(segment.id, depart(segment), reply));
+        send(segment, caller, new Return(segment.id, depart(segment), reply));
         return true;
     }
 

@@ -8,7 +8,7 @@ import dev.weft.thread.api.ThreadContext;
 import dev.weft.thread.head.OpenCalls.ResultGate;
 import dev.weft.thread.jvm.OutOfMemory;
 import dev.weft.thread.lifecycle.Joins;
-import dev.weft.thread.message.Message.Call;
+import dev.weft.thread.message.Call;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.metrics.QueueReports;
 import dev.weft.thread.state.ThreadSegment;

@@ -3,7 +3,6 @@ package dev.weft.thread.call;
 import dev.weft.model.UnansweredKeys;
 import dev.weft.thread.api.Application;
 import dev.weft.thread.jvm.OutOfMemory;
-import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.metrics.Meters;
 import dev.weft.thread.monitor.Monitors;
@@ -66,7 +65,7 @@ public final class Invocations {
                     segment,
                     resident,
                     app.invoking().isSynchronized(resident.ref, request),
-                    route.op == Op.INVOKE_EXISTING);
+                    route.op == InvocationOps.INVOKE_EXISTING);
             try {
                 Frame frame = entries.begin(entry);
                 route.frame = frame;

@@ -6,9 +6,10 @@ import dev.weft.loop.Loop;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
+import dev.weft.thread.call.CallMessages.Piece;
+import dev.weft.thread.call.CallMessages.PieceTaken;
 import dev.weft.thread.deadline.Deadlines;
-import dev.weft.thread.message.Message.Piece;
-import dev.weft.thread.message.Message.PieceTaken;
+import dev.weft.thread.message.Inbox;
 import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.state.ThreadSegment;
@@ -118,6 +119,11 @@ public final class LargeTransfers {
         this.isGone = isGone;
     }
 
+    public void register(Inbox inbox) {
+        inbox.on(Piece.TAG, (from, in) -> receive(from, Piece.read(in)));
+        inbox.on(PieceTaken.TAG, (from, _) -> taken(from));
+    }
+
     // The sender
 
     /**
@@ -209,7 +215,7 @@ public final class LargeTransfers {
         sending.segment.wake();
     }
 
-    public void taken(long from) {
+    private void taken(long from) {
         Stream stream = streams.get(from);
         if (stream != null) {
             stream.untaken--;
@@ -242,7 +248,7 @@ public final class LargeTransfers {
 
     // The receiver
 
-    public void receive(long from, Piece piece) {
+    private void receive(long from, Piece piece) {
         if (piece.bytes().length == 0) {
             received.computeIfPresent(
                     piece.thread(), (_, value) -> value.from == from && !value.headArrived ? null : value);

@@ -1,77 +1,72 @@
 package dev.weft.thread.call;
 
+import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
-import dev.weft.thread.monitor.Monitors;
+import dev.weft.thread.message.TagTable;
 import dev.weft.thread.state.ResidentObject;
-import dev.weft.thread.state.ThreadSegment;
-import dev.weft.wire.In;
+import java.util.Objects;
 
-/** Runs each {@link Op} on the object's owner, on the thread that asked for it. */
+/** Runs each {@link Op} on the owner, on the thread that asked for it, with the handler that its concern has registered. */
 public final class Operations {
+    /** The answer of a primary that cannot perform the operation now. The caller looks for the primary again. */
+    static final Reply ELSEWHERE = Reply.of(Reply.Kind.MOVED, 0);
 
+    interface Handler {
+        Reply run(Route route, byte[] payload);
+    }
+
+    interface ObjectHandler {
+        Reply run(Route route, ResidentObject resident, byte[] payload);
+    }
+
+    private record Entry(Op op, Handler handler) {}
+
+    private final TagTable<Entry> entries = new TagTable<>("operation");
+    private final LocalMember local;
     private final Invocations invocations;
-    private final Deletions deletions;
-    private final Entries entries;
     private final Frames frames;
-    private final Monitors monitors;
-    private final ShardOperations shardOperations;
 
-    public Operations(
-            Invocations invocations,
-            Deletions deletions,
-            Entries entries,
-            Frames frames,
-            Monitors monitors,
-            ShardOperations shardOperations) {
+    public Operations(LocalMember local, Invocations invocations, Frames frames) {
+        this.local = local;
         this.invocations = invocations;
-        this.deletions = deletions;
-        this.entries = entries;
         this.frames = frames;
-        this.monitors = monitors;
-        this.shardOperations = shardOperations;
+        on(Op.INVOKE, this::run);
     }
 
-    /** Small enough to be inlined, since each method below a call adds to every parked stack. */
+    /** The handler runs without the lock, and nothing is done around it. */
+    void on(Op op, Handler handler) {
+        entries.put(op.tag(), new Entry(op, handler));
+    }
+
+    /** The handler runs without the lock. The operation's use of the object ends after it. */
+    void onObject(Op op, ObjectHandler handler) {
+        on(op, (route, payload) -> {
+            try {
+                return handler.run(route, Objects.requireNonNull(route.resident), payload);
+            } finally {
+                frames.finish(route);
+            }
+        });
+    }
+
+    /** The handler runs under the lock, and only while this node has its lease and serves the shard. */
+    void onShard(Op op, Handler handler) {
+        on(op, (route, payload) -> {
+            try (var _ = local.loop.lock()) {
+                return local.serves(route.shard) && local.membership.leased() ? handler.run(route, payload) : ELSEWHERE;
+            }
+        });
+    }
+
+    public Op withTag(int tag) {
+        return entries.get(tag).op;
+    }
+
+    /** An ordinary call skips the table, since each method below a call adds to every parked stack. */
     Reply run(Route route, byte[] payload) {
-        ResidentObject resident = route.resident;
-        return resident != null && route.op == Op.INVOKE
-                ? Reply.done(invocations.invoke(route.segment, resident, route, payload))
-                : runOther(route, payload);
-    }
-
-    private Reply runOther(Route route, byte[] payload) {
-        ThreadSegment segment = route.segment;
-        Op op = route.op;
-        ResidentObject resident = route.resident;
-        if (resident == null) {
-            return shardOperations.run(segment, op, route, payload);
-        }
-        try {
-            return switch (op) {
-                case INVOKE_EXISTING -> Reply.done(invocations.invoke(segment, resident, route, payload));
-                case INVOKE_IN_HOLD ->
-                    Reply.done(invocations.invokeInHold(segment, resident, route, TaskCalls.Request.read(payload)));
-                case ENTER -> {
-                    entries.lock(segment, resident);
-                    yield Reply.DONE;
-                }
-                case EXIT -> {
-                    monitors.exit(segment, resident);
-                    yield Reply.DONE;
-                }
-                case WAIT -> Reply.of(monitors.await(segment, resident, new In(payload).varint()));
-                case NOTIFY, NOTIFY_ALL -> {
-                    segment.await(() -> monitors.signal(resident, op == Op.NOTIFY_ALL));
-                    yield Reply.DONE;
-                }
-                case TOKEN -> Reply.of(Reply.Kind.DONE, monitors.token(segment, resident));
-                case EXISTS -> Reply.of(entries.exists(segment, resident));
-                case DELETE -> Reply.of(deletions.delete(segment, resident));
-                default -> throw new IllegalArgumentException(op + " is for a shard");
-            };
-        } finally {
-            frames.finish(route);
-        }
+        return route.op == Op.INVOKE
+                ? Reply.done(invocations.invoke(route.segment, Objects.requireNonNull(route.resident), route, payload))
+                : entries.get(route.op.tag()).handler.run(route, payload);
     }
 }

@@ -117,7 +117,7 @@ public final class SynchronizedBlocks {
         requireHold(segment, ref);
         ResidentObject own = segment.innermost(ref);
         if (own == null || own.holder() != segment) {
-            calls.perform(segment, all ? Op.NOTIFY_ALL : Op.NOTIFY, ref, Reply.EMPTY);
+            calls.perform(segment, all ? MonitorOps.NOTIFY_ALL : MonitorOps.NOTIFY, ref, Reply.EMPTY);
         } else if (own.hasWaiters()) { // read without the lock, since only a holder can become a waiter
             segment.await(() -> monitors.signal(own, all));
         } else {

@@ -37,8 +37,8 @@ public final class TaskCalls {
     public List<TaskGroup> groupsForTask(ThreadSegment segment, boolean joinsConstructor) {
         List<TaskGroup> groups = TaskGroup.forNewTask(segment, joinsConstructor);
         for (RemoteHold hold = segment.monitors.remoteHolds(); hold != null; hold = hold.outer) {
-            groups.add(hold.tasks(
-                    ref -> calls.perform(segment, Op.TOKEN, ref, Reply.EMPTY).number()));
+            groups.add(hold.tasks(ref ->
+                    calls.perform(segment, MonitorOps.TOKEN, ref, Reply.EMPTY).number()));
         }
         return groups;
     }
@@ -56,7 +56,8 @@ public final class TaskCalls {
         if (named.isEmpty()) {
             return calls.perform(task, Op.INVOKE, target, request).payload();
         }
-        byte[] reply = calls.perform(task, Op.INVOKE_IN_HOLD, target, new Request(named, request).toBytes(task))
+        byte[] reply = calls.perform(
+                        task, InvocationOps.INVOKE_IN_HOLD, target, new Request(named, request).toBytes(task))
                 .payload();
         if (reply.length > 0) {
             return reply;

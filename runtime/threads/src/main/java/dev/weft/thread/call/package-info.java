@@ -4,6 +4,7 @@
  * thread, {@link dev.weft.thread.call.Operations} runs it, and the head goes back. A call to an object on the same node
  * goes straight from the first to the last.
  *
- * <p>Entering a monitor, waiting and deleting are calls too; see {@code Op}.
+ * <p>Entering a monitor, waiting and deleting are calls too; see {@code Operations}, and the classes whose names
+ * end in {@code Ops}.
  */
 package dev.weft.thread.call;

@@ -2,9 +2,9 @@ package dev.weft.thread.causality;
 
 import dev.weft.model.Stamp;
 import dev.weft.thread.base.LocalMember;
+import dev.weft.thread.causality.SaveMessages.AskSaved;
+import dev.weft.thread.causality.SaveMessages.TellSaved;
 import dev.weft.thread.message.Deps;
-import dev.weft.thread.message.Message.AskSaved;
-import dev.weft.thread.message.Message.TellSaved;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;

@@ -4,9 +4,10 @@ import dev.weft.model.Stamp;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.causality.Fates.Fate;
+import dev.weft.thread.causality.SaveMessages.AskSaved;
+import dev.weft.thread.causality.SaveMessages.TellSaved;
 import dev.weft.thread.message.Deps;
-import dev.weft.thread.message.Message.AskSaved;
-import dev.weft.thread.message.Message.TellSaved;
+import dev.weft.thread.message.Inbox;
 import dev.weft.thread.state.SaveWait;
 import dev.weft.thread.state.ThreadSegment;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -97,6 +98,11 @@ public final class SaveTracker {
         this.local = local;
         fates = new Fates(local);
         messages = new FateMessages(local, fates);
+    }
+
+    public void register(Inbox inbox) {
+        inbox.on(AskSaved.TAG, (from, in) -> asked(from, AskSaved.read(in)));
+        inbox.on(TellSaved.TAG, (_, in) -> told(TellSaved.read(in)));
     }
 
     /** Runs whenever some record's fate may have become known. */
@@ -234,7 +240,7 @@ public final class SaveTracker {
         }
     }
 
-    public void asked(long from, AskSaved ask) {
+    private void asked(long from, AskSaved ask) {
         long[] pairs = ask.pairs();
         for (int i = 0; i < pairs.length; i += 2) {
             int shard = (int) pairs[i];
@@ -255,7 +261,7 @@ public final class SaveTracker {
         messages.tell(peer, records);
     }
 
-    public void told(TellSaved tell) {
+    private void told(TellSaved tell) {
         fates.followView();
         long[] pairs = tell.pairs();
         for (int i = 0; i < pairs.length; i += 2) {

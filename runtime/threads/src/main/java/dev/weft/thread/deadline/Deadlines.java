@@ -4,13 +4,14 @@ import dev.weft.link.Links;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
+import dev.weft.thread.deadline.DeadlineMessages.AskVouchers;
+import dev.weft.thread.deadline.DeadlineMessages.Heartbeat;
+import dev.weft.thread.deadline.DeadlineMessages.Ping;
+import dev.weft.thread.deadline.DeadlineMessages.Unserved;
+import dev.weft.thread.deadline.DeadlineMessages.Vouched;
 import dev.weft.thread.head.PendingCall;
 import dev.weft.thread.message.Baggage;
-import dev.weft.thread.message.Message.AskVouchers;
-import dev.weft.thread.message.Message.Heartbeat;
-import dev.weft.thread.message.Message.Ping;
-import dev.weft.thread.message.Message.Unserved;
-import dev.weft.thread.message.Message.Vouched;
+import dev.weft.thread.message.Inbox;
 import dev.weft.thread.message.OutageLength;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
@@ -112,12 +113,18 @@ public final class Deadlines {
         sweptAt = joinedNanos;
     }
 
+    public void register(Inbox inbox) {
+        inbox.on(Heartbeat.TAG, (from, in) -> heard(from, Heartbeat.read(in)));
+        inbox.on(AskVouchers.TAG, (from, in) -> asked(from, AskVouchers.read(in)));
+        inbox.on(Unserved.TAG, (_, in) -> told(Unserved.read(in)));
+    }
+
     /** It stands still while this process is paused. */
     private long clock() {
         return local.loop.nanoTime() - pausedNanos;
     }
 
-    public void heard(long from, Heartbeat heartbeat) {
+    private void heard(long from, Heartbeat heartbeat) {
         long now = clock();
         if (heartbeat.busy()) {
             busyUntil = now + BUSY_NANOS;
@@ -189,7 +196,7 @@ public final class Deadlines {
         return isExcused(watch) ? Math.min(used, Limits.FAULT_TIMEOUT_NANOS - EXCUSED_NANOS) : used;
     }
 
-    public void asked(long by, AskVouchers question) {
+    private void asked(long by, AskVouchers question) {
         LongArrayList triples = new LongArrayList(3 * question.threads().length);
         for (long number : question.threads()) {
             ThreadSegment segment = segments.get(new ThreadId(local.self, number));
@@ -215,7 +222,7 @@ public final class Deadlines {
         return loadExcuses && watch.outage == OutageLength.NONE;
     }
 
-    public void told(Unserved unserved) {
+    private void told(Unserved unserved) {
         ThreadSegment segment = segments.get(unserved.thread());
         Watch watch = watch(segment);
         if (segment != null && watch != null) {

@@ -5,11 +5,13 @@ import dev.weft.model.Ref;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.base.SlicedScan;
+import dev.weft.thread.deadline.DeadlineMessages.Heartbeat;
+import dev.weft.thread.deadline.DeadlineMessages.Ping;
+import dev.weft.thread.deadline.DeadlineMessages.Unserved;
 import dev.weft.thread.head.Progress;
 import dev.weft.thread.head.Progress.Activity;
 import dev.weft.thread.message.Baggage;
-import dev.weft.thread.message.Message.Heartbeat;
-import dev.weft.thread.message.Message.Unserved;
+import dev.weft.thread.message.Inbox;
 import dev.weft.thread.message.OutageLength;
 import dev.weft.thread.resident.ResidentObjects;
 import dev.weft.thread.state.ResidentObject;
@@ -84,6 +86,10 @@ public final class Heartbeats {
         scan = new SlicedScan<>(local.loop, this::examine, this::flush);
         nextScanNanos = local.loop.nanoTime();
         viewChanged();
+    }
+
+    public void register(Inbox inbox) {
+        inbox.on(Ping.TAG, (from, _) -> asked(from));
     }
 
     public void viewChanged() {
@@ -177,7 +183,7 @@ public final class Heartbeats {
     }
 
     /** An origin wants to know that this member still runs. */
-    public void asked(long origin) {
+    private void asked(long origin) {
         headsOf(origin);
         flush();
     }

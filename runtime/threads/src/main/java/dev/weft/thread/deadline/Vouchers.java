@@ -6,9 +6,10 @@ import dev.weft.membership.Timing;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
+import dev.weft.thread.deadline.DeadlineMessages.AskVouchers;
+import dev.weft.thread.deadline.DeadlineMessages.Vouched;
 import dev.weft.thread.head.Voucher;
-import dev.weft.thread.message.Message.AskVouchers;
-import dev.weft.thread.message.Message.Vouched;
+import dev.weft.thread.message.Inbox;
 import dev.weft.thread.save.LateChanges;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
@@ -60,6 +61,10 @@ public final class Vouchers {
         nextLapseNanos = local.loop.nanoTime();
     }
 
+    public void register(Inbox inbox) {
+        inbox.on(Vouched.TAG, (from, in) -> answered(from, Vouched.read(in)));
+    }
+
     /** The head of another member's thread has come with a voucher until that cluster time. */
     void arrived(ThreadSegment segment, long vouchedUntil) {
         long now = local.loop.heldNanos();
@@ -68,7 +73,7 @@ public final class Vouchers {
         renewIfDue(segment, now);
     }
 
-    public void answered(long origin, Vouched answer) {
+    private void answered(long origin, Vouched answer) {
         long now = local.loop.heldNanos();
         long[] triples = answer.triples();
         for (int i = 0; i < triples.length; i += 3) {

@@ -7,12 +7,16 @@ import dev.weft.model.ThreadId;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.base.SlicedScan;
+import dev.weft.thread.fencing.FencingMessages.Dead;
+import dev.weft.thread.fencing.FencingMessages.Heard;
+import dev.weft.thread.fencing.FencingMessages.Reclaim;
+import dev.weft.thread.fencing.FencingMessages.Reclaimed;
+import dev.weft.thread.fencing.FencingMessages.Stopped;
 import dev.weft.thread.interrupt.Interrupts;
 import dev.weft.thread.lifecycle.Origin;
 import dev.weft.thread.message.CallChain;
+import dev.weft.thread.message.Inbox;
 import dev.weft.thread.message.Message;
-import dev.weft.thread.message.Message.Dead;
-import dev.weft.thread.message.Message.Stopped;
 import dev.weft.thread.resident.Loans;
 import dev.weft.thread.state.Death;
 import dev.weft.thread.state.Frame;
@@ -69,6 +73,14 @@ public final class Fencing implements TerminationEcho.Cluster {
         report = new BarrierReport(local, loans::unclaimed);
         dead = new DeadThreads(local, segments, rollbacks, origin, report, evictionScan::searchedEpoch);
         notices = new SlicedScan<>(local.loop, Runnable::run, () -> {});
+    }
+
+    public void register(Inbox inbox) {
+        inbox.on(Dead.TAG, (from, in) -> told(from, Dead.read(in)));
+        inbox.on(Heard.TAG, (from, in) -> heard(from, Heard.read(in).thread()));
+        inbox.on(Stopped.TAG, (from, in) -> confirmed(from, Stopped.read(in)));
+        inbox.on(Reclaim.TAG, (from, in) -> asked(from, Reclaim.read(in)));
+        inbox.on(Reclaimed.TAG, (_, in) -> answered(Reclaimed.read(in)));
     }
 
     /** Gives up on the thread. */
@@ -135,7 +147,7 @@ public final class Fencing implements TerminationEcho.Cluster {
         return segment != null && segment.death() == null ? declareDead(segment, reason) : dead.get(segment);
     }
 
-    public void told(long from, Dead notice) {
+    private void told(long from, Dead notice) {
         notices.add(() -> {
             DeadThread thread = ensureDead(segments.get(notice.thread()), notice.reason());
             if (thread == null) {
@@ -152,18 +164,18 @@ public final class Fencing implements TerminationEcho.Cluster {
         });
     }
 
-    public void heard(long from, ThreadId id) {
+    private void heard(long from, ThreadId id) {
         DeadThread thread = dead.get(segments.get(id));
         if (thread != null) {
             thread.notices.answered(from);
         }
     }
 
-    public void asked(long from, Message.Reclaim reclaim) {
+    private void asked(long from, Reclaim reclaim) {
         reclaims.asked(from, reclaim, ensureDead(segments.get(reclaim.thread()), reclaim.reason()));
     }
 
-    public void answered(Message.Reclaimed answer) {
+    private void answered(Reclaimed answer) {
         DeadThread thread = dead.get(segments.get(answer.thread()));
         if (thread != null) {
             Reclaims.answered(thread, answer.monitor(), answer.held());
@@ -193,7 +205,7 @@ public final class Fencing implements TerminationEcho.Cluster {
         }
     }
 
-    public void confirmed(long from, Stopped answer) {
+    private void confirmed(long from, Stopped answer) {
         if (!answer.local()) {
             heard(from, answer.thread());
         }

@@ -1,7 +1,7 @@
 package dev.weft.thread.fencing;
 
 import dev.weft.model.ThreadId;
-import dev.weft.thread.message.Message.Heard;
+import dev.weft.thread.fencing.FencingMessages.Heard;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 

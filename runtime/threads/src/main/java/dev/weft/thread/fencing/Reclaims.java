@@ -2,9 +2,9 @@ package dev.weft.thread.fencing;
 
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
+import dev.weft.thread.fencing.FencingMessages.Reclaim;
+import dev.weft.thread.fencing.FencingMessages.Reclaimed;
 import dev.weft.thread.message.CallChain;
-import dev.weft.thread.message.Message.Reclaim;
-import dev.weft.thread.message.Message.Reclaimed;
 import dev.weft.thread.monitor.Monitors;
 import dev.weft.thread.state.Death;
 import java.util.function.BooleanSupplier;

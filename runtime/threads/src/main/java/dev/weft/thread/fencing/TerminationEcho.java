@@ -1,10 +1,10 @@
 package dev.weft.thread.fencing;
 
 import dev.weft.model.ThreadId;
+import dev.weft.thread.fencing.FencingMessages.Dead;
+import dev.weft.thread.fencing.FencingMessages.Stopped;
 import dev.weft.thread.message.CallChain;
 import dev.weft.thread.message.Message;
-import dev.weft.thread.message.Message.Dead;
-import dev.weft.thread.message.Message.Stopped;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;

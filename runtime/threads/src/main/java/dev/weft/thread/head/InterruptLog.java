@@ -1,7 +1,7 @@
 package dev.weft.thread.head;
 
 import dev.weft.thread.message.Baggage;
-import dev.weft.thread.message.Message.Interrupt;
+import dev.weft.thread.message.Interrupt;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

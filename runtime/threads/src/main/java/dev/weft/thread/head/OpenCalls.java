@@ -2,7 +2,7 @@ package dev.weft.thread.head;
 
 import dev.weft.inspect.MethodName;
 import dev.weft.model.Ref;
-import dev.weft.thread.message.Message;
+import dev.weft.thread.message.Call;
 import dev.weft.thread.message.Reply;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +29,8 @@ public final class OpenCalls {
     Outcall outcall;
 
     /** A call that has arrived, and that the Java thread has not yet taken up. */
-    Message.@Nullable Call incoming;
+    @Nullable
+    Call incoming;
 
     /** The member that made the latest incoming call. */
     long caller;
@@ -79,7 +80,7 @@ public final class OpenCalls {
         incoming = null;
     }
 
-    public void receive(long from, Message.Call call, long nowNanos) {
+    public void receive(long from, Call call, long nowNanos) {
         incoming = call;
         caller = from;
         calledNanos = nowNanos;
@@ -107,7 +108,7 @@ public final class OpenCalls {
         return outcall;
     }
 
-    public Message.@Nullable Call incoming() {
+    public @Nullable Call incoming() {
         return incoming;
     }
 

@@ -7,13 +7,16 @@ import dev.weft.model.ThreadId;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.deadline.Deadlines;
+import dev.weft.thread.interrupt.InterruptMessages.HeadStatus;
+import dev.weft.thread.interrupt.InterruptMessages.Raised;
+import dev.weft.thread.interrupt.InterruptMessages.Redirect;
+import dev.weft.thread.interrupt.InterruptMessages.Report;
+import dev.weft.thread.interrupt.InterruptMessages.Retract;
+import dev.weft.thread.interrupt.InterruptMessages.ToHead;
 import dev.weft.thread.message.Deps;
-import dev.weft.thread.message.Message.Interrupt;
-import dev.weft.thread.message.Message.Interrupt.Leg;
-import dev.weft.thread.message.Message.Raised;
-import dev.weft.thread.message.Message.Redirect;
-import dev.weft.thread.message.Message.Report;
-import dev.weft.thread.message.Message.Retract;
+import dev.weft.thread.message.Inbox;
+import dev.weft.thread.message.Interrupt;
+import dev.weft.thread.message.Interrupt.Leg;
 import dev.weft.thread.message.Messenger;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
@@ -89,6 +92,16 @@ public final class Interrupts {
         this.requests = new HeadRequests(self, loop, messenger, segments);
     }
 
+    public void register(Inbox inbox) {
+        inbox.on(Interrupt.TAG, (_, in) -> receive(Interrupt.read(in)));
+        inbox.on(Report.TAG, (from, in) -> reported(from, Report.read(in)));
+        inbox.on(Retract.TAG, (_, in) -> retracted(Retract.read(in)));
+        inbox.on(Redirect.TAG, (_, in) -> sender.redirected(Redirect.read(in)));
+        inbox.on(Raised.TAG, (_, in) -> sender.acknowledged(Raised.read(in).number()));
+        inbox.on(ToHead.TAG, (_, in) -> requests.receive(ToHead.read(in)));
+        inbox.on(HeadStatus.TAG, (_, in) -> requests.answered(HeadStatus.read(in)));
+    }
+
     // The sender
 
     /**
@@ -136,17 +149,9 @@ public final class Interrupts {
         return done;
     }
 
-    public void redirected(Redirect redirect) {
-        sender.redirected(redirect);
-    }
-
-    public void acknowledged(long number) {
-        sender.acknowledged(number);
-    }
-
     // The way to the head
 
-    public void receive(Interrupt interrupt) {
+    private void receive(Interrupt interrupt) {
         if (endsHere(interrupt)) {
             return;
         }
@@ -294,7 +299,7 @@ public final class Interrupts {
 
     // The tracker
 
-    public void reported(long from, Report report) {
+    private void reported(long from, Report report) {
         Place older = places.get(report.thread());
         if (older != null && older.number - report.number() > 0) {
             return;
@@ -307,7 +312,7 @@ public final class Interrupts {
         }
     }
 
-    public void retracted(Retract retract) {
+    private void retracted(Retract retract) {
         long[] triples = retract.triples();
         for (int i = 0; i < triples.length; i += 3) {
             long number = triples[i + 2];

@@ -4,11 +4,12 @@ import dev.weft.ThreadFailedError;
 import dev.weft.membership.View;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.base.LocalMember;
+import dev.weft.thread.lifecycle.LifecycleMessages.AskBusy;
+import dev.weft.thread.lifecycle.LifecycleMessages.Join;
+import dev.weft.thread.lifecycle.LifecycleMessages.Joined;
+import dev.weft.thread.lifecycle.LifecycleMessages.Unjoin;
+import dev.weft.thread.message.Inbox;
 import dev.weft.thread.message.Message;
-import dev.weft.thread.message.Message.AskBusy;
-import dev.weft.thread.message.Message.Join;
-import dev.weft.thread.message.Message.Joined;
-import dev.weft.thread.message.Message.Unjoin;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
@@ -43,6 +44,10 @@ public final class Joins {
     public Joins(LocalMember local, ThreadSegments segments) {
         this.local = local;
         this.segments = segments;
+    }
+
+    public void register(Inbox inbox) {
+        inbox.on(Joined.TAG, (_, in) -> answered(Joined.read(in)));
     }
 
     /** A process that has joined again still knows how the threads of its earlier incarnations ended. */
@@ -102,7 +107,7 @@ public final class Joins {
         }
     }
 
-    public void answered(Joined joined) {
+    private void answered(Joined joined) {
         Query query = close(joined.query());
         if (query != null) {
             query.reply.complete(joined.reply());

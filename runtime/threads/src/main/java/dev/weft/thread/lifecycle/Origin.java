@@ -6,10 +6,12 @@ import dev.weft.spi.Attempts;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.jvm.OutOfMemory;
+import dev.weft.thread.lifecycle.LifecycleMessages.Join;
+import dev.weft.thread.lifecycle.LifecycleMessages.Joined;
+import dev.weft.thread.lifecycle.LifecycleMessages.Queued;
+import dev.weft.thread.lifecycle.LifecycleMessages.Unjoin;
 import dev.weft.thread.message.CallChain;
-import dev.weft.thread.message.Message.Join;
-import dev.weft.thread.message.Message.Joined;
-import dev.weft.thread.message.Message.Unjoin;
+import dev.weft.thread.message.Inbox;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.metrics.Meters;
 import dev.weft.thread.resident.ResidentObjects;
@@ -58,6 +60,12 @@ public final class Origin {
         this.waiting = new StartQueue(local.loop, this::hasRoom);
         this.joinedNanos = local.loop.nanoTime();
         this.admission = new Admission(joinedNanos);
+    }
+
+    public void register(Inbox inbox) {
+        inbox.on(Join.TAG, (from, in) -> join(from, Join.read(in)));
+        inbox.on(Unjoin.TAG, (from, in) -> unjoin(from, Unjoin.read(in)));
+        inbox.on(Queued.TAG, (_, in) -> queued(Queued.read(in).millis()));
     }
 
     /**
@@ -251,7 +259,7 @@ public final class Origin {
         return segment.lifetime();
     }
 
-    public void join(long from, Join join) {
+    private void join(long from, Join join) {
         Lifetime lifetime = find(join.thread());
         Lifetime.Joiner joiner = new Lifetime.Joiner(from, join.query(), join.wantsResult());
         if (join.probe()) {
@@ -272,7 +280,7 @@ public final class Origin {
                 + " or no code asked for its ID";
     }
 
-    public void unjoin(long from, Unjoin unjoin) {
+    private void unjoin(long from, Unjoin unjoin) {
         ThreadSegment segment = segments.get(unjoin.thread());
         if (segment != null && segment.lifetime() != null) {
             segment.lifetime().removeJoiner(from, unjoin.query());

@@ -75,7 +75,7 @@ public record Baggage(
         out.i64(vouchedUntil);
     }
 
-    static long[] readNumbers(In in) {
+    public static long[] readNumbers(In in) {
         int count = in.count();
         long[] numbers = count == 0 ? NONE : new long[count];
         for (int i = 0; i < count; i++) {
@@ -84,7 +84,7 @@ public record Baggage(
         return numbers;
     }
 
-    static void writeNumbers(Out out, long[] numbers) {
+    public static void writeNumbers(Out out, long[] numbers) {
         out.varint(numbers.length);
         for (long number : numbers) {
             out.varint(number);

@@ -1,46 +1,50 @@
 package dev.weft.thread.message;
 
-/** What a thread asks of an object's owner. The order is part of the wire format. */
-public enum Op {
-    INVOKE,
-    ENTER,
-    EXIT,
-    WAIT,
-    NOTIFY,
-    NOTIFY_ALL,
-    TOKEN,
-    EXISTS,
-    DELETE,
-    /** See {@code RemoteHold}. */
-    INVOKE_IN_HOLD,
-    /** As {@link #INVOKE}, but the reply is empty if the object does not exist. */
-    INVOKE_EXISTING,
-    /** Lists one shard's objects of a class. From here on, the ref's key is a shard's number. */
-    LIST,
-    IS_EMPTY,
-    /** See {@code BackupExports} for these three. */
-    CUT,
-    RESUME,
-    EXPORT,
-    IMPORT,
-    /** These two write and delete the keys of {@link dev.weft.timers.WakeUpKey}. */
-    KEEP_WAKE_UPS,
-    DROP_WAKE_UPS,
-    /** Whether the shard's primary has a shared class for the objects that are stored under the name in the payload. */
-    HAS_CLASS;
+/**
+ * What a thread asks of an object's owner, or of a shard's primary. Each is one constant, so {@code ==} compares them.
+ * The four here are those that the way to the owner treats specially. Every other is declared beside its handler, as in
+ * {@code call.DirectoryOps}.
+ */
+public final class Op {
+    public static final Op INVOKE = onObject(0);
+    public static final Op ENTER = onObject(1);
+    public static final Op EXIT = onObject(2);
+    public static final Op WAIT = onObject(3);
 
-    private static final Op[] ALL = values();
+    private final int tag;
+    private final boolean isForShard;
+    private final boolean isForRestore;
+
+    private Op(int tag, boolean isForShard, boolean isForRestore) {
+        this.tag = tag;
+        this.isForShard = isForShard;
+        this.isForRestore = isForRestore;
+    }
+
+    public static Op onObject(int tag) {
+        return new Op(tag, false, false);
+    }
+
+    /** The key of its ref is a shard's number. */
+    public static Op onShard(int tag) {
+        return new Op(tag, true, false);
+    }
+
+    /** As {@link #onShard}, but a cluster performs it even while a backup is being restored. */
+    public static Op forRestore(int tag) {
+        return new Op(tag, true, true);
+    }
+
+    /** Its byte on the wire. */
+    public int tag() {
+        return tag;
+    }
 
     public boolean isForShard() {
-        return ordinal() >= LIST.ordinal();
+        return isForShard;
     }
 
-    /** Whether a cluster performs it while a backup is being restored. */
     public boolean isForRestore() {
-        return this == IS_EMPTY || this == HAS_CLASS || this == IMPORT;
-    }
-
-    static Op of(int ordinal) {
-        return ALL[ordinal];
+        return isForRestore;
     }
 }

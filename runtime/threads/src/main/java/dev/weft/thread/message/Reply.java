@@ -25,7 +25,7 @@ public record Reply(Kind kind, byte[] payload) implements Writable {
 
     private static final Kind[] KINDS = Kind.values();
 
-    static Reply read(In in) {
+    public static Reply read(In in) {
         return new Reply(KINDS[in.u8()], in.bytes());
     }
 

@@ -1,6 +1,6 @@
 /**
- * What the thread runtimes of two members say to each other, and the values that those messages carry.
- * {@link dev.weft.thread.message.Message} lists them all. A new message needs a record and a tag there, and a case in
- * {@code Wiring.receive}.
+ * What all messages between thread runtimes share: the {@link dev.weft.thread.message.Inbox}, and the values that they
+ * carry. A call, its return and an interrupt are here too, since they move a thread's state. Every other message is in
+ * the package of its protocol, such as {@code fencing.FencingMessages}.
  */
 package dev.weft.thread.message;

@@ -78,10 +78,12 @@ public final class Meters {
     public void returned(@Nullable Frame frame, Op op, long sinceNanos) {
         if (frame != null) {
             long nanos = local.loop.nanoTime() - sinceNanos;
-            switch (op) {
-                case ENTER -> frame.queued(nanos);
-                case WAIT -> frame.waited(nanos);
-                default -> frame.calledOnward(nanos);
+            if (op == Op.ENTER) {
+                frame.queued(nanos);
+            } else if (op == Op.WAIT) {
+                frame.waited(nanos);
+            } else {
+                frame.calledOnward(nanos);
             }
         }
     }

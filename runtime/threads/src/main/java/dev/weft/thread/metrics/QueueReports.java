@@ -3,8 +3,6 @@ package dev.weft.thread.metrics;
 import dev.weft.loop.Loop;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.base.Limits;
-import dev.weft.thread.message.Message;
-import dev.weft.thread.message.Message.Queued;
 import dev.weft.thread.state.Monitor;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import java.util.function.BiConsumer;
@@ -26,10 +24,11 @@ public final class QueueReports {
     private static final long MOST_FOR_EACH_BEHIND_NANOS = 5 * Limits.MILLI;
 
     private final Loop loop;
-    private final BiConsumer<Long, Message> sender;
+    private final BiConsumer<Long, Long> sender;
     private final Long2LongLinkedOpenHashMap millisByOrigin = new Long2LongLinkedOpenHashMap();
 
-    public QueueReports(Loop loop, BiConsumer<Long, Message> sender) {
+    /** @param sender takes an origin, and the milliseconds to report to it */
+    public QueueReports(Loop loop, BiConsumer<Long, Long> sender) {
         this.loop = loop;
         this.sender = sender;
     }
@@ -51,7 +50,7 @@ public final class QueueReports {
 
     private void send() {
         while (!millisByOrigin.isEmpty()) {
-            sender.accept(millisByOrigin.firstLongKey(), new Queued(millisByOrigin.removeFirstLong()));
+            sender.accept(millisByOrigin.firstLongKey(), millisByOrigin.removeFirstLong());
         }
     }
 }

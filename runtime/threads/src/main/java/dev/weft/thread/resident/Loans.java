@@ -7,11 +7,12 @@ import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.causality.Causality;
 import dev.weft.thread.change.History;
 import dev.weft.thread.message.Deps;
-import dev.weft.thread.message.Message.LoanClaim;
-import dev.weft.thread.message.Message.LoanClaimed;
-import dev.weft.thread.message.Message.LoanWrite;
-import dev.weft.thread.message.Message.LoanWritten;
+import dev.weft.thread.message.Inbox;
 import dev.weft.thread.message.Reply;
+import dev.weft.thread.resident.LoanMessages.LoanClaim;
+import dev.weft.thread.resident.LoanMessages.LoanClaimed;
+import dev.weft.thread.resident.LoanMessages.LoanWrite;
+import dev.weft.thread.resident.LoanMessages.LoanWritten;
 import dev.weft.thread.state.LoanedWrite;
 import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.ThreadSegment;
@@ -112,6 +113,13 @@ public final class Loans {
         this.reportToBarrier = reportToBarrier;
     }
 
+    public void register(Inbox inbox) {
+        inbox.on(LoanWrite.TAG, (from, in) -> written(from, LoanWrite.read(in)));
+        inbox.on(LoanWritten.TAG, (_, in) -> answered(LoanWritten.read(in)));
+        inbox.on(LoanClaim.TAG, (from, in) -> claimed(from, LoanClaim.read(in)));
+        inbox.on(LoanClaimed.TAG, (_, in) -> answered(LoanClaimed.read(in)));
+    }
+
     /** Who has an object of a shard that this node serves, or 0 if it is not on loan. */
     public long borrower(Ref ref) {
         Loan loan = lent.isEmpty() ? null : lent.get(ref);
@@ -174,7 +182,7 @@ public final class Loans {
         }
     }
 
-    public void claimed(long from, LoanClaim claim) {
+    private void claimed(long from, LoanClaim claim) {
         boolean taken = local.serves(claim.shard()) && claim.generation() == generation(claim.shard());
         if (taken) {
             lend(claim.shard(), claim.note());
@@ -182,7 +190,7 @@ public final class Loans {
         local.send(from, new LoanClaimed(claim.shard(), claim.generation(), taken));
     }
 
-    public void answered(LoanClaimed answer) {
+    private void answered(LoanClaimed answer) {
         Claim claim = claims.get(answer.shard());
         if (claim == null || claim.generation != answer.generation()) {
             return;
@@ -255,7 +263,7 @@ public final class Loans {
         }
     }
 
-    public void written(long from, LoanWrite write) {
+    private void written(long from, LoanWrite write) {
         int shard = write.ref().shard(local.view().shards().count());
         long stamp = 0;
         if (local.serves(shard)) {
@@ -274,7 +282,7 @@ public final class Loans {
         local.send(from, new LoanWritten(write.request(), stamp));
     }
 
-    public void answered(LoanWritten answer) {
+    private void answered(LoanWritten answer) {
         Request request = requests.get(answer.request());
         if (request == null) {
             return;

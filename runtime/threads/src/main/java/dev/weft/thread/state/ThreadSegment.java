@@ -15,9 +15,9 @@ import dev.weft.thread.head.Voucher;
 import dev.weft.thread.jvm.OutOfMemory;
 import dev.weft.thread.jvm.StackUse;
 import dev.weft.thread.message.Baggage;
+import dev.weft.thread.message.Call;
 import dev.weft.thread.message.CallChain;
 import dev.weft.thread.message.Deps;
-import dev.weft.thread.message.Message;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
@@ -236,7 +236,7 @@ public final class ThreadSegment implements Loop.Gate, SocketWaits.Waiter, Local
     }
 
     /** A call has come from that member. {@link #headArrives} follows. */
-    public void receive(long from, Message.Call call) {
+    public void receive(long from, Call call) {
         callChain = call.callChain();
         calls.receive(from, call, local.loop.heldNanos());
     }

@@ -3,10 +3,10 @@ package dev.weft.thread.fencing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.model.ThreadId;
+import dev.weft.thread.fencing.FencingMessages.Dead;
+import dev.weft.thread.fencing.FencingMessages.Stopped;
 import dev.weft.thread.message.CallChain;
 import dev.weft.thread.message.Message;
-import dev.weft.thread.message.Message.Dead;
-import dev.weft.thread.message.Message.Stopped;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.EnumSet;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.model.ThreadId;
 import dev.weft.thread.message.Deps;
-import dev.weft.thread.message.Message.Interrupt;
+import dev.weft.thread.message.Interrupt;
 import org.junit.jupiter.api.Test;
 
 class InterruptLogTest {

@@ -1,0 +1,107 @@
+package dev.weft.thread;
+
+import dev.weft.model.Ref;
+import dev.weft.thread.api.Calling;
+import dev.weft.thread.base.Limits;
+import dev.weft.thread.call.BodyMaker;
+import dev.weft.thread.call.InvocationOps;
+import dev.weft.thread.jvm.ClassInits;
+import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.RemoteHold;
+import dev.weft.thread.state.ResidentObject;
+import dev.weft.thread.state.TaskGroup;
+import dev.weft.thread.state.ThreadSegment;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** How {@link ThreadRuntime} implements {@link Calling}. */
+interface CallingFacade extends Calling, Facade {
+    /** A chain that stays on one node never parks, so it yields this often to move its frames off the carrier. */
+    int CALLS_BEFORE_YIELD = 64;
+
+    @Override
+    default @Nullable Frame frame() {
+        return process().frame();
+    }
+
+    @Override
+    default boolean isOutside() {
+        ThreadSegment segment = process().segments().get();
+        return segment == null
+                || (segment.lifetime() != null && segment.loadingHere() == null && segment.snapshots() == 0);
+    }
+
+    @Override
+    default byte[] call(Ref target, byte[] request) {
+        ThreadSegment segment = prepareCall(target);
+        segment.stack.enterCall();
+        try {
+            return CallParts.of(segment).taskCalls().call(segment, target, request);
+        } finally {
+            RemoteHold.called(segment);
+            segment.stack.leaveCall();
+        }
+    }
+
+    private ThreadSegment prepareCall(Ref target) {
+        ThreadSegment segment = process().segment();
+        if (segment.stack.depth() >= Limits.CALL_DEPTH) {
+            throw new StackOverflowError("over " + Limits.CALL_DEPTH + " nested calls on shared objects, at " + target);
+        }
+        segment.checkAlive();
+        BodyMaker.calling(segment);
+        if (segment.stack.depth() % CALLS_BEFORE_YIELD == CALLS_BEFORE_YIELD - 1) {
+            Thread.yield();
+        }
+        return segment;
+    }
+
+    @Override
+    default byte[] callExisting(Ref target, byte[] request) {
+        return process().perform(InvocationOps.INVOKE_EXISTING, target, request).payload();
+    }
+
+    @Override
+    default @Nullable Frame visit(Ref ref, Object body) {
+        TaskGroup.refuseIfUndone(ref);
+        ThreadSegment segment = process().segment();
+        return CallParts.of(segment).taskFrames().begin(segment, ref, body);
+    }
+
+    @Override
+    default void leave(Frame visit) {
+        CallParts.of(visit.segment).taskFrames().end(visit);
+    }
+
+    @Override
+    default List<TaskGroup> groupsForTask(boolean joinsConstructor) {
+        if (ClassInits.isRunning(Thread.currentThread())) {
+            return List.of(); // what a class starts for itself belongs to no hold that happened to load it
+        }
+        ThreadSegment segment = process().segments().get();
+        return segment == null
+                ? TaskGroup.forNewTask(null, joinsConstructor)
+                : CallParts.of(segment).taskCalls().groupsForTask(segment, joinsConstructor);
+    }
+
+    @Override
+    default void expose() {
+        ThreadSegment segment = process().segments().get();
+        ResidentObject loading = segment == null ? null : segment.loadingHere();
+        if (loading != null && !loading.isExposed()) {
+            try (var _ = process().loop().lock()) {
+                loading.markExposed(); // an initialiser runs in no frame, and may give a part a way to the outside
+            }
+        }
+        Frame frame = segment == null ? null : segment.frame();
+        if (frame != null && !frame.isExposed()) {
+            CallParts.of(frame.segment).causality().expose(frame);
+        }
+    }
+
+    @Override
+    default <T extends @Nullable Object> T aside(Supplier<T> observer) {
+        return process().segments().aside(observer);
+    }
+}

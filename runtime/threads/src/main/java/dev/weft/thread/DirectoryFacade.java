@@ -1,0 +1,47 @@
+package dev.weft.thread;
+
+import dev.weft.model.Ref;
+import dev.weft.thread.api.Directory;
+import dev.weft.thread.call.DirectoryOps;
+import dev.weft.thread.message.Reply;
+import dev.weft.thread.state.ThreadSegment;
+import dev.weft.wire.In;
+import java.util.ArrayList;
+import java.util.List;
+
+/** How {@link ThreadRuntime} implements {@link Directory}. */
+interface DirectoryFacade extends Directory, Facade {
+    @Override
+    default boolean exists(Ref ref) {
+        return process().perform(DirectoryOps.EXISTS, ref, Reply.EMPTY).yes();
+    }
+
+    @Override
+    default boolean delete(Ref ref) {
+        return process().perform(DirectoryOps.DELETE, ref, Reply.EMPTY).yes();
+    }
+
+    @Override
+    default List<Ref> refs(String type) {
+        ThreadSegment segment = process().segment();
+        List<Ref> refs = new ArrayList<>();
+        for (int shard = 0; shard == 0 || shard < shardCount(); ) {
+            Reply reply = CallParts.of(segment)
+                    .calls()
+                    .perform(segment, DirectoryOps.LIST, Ref.of(type, Integer.toString(shard)), Reply.EMPTY);
+            if (reply.kind() == Reply.Kind.DONE) {
+                for (In in = new In(reply.payload()); in.remaining() > 0; ) {
+                    refs.add(Ref.read(in));
+                }
+                shard++;
+            }
+        }
+        return refs;
+    }
+
+    private int shardCount() {
+        try (var _ = process().loop().lock()) {
+            return process().membership().view().shards().count();
+        }
+    }
+}

@@ -1,0 +1,117 @@
+package dev.weft.thread;
+
+import dev.weft.ThreadFailedError;
+import dev.weft.model.Ref;
+import dev.weft.thread.api.Calling;
+import dev.weft.thread.api.Locking;
+import dev.weft.thread.call.MonitorOps;
+import dev.weft.thread.jvm.ClassInits;
+import dev.weft.thread.message.Op;
+import dev.weft.thread.message.Reply;
+import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.Snapshots;
+import dev.weft.thread.state.ThreadSegment;
+import dev.weft.wire.Out;
+import java.util.Objects;
+
+/** How {@link ThreadRuntime} implements {@link Locking}. */
+interface LockingFacade extends Locking, Calling, Facade {
+    @Override
+    default void enter(Ref ref) {
+        ThreadSegment segment = process().segment();
+        CallParts.of(segment).blocks().enter(segment, ref);
+    }
+
+    @Override
+    default void exit(Ref ref) {
+        ThreadSegment segment = Objects.requireNonNull(process().segments().get());
+        try {
+            CallParts.of(segment).blocks().exit(segment, ref);
+        } finally {
+            if (segment.death() != null) {
+                CallParts.of(segment).fencing().leftBlock(segment, ref);
+            }
+        }
+    }
+
+    @Override
+    default void await(Ref ref, long nanos) throws InterruptedException {
+        if (useMonitor(Op.WAIT, ref, new Out(10).varint(nanos).toBytes()).yes()) {
+            throw new InterruptedException();
+        }
+    }
+
+    @Override
+    default void signal(Ref ref, boolean all) {
+        ThreadSegment segment = process().segment();
+        CallParts.of(segment).blocks().signal(segment, ref, all);
+    }
+
+    @Override
+    default boolean holds(Ref ref) {
+        ThreadSegment segment = process().segments().get();
+        return segment != null && segment.holdingMember(ref) != 0;
+    }
+
+    @Override
+    default long fencingToken(Ref ref) {
+        expose();
+        return useMonitor(MonitorOps.TOKEN, ref, Reply.EMPTY).number();
+    }
+
+    private Reply useMonitor(Op op, Ref ref, byte[] payload) {
+        ThreadSegment segment = process().segment();
+        return CallParts.of(segment).blocks().use(segment, op, ref, payload);
+    }
+
+    @Override
+    default void locking() {
+        Frame frame = frame();
+        if (frame != null) {
+            frame.segment.checkStack();
+            if (frame.resident.mayHaveOldLocks()) {
+                CallParts.of(frame.segment).fencing().awaitOldLocks(frame);
+            }
+            frame.locksPrivately();
+        }
+    }
+
+    @Override
+    default void checkpoint() {
+        ThreadSegment segment = process().segments().get();
+        if (segment != null && segment.frame() != null) {
+            segment.frame().endPrivateWait();
+            Snapshots.notePrivateLock(segment.frame());
+        }
+        // An initialiser's locks guard none of the call's changes, and its save would wait for threads that wait for
+        // the class.
+        if (segment != null && segment.death() == null && !ClassInits.isRunning(Thread.currentThread())) {
+            try {
+                CallParts.of(segment).unlocked().checkpoint(segment);
+                segment.resume();
+            } catch (ThreadFailedError e) {
+                Objects.requireNonNull(segment.death()).postponeError(); // let it unlock; its next poll or call throws
+            }
+        }
+    }
+
+    @Override
+    default void pin(int change) {
+        ThreadSegment segment = process().segments().get();
+        if (segment == null) {
+            return;
+        }
+        CallParts parts = CallParts.of(segment);
+        Frame frame = segment.frame();
+        try (var _ = process().loop().lock()) {
+            segment.ownLocks().count(change);
+            if (segment.locks().held() <= 0) {
+                parts.residents().unpinAll(segment);
+            }
+            if (change <= 0 || frame == null || parts.fencing().mayLockIn(segment, frame.resident.ref)) {
+                return;
+            }
+        }
+        segment.await(() -> parts.fencing().mayLockIn(segment, frame.resident.ref));
+    }
+}

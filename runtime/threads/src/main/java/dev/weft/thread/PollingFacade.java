@@ -1,0 +1,31 @@
+package dev.weft.thread;
+
+import dev.weft.thread.api.Polling;
+import dev.weft.thread.state.Frame;
+
+/** How {@link ThreadRuntime} implements {@link Polling}. */
+interface PollingFacade extends Polling, Facade {
+    @Override
+    default void poll() {
+        process().segments().poll();
+        takeBaselineIfDue();
+    }
+
+    @Override
+    default void pollInHandler() {
+        process().segments().pollInHandler();
+    }
+
+    @Override
+    default void pollWithoutStopping() {
+        ThreadPolls.pollWithoutStopping();
+        takeBaselineIfDue();
+    }
+
+    private void takeBaselineIfDue() {
+        Frame frame = process().frame();
+        if (frame != null) {
+            frame.takeBaselineIfDue();
+        }
+    }
+}

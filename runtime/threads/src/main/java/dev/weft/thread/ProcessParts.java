@@ -1,0 +1,33 @@
+package dev.weft.thread;
+
+import dev.weft.loop.Loop;
+import dev.weft.membership.Membership;
+import dev.weft.model.Ref;
+import dev.weft.spi.TimerClock;
+import dev.weft.thread.message.Op;
+import dev.weft.thread.message.Reply;
+import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.ThreadSegment;
+import org.jspecify.annotations.Nullable;
+
+/** The parts of the thread runtime that outlast an incarnation. */
+record ProcessParts(
+        Loop loop, Membership membership, CurrentSegment segments, OtherThreads others, TimerClock timerClock) {
+    /** The calling Java thread's segment. The thread becomes a logical thread if it is not one. */
+    ThreadSegment segment() {
+        return segments.require();
+    }
+
+    /** The calling thread's innermost frame here. */
+    @Nullable
+    Frame frame() {
+        ThreadSegment segment = segments.get();
+        return segment == null ? null : segment.frame();
+    }
+
+    /** Takes the calling thread to the owner, and has it perform the operation there. */
+    Reply perform(Op op, Ref ref, byte[] payload) {
+        ThreadSegment segment = segment();
+        return CallParts.of(segment).calls().perform(segment, op, ref, payload);
+    }
+}

@@ -1,0 +1,95 @@
+package dev.weft.thread;
+
+import dev.weft.thread.base.Limits;
+import dev.weft.thread.base.LocalMember;
+import dev.weft.thread.causality.LostRecords;
+import dev.weft.thread.causality.SaveNotices;
+import dev.weft.thread.causality.SaveTracker;
+import dev.weft.thread.deadline.Deadlines;
+import dev.weft.thread.deadline.Heartbeats;
+import dev.weft.thread.deadline.PauseDetector;
+import dev.weft.thread.deadline.Vouchers;
+import dev.weft.thread.lifecycle.Origin;
+import dev.weft.thread.resident.Loans;
+import dev.weft.thread.state.ThreadSegments;
+
+/** Gives each tick to the parts that keep time, in order, until all of them are idle. */
+final class Ticks {
+    private final LocalMember local;
+    private final ThreadSegments segments;
+    private final SaveTracker saveTracker;
+    private final Loans loans;
+    private final Origin origin;
+    private final LostRecords lostRecords;
+    private final SaveNotices notices;
+    private final PauseDetector pauses;
+    private final Deadlines deadlines;
+    private final Vouchers vouchers;
+    private final Heartbeats heartbeats;
+    private boolean ticking;
+
+    Ticks(
+            LocalMember local,
+            ThreadSegments segments,
+            SaveTracker saveTracker,
+            Loans loans,
+            Origin origin,
+            LostRecords lostRecords,
+            SaveNotices notices,
+            PauseDetector pauses,
+            Deadlines deadlines,
+            Vouchers vouchers,
+            Heartbeats heartbeats) {
+        this.local = local;
+        this.segments = segments;
+        this.saveTracker = saveTracker;
+        this.loans = loans;
+        this.origin = origin;
+        this.lostRecords = lostRecords;
+        this.notices = notices;
+        this.pauses = pauses;
+        this.deadlines = deadlines;
+        this.vouchers = vouchers;
+        this.heartbeats = heartbeats;
+    }
+
+    /** Each tick is a wake-up, so an idle member has none. Work begins with a message, a view or a new thread. */
+    void keepTicking() {
+        if (!ticking) {
+            ticking = true;
+            pauses.resume(local.loop.nanoTime());
+            local.loop.schedule(Limits.TICK_NANOS, this::tick);
+        }
+    }
+
+    private void tick() {
+        if (local.expelled() != null) {
+            return;
+        }
+        boolean lapsed = !local.membership.leased();
+        local.setLapsed(lapsed);
+        notices.tick();
+        saveTracker.tick();
+        lostRecords.tick();
+        deadlines.tick(pauses.tick(local.loop.nanoTime(), local.loop.isOverloaded()));
+        vouchers.expire();
+        vouchers.forgetDead();
+        heartbeats.tick();
+        loans.retry();
+        origin.tick();
+        local.wakeStalled();
+        ticking = lapsed || !isIdle();
+        if (ticking) {
+            local.loop.schedule(Limits.TICK_NANOS, this::tick);
+        }
+    }
+
+    private boolean isIdle() {
+        return segments.isEmpty()
+                && saveTracker.isIdle()
+                && lostRecords.isIdle()
+                && notices.isIdle()
+                && heartbeats.isIdle()
+                && deadlines.isIdle();
+    }
+}

@@ -1,0 +1,58 @@
+package dev.weft.thread.api;
+
+import dev.weft.model.Ref;
+import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.TaskGroup;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Takes the calling thread into shared objects and out again. A part of {@link Threads}. */
+public interface Calling {
+    /** The calling thread's innermost frame, or null if it is in no shared object here. Never throws. */
+    @Nullable
+    Frame frame();
+
+    /** For a thread in no frame: whether its code is its own, and is not run for a call, a load or a save. */
+    default boolean isOutside() {
+        return true;
+    }
+
+    /** Runs the request in a new frame on the object's owner, through {@link Invoking#invoke}. */
+    byte[] call(Ref target, byte[] request);
+
+    /**
+     * As {@link #call}, but makes no object: the reply is empty if it does not exist. Waits for a constructor that
+     * runs.
+     */
+    byte[] callExisting(Ref target, byte[] request);
+
+    /**
+     * Puts the thread into a new frame on this very body: for a task, lambda or inner object of the body. Null if the
+     * body is no longer the object's live one here.
+     */
+    @Nullable
+    Frame visit(Ref ref, Object body);
+
+    /** Ends the innermost frame, which {@link #visit} gave, as a call's return would. */
+    void leave(Frame visit);
+
+    /** The holds, and perhaps the construction, that a task belongs to if the thread starts it now. */
+    default List<TaskGroup> groupsForTask(boolean joinsConstructor) {
+        return List.of();
+    }
+
+    /**
+     * Called before code that the outside could observe, or that reaches memory outside the frame's object. Waits until
+     * every release that this thread has seen is saved. Cheap after the first time in an object.
+     */
+    void expose();
+
+    /**
+     * Runs application code that only observes the thread, such as a tracer's. To woven code the Java thread is no
+     * logical thread meanwhile, so that code saves nothing, waits for no save, and is not stopped if the thread dies.
+     */
+    default <T extends @Nullable Object> T aside(Supplier<T> observer) {
+        return observer.get();
+    }
+}

@@ -1,0 +1,33 @@
+package dev.weft.thread.api;
+
+import dev.weft.model.Ref;
+
+/** The monitors of shared objects, and the private locks inside them. A part of {@link Threads}. */
+public interface Locking {
+    /** Takes the object's monitor, wherever it lives. Enters and exits nest. */
+    void enter(Ref ref);
+
+    /** Leaves the monitor; the outermost exit saves. Throws if the state cannot be saved, with the monitor left. */
+    void exit(Ref ref);
+
+    /** {@code Object.wait}; 0 waits without a limit. */
+    void await(Ref ref, long nanos) throws InterruptedException;
+
+    void signal(Ref ref, boolean all);
+
+    boolean holds(Ref ref);
+
+    long fencingToken(Ref ref);
+
+    /**
+     * Comes before a lock that is not a shared object's is taken. Throws {@link StackOverflowError} unless there is
+     * stack left for its {@link #checkpoint} and {@link #pin}, which must not be broken off.
+     */
+    void locking();
+
+    /** Saves the innermost frame's writes now, as its return would: for the release of a lock that is not a monitor. */
+    void checkpoint();
+
+    /** Keeps the calling Java thread as this logical thread's own here between calls, while the count is above 0. */
+    void pin(int change);
+}

@@ -1,0 +1,81 @@
+package dev.weft.thread.lifecycle;
+
+import dev.weft.model.ThreadId;
+import dev.weft.thread.message.Message;
+import dev.weft.thread.message.Reply;
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+
+/** The messages that ask after threads, and that tell their origin of overload. */
+public final class LifecycleMessages {
+    private LifecycleMessages() {}
+
+    /** Asks a thread's origin for its outcome, or only whether it is alive. */
+    public record Join(long query, ThreadId thread, boolean probe, boolean wantsResult) implements Message {
+        public static final int TAG = 6;
+
+        public static Join read(In in) {
+            return new Join(in.varint(), ThreadId.read(in), in.bool(), in.bool());
+        }
+
+        @Override
+        public void write(Out out) {
+            thread.write(out.u8(TAG).varint(query));
+            out.bool(probe).bool(wantsResult);
+        }
+    }
+
+    public record Joined(long query, Reply reply) implements Message {
+        public static final int TAG = 7;
+
+        public static Joined read(In in) {
+            return new Joined(in.varint(), Reply.read(in));
+        }
+
+        @Override
+        public void write(Out out) {
+            reply.write(out.u8(TAG).varint(query));
+        }
+    }
+
+    public record Unjoin(long query, ThreadId thread) implements Message {
+        public static final int TAG = 8;
+
+        public static Unjoin read(In in) {
+            return new Unjoin(in.varint(), ThreadId.read(in));
+        }
+
+        @Override
+        public void write(Out out) {
+            thread.write(out.u8(TAG).varint(query));
+        }
+    }
+
+    /** Asks whether a thread would fail if the receiver left. {@link Joined} answers. */
+    public record AskBusy(long query, boolean failsThreads) implements Message {
+        public static final int TAG = 13;
+
+        public static AskBusy read(In in) {
+            return new AskBusy(in.varint(), in.bool());
+        }
+
+        @Override
+        public void write(Out out) {
+            out.u8(TAG).varint(query).bool(failsThreads);
+        }
+    }
+
+    /** To an origin: its threads have queued here for that long in all; see {@code QueueReports}. */
+    public record Queued(long millis) implements Message {
+        public static final int TAG = 14;
+
+        public static Queued read(In in) {
+            return new Queued(in.varint());
+        }
+
+        @Override
+        public void write(Out out) {
+            out.u8(TAG).varint(millis);
+        }
+    }
+}

@@ -1,0 +1,45 @@
+package dev.weft.thread.message;
+
+import dev.weft.model.ThreadId;
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+
+/** One copy of an interrupt, with its sender's unsaved records. A sender's numbers rise. */
+public record Interrupt(ThreadId thread, long sender, long number, Deps deps, Leg leg) implements Message {
+    public static final int TAG = 2;
+
+    /** Why the receiver gets it; see {@code Interrupts}. The order is part of the wire format. */
+    public enum Leg {
+        TO_TRACKER,
+        TO_ORIGIN,
+        /** The head was last known to be with the receiver. */
+        TO_HEAD,
+        /** It follows the thread's calls. */
+        TO_CHAIN,
+        /** To the tracker again, which is to answer with a {@link Redirect}. */
+        SEARCH,
+        /** From the sender to the member that the tracker has named, which is to say if it lacks the head. */
+        TO_NAMED,
+        TO_ALL
+    }
+
+    public Interrupt on(Leg next) {
+        return new Interrupt(thread, sender, number, deps, next);
+    }
+
+    public boolean isCopyOf(Interrupt other) {
+        return sender == other.sender && number == other.number;
+    }
+
+    public static Interrupt read(In in) {
+        return new Interrupt(
+                ThreadId.read(in), in.varint(), in.varint(), Deps.read(in), Interrupt.Leg.values()[in.u8()]);
+    }
+
+    @Override
+    public void write(Out out) {
+        thread.write(out.u8(TAG));
+        deps.write(out.varint(sender).varint(number));
+        out.u8(leg.ordinal());
+    }
+}

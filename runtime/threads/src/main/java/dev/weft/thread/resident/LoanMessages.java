@@ -1,0 +1,75 @@
+package dev.weft.thread.resident;
+
+import dev.weft.model.Ref;
+import dev.weft.thread.message.Message;
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import org.jspecify.annotations.Nullable;
+
+/** The messages between an object's borrower and its shard's primary. */
+public final class LoanMessages {
+    private LoanMessages() {}
+
+    /** From the borrower of an object to its shard's primary: write this value, or take the object back. */
+    public record LoanWrite(long request, Ref ref, int term, boolean giveBack, byte @Nullable [] value)
+            implements Message {
+        public static final int TAG = 11;
+
+        public static LoanWrite read(In in) {
+            return new LoanWrite(in.varint(), Ref.read(in), in.count(), in.bool(), in.bool() ? in.bytes() : null);
+        }
+
+        @Override
+        public void write(Out out) {
+            ref.write(out.u8(TAG).varint(request));
+            out.varint(term).bool(giveBack).bool(value != null);
+            if (value != null) {
+                out.bytes(value);
+            }
+        }
+    }
+
+    /** The record's stamp, or 0 if the receiver does not serve the shard. */
+    public record LoanWritten(long request, long stamp) implements Message {
+        public static final int TAG = 12;
+
+        public static LoanWritten read(In in) {
+            return new LoanWritten(in.varint(), in.varint());
+        }
+
+        @Override
+        public void write(Out out) {
+            out.u8(TAG).varint(request).varint(stamp);
+        }
+    }
+
+    /**
+     * From a borrower to the primary of a later generation: the objects that it still has, as in a hand-over's note.
+     */
+    public record LoanClaim(int shard, int generation, byte[] note) implements Message {
+        public static final int TAG = 15;
+
+        public static LoanClaim read(In in) {
+            return new LoanClaim(in.count(), in.count(), in.bytes());
+        }
+
+        @Override
+        public void write(Out out) {
+            out.u8(TAG).varint(shard).varint(generation).bytes(note);
+        }
+    }
+
+    /** The claim is not {@code taken} if the receiver does not serve that generation. */
+    public record LoanClaimed(int shard, int generation, boolean taken) implements Message {
+        public static final int TAG = 16;
+
+        public static LoanClaimed read(In in) {
+            return new LoanClaimed(in.count(), in.count(), in.bool());
+        }
+
+        @Override
+        public void write(Out out) {
+            out.u8(TAG).varint(shard).varint(generation).bool(taken);
+        }
+    }
+}

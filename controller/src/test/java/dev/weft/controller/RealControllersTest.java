@@ -186,7 +186,7 @@ class RealControllersTest {
     }
 
     @Test
-    void snapshotsCutTheLogAndBringANewSeatAndANewEraUpToDate() throws IOException {
+    void snapshotsCutTheLogAndBringANewInstanceAndANewEraUpToDate() throws IOException {
         admin.drain("n1", LIMIT);
         // Together the reasons are several segments long.
         for (int thread = 1; thread <= 300; thread++) {
@@ -244,7 +244,7 @@ class RealControllersTest {
         CompletableFuture<Boolean> diskReturns = new CompletableFuture<>();
         CodeInjectionForTesting.put(entriesArrive, (_, leader, _) -> firstLeader.complete(leader.toString()));
         CodeInjectionForTesting.put(
-                writerStarts, (seat, _, _) -> firstLeader.join().equals(seat.toString()) && diskReturns.join());
+                writerStarts, (instance, _, _) -> firstLeader.join().equals(instance.toString()) && diskReturns.join());
         try {
             for (int index = 0; index < controllers.length; index++) {
                 start(index);
@@ -267,10 +267,10 @@ class RealControllersTest {
         stop(follower);
         String entriesArrive = "RaftServerImpl.appendEntries";
         CompletableFuture<String> doomed = new CompletableFuture<>();
-        CodeInjectionForTesting.put(entriesArrive, (seat, _, _) -> {
-            if (seat.toString().startsWith(follower + "-")
-                    && (doomed.complete(seat.toString()) || doomed.join().equals(seat.toString()))) {
-                throw new IllegalStateException("this seat takes no entries");
+        CodeInjectionForTesting.put(entriesArrive, (instance, _, _) -> {
+            if (instance.toString().startsWith(follower + "-")
+                    && (doomed.complete(instance.toString()) || doomed.join().equals(instance.toString()))) {
+                throw new IllegalStateException("this Raft instance takes no entries");
             }
             return false;
         });

@@ -32,12 +32,12 @@ final class Barrier {
     }
 
     /** Stuck threads come first, so that no view shows a fence as stable without them. */
-    List<Command> verdicts(ClusterState state, Jury jury) {
+    List<Command> verdicts(ClusterState state, SuspicionQuorum suspicions) {
         ClusterView view = state.view();
         List<Command> verdicts = anyUnlisted ? lists(state) : new ArrayList<>();
         anyUnlisted = !verdicts.isEmpty();
         if (view.stableEpoch() < view.fenceEpoch()) {
-            long stable = stableEpoch(state, jury);
+            long stable = stableEpoch(state, suspicions);
             if (stable > view.stableEpoch()) {
                 verdicts.add(new Command.StabilizeUpTo(stable, view.fenceEpoch()));
             }
@@ -62,14 +62,14 @@ final class Barrier {
         return lists;
     }
 
-    private long stableEpoch(ClusterState state, Jury jury) {
+    private long stableEpoch(ClusterState state, SuspicionQuorum suspicions) {
         ClusterView view = state.view();
         long stable = view.fenceEpoch();
         for (Registration member : state.members()) {
             stable = Math.min(stable, reportedEpoch(member.incarnation()));
         }
         for (Map.Entry<Long, Long> eviction : state.leaseWaits().entrySet()) {
-            if (!jury.isLeaseOver(eviction.getKey(), eviction.getValue())) {
+            if (!suspicions.isLeaseOver(eviction.getKey(), eviction.getValue())) {
                 stable = Math.min(stable, eviction.getValue() - 1);
                 stable = Math.min(stable, lastReportedEpoch(view, eviction.getKey()));
             }

@@ -45,7 +45,7 @@ final class Complaints {
         }
     }
 
-    List<Command> verdicts(ClusterState state, Jury jury) {
+    List<Command> verdicts(ClusterState state, SuspicionQuorum suspicions) {
         List<Command> verdicts = new ArrayList<>();
         open.removeIf(complaint -> age(complaint) > FORGET_TICKS && !repeated.contains(complaint));
         if (repeated.stream().noneMatch(complaint -> age(complaint) >= GATHER_TICKS)) {
@@ -55,7 +55,7 @@ final class Complaints {
         // A pause explains a complaint. If the link is still broken after it, the complaint will come again.
         open.removeIf(complaint -> complaint.by() == complaint.of()
                 || ends(complaint).anyMatch(end -> state.member(end) == null || watch.justReturned(end)));
-        for (long member : jury.quiet()) {
+        for (long member : suspicions.quiet()) {
             if (!close(member).isEmpty()) {
                 verdicts.add(new Command.Evict(member, "neither its peers nor the controllers could reach it"));
             }

@@ -1,11 +1,11 @@
 package dev.weft.controller.lease;
 
 import dev.weft.controller.quorum.Consensus;
+import dev.weft.controller.quorum.InstanceLifecycle;
 import dev.weft.controller.quorum.PeerMessage;
 import dev.weft.controller.quorum.PeerMessage.Beat;
-import dev.weft.controller.quorum.PeerMessage.Testimony;
+import dev.weft.controller.quorum.PeerMessage.SuspicionReport;
 import dev.weft.controller.quorum.Peers;
-import dev.weft.controller.quorum.Seating;
 import dev.weft.controller.quorum.Ticks;
 import dev.weft.controller.state.Applied;
 import dev.weft.controller.state.ClusterState;
@@ -49,7 +49,7 @@ public final class ControllerCore {
     private final Consensus consensus;
     private final Settings settings;
     private final Peers peers;
-    private final Seating seating;
+    private final InstanceLifecycle lifecycle;
     private final Watch watch;
     private final Grants grants;
     private final CrashProofs proofs;
@@ -72,35 +72,35 @@ public final class ControllerCore {
         this.consensus = consensus;
         this.settings = settings;
         peers = new Peers(settings.index(), settings.controllers(), network);
-        seating = new Seating(
+        lifecycle = new InstanceLifecycle(
                 consensus,
                 peers,
                 () -> ClusterState.empty(settings.shards(), settings.firstNodes()),
                 random,
                 new StateListener());
         watch = new Watch(loop);
-        grants = new Grants(loop, random.nextInt(1, Integer.MAX_VALUE), seating, watch);
-        proofs = new CrashProofs(loop, settings.process(), processes, seating, watch, this::submit);
+        grants = new Grants(loop, random.nextInt(1, Integer.MAX_VALUE), lifecycle, watch);
+        proofs = new CrashProofs(loop, settings.process(), processes, lifecycle, watch, this::submit);
         admission = new Admission(watch, proofs, this::submit);
         desk = new AdminDesk(peers, watch, grants, proofs, random, this::submit);
     }
 
     public void start() {
         network.accept(connection -> new Incoming(new Session(connection), ++arrivals));
-        seating.start();
+        lifecycle.start();
         tick();
     }
 
     public ClusterStatus status() {
-        return desk.status(seating.state(), beat());
+        return desk.status(lifecycle.state(), beat());
     }
 
     private void tick() {
         loop.schedule(Ticks.NANOS, this::tick);
         watch.tick();
         peers.tick();
-        seating.tick();
-        ClusterState state = seating.state();
+        lifecycle.tick();
+        ClusterState state = lifecycle.state();
         if (state != null) {
             proofs.tick(state);
         }
@@ -108,16 +108,21 @@ public final class ControllerCore {
         wakeLeader();
     }
 
-    private Testimony testimony() {
-        ClusterState state = seating.state();
-        return state == null ? Testimony.NONE : watch.testimony(state);
+    private SuspicionReport suspicionReport() {
+        ClusterState state = lifecycle.state();
+        return state == null ? SuspicionReport.NONE : watch.suspicionReport(state);
     }
 
     private Beat beat() {
         List<Long> hears =
                 peers.fresh().stream().map(beat -> (long) beat.index()).toList();
         return new Beat(
-                settings.index(), settings.machine(), settings.process().pid(), hears, seating.post(), testimony());
+                settings.index(),
+                settings.machine(),
+                settings.process().pid(),
+                hears,
+                lifecycle.post(),
+                suspicionReport());
     }
 
     private void sendBeat(boolean evenIfSame) {
@@ -128,9 +133,10 @@ public final class ControllerCore {
         }
     }
 
-    private Jury jury() {
-        Stream<Testimony> others = seating.colleagues().stream().map(Beat::testimony);
-        return new Jury(Stream.concat(Stream.of(testimony()), others).toList(), peers.majority());
+    private SuspicionQuorum suspicions() {
+        Stream<SuspicionReport> others = lifecycle.colleagues().stream().map(Beat::suspicionReport);
+        return new SuspicionQuorum(
+                Stream.concat(Stream.of(suspicionReport()), others).toList(), peers.majority());
     }
 
     private void wakeLeader() {
@@ -165,16 +171,16 @@ public final class ControllerCore {
         switch (message) {
             case Beat beat -> {
                 peers.heard(beat, arrival);
-                seating.advance();
-                if (!beat.testimony().silent().isEmpty() || isFencing()) {
+                lifecycle.advance();
+                if (!beat.suspicionReport().silent().isEmpty() || isFencing()) {
                     wakeLeader();
                 }
             }
-            case PeerMessage.Found found -> seating.pledge(found);
+            case PeerMessage.Found found -> lifecycle.pledge(found);
             case PeerMessage.Request request -> {
                 // Incarnation numbers mean something only within one era.
                 if (leadership != null
-                        && seating.colleagues().stream().anyMatch(beat -> peers.arrivedBy(beat.index(), arrival))) {
+                        && lifecycle.colleagues().stream().anyMatch(beat -> peers.arrivedBy(beat.index(), arrival))) {
                     leadership.take(request);
                 }
             }
@@ -182,12 +188,12 @@ public final class ControllerCore {
     }
 
     private boolean isFencing() {
-        ClusterState state = seating.state();
+        ClusterState state = lifecycle.state();
         return state != null && !state.leaseWaits().isEmpty();
     }
 
     private void fromMember(Session session, ToController message) {
-        ClusterState state = seating.state();
+        ClusterState state = lifecycle.state();
         if (message instanceof ToController.Ask ask && ask.verb() == ToController.Ask.Verb.STATUS) {
             session.send(new FromController.Answer(Encodings.bytes(status())));
             return;
@@ -240,7 +246,7 @@ public final class ControllerCore {
         }
     }
 
-    private final class StateListener implements Seating.Listener {
+    private final class StateListener implements InstanceLifecycle.Listener {
         private long stableEpoch;
 
         @Override
@@ -272,17 +278,17 @@ public final class ControllerCore {
         @Override
         public void replaced() {
             endLeadership();
-            watch.reset(seating.state());
+            watch.reset(lifecycle.state());
             grants.reset();
         }
 
         @Override
         public void moved() {
-            ClusterState state = seating.state();
-            if (state == null || !seating.leads()) {
+            ClusterState state = lifecycle.state();
+            if (state == null || !lifecycle.leads()) {
                 endLeadership();
             } else if (leadership == null) {
-                leadership = new Leadership(loop, consensus, state, watch, ControllerCore.this::jury);
+                leadership = new Leadership(loop, consensus, state, watch, ControllerCore.this::suspicions);
             }
             sendBeat(false);
         }

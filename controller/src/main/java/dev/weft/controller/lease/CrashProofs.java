@@ -1,6 +1,6 @@
 package dev.weft.controller.lease;
 
-import dev.weft.controller.quorum.Seating;
+import dev.weft.controller.quorum.InstanceLifecycle;
 import dev.weft.controller.quorum.Ticks;
 import dev.weft.controller.state.ClusterState;
 import dev.weft.controller.state.Command;
@@ -33,7 +33,7 @@ final class CrashProofs {
     private final Loop loop;
     private final ProcessId self;
     private final Processes processes;
-    private final Seating seating;
+    private final InstanceLifecycle lifecycle;
     private final Watch watch;
     private final Consumer<Command> submit;
 
@@ -42,11 +42,16 @@ final class CrashProofs {
     private final Set<Long> suspects = new HashSet<>();
 
     CrashProofs(
-            Loop loop, ProcessId self, Processes processes, Seating seating, Watch watch, Consumer<Command> submit) {
+            Loop loop,
+            ProcessId self,
+            Processes processes,
+            InstanceLifecycle lifecycle,
+            Watch watch,
+            Consumer<Command> submit) {
         this.loop = loop;
         this.self = self;
         this.processes = processes;
-        this.seating = seating;
+        this.lifecycle = lifecycle;
         this.watch = watch;
         this.submit = submit;
     }
@@ -95,7 +100,7 @@ final class CrashProofs {
     }
 
     private void look(Registration member) {
-        ClusterState state = seating.state();
+        ClusterState state = lifecycle.state();
         ProcessId process = member.profile().process();
         if (state == null || state.member(member.incarnation()) != member) {
             return;

@@ -1,6 +1,6 @@
 package dev.weft.controller.lease;
 
-import dev.weft.controller.quorum.Seating;
+import dev.weft.controller.quorum.InstanceLifecycle;
 import dev.weft.controller.state.ClusterState;
 import dev.weft.controller.state.Registration;
 import dev.weft.loop.Loop;
@@ -24,7 +24,7 @@ final class Grants {
     private final Loop loop;
     private final int clockName;
     private final NoticedFences noticed = new NoticedFences();
-    private final Seating seating;
+    private final InstanceLifecycle lifecycle;
     private final Watch watch;
     private final Map<Long, Session> sessions = new LinkedHashMap<>();
 
@@ -38,10 +38,10 @@ final class Grants {
     private byte @Nullable [] whole;
 
     /** @param clockName see {@link ClusterTime} */
-    Grants(Loop loop, int clockName, Seating seating, Watch watch) {
+    Grants(Loop loop, int clockName, InstanceLifecycle lifecycle, Watch watch) {
         this.loop = loop;
         this.clockName = clockName;
-        this.seating = seating;
+        this.lifecycle = lifecycle;
         this.watch = watch;
     }
 
@@ -80,7 +80,7 @@ final class Grants {
                     watch.now(),
                     state.view().epoch(),
                     member.placed(),
-                    seating.leads(),
+                    lifecycle.leads(),
                     counted,
                     watch.isEvictionOverdue()));
             if (noticed.heard(incarnation, renew.noticed())) {
@@ -151,7 +151,7 @@ final class Grants {
 
     private void push(ClusterState state, Session session) {
         long sent = session.sentEpoch;
-        boolean due = sent < session.wantedEpoch || (sent > 0 && seating.leads());
+        boolean due = sent < session.wantedEpoch || (sent > 0 && lifecycle.leads());
         if (!due || sent >= state.view().epoch()) {
             return;
         }

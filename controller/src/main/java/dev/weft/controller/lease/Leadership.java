@@ -18,7 +18,7 @@ import java.util.SequencedSet;
 import java.util.function.Supplier;
 
 /**
- * One spell as leader: turns requests and testimonies into log entries. It keeps one entry in flight, so whatever
+ * One spell as leader: turns requests and suspicion reports into log entries. It keeps one entry in flight, so whatever
  * arrives meanwhile shares the next epoch. Nothing here need survive it, since members repeat what they have not seen
  * take effect.
  */
@@ -38,7 +38,7 @@ final class Leadership {
     private final Consensus consensus;
     private final ClusterState state;
     private final Watch watch;
-    private final Supplier<Jury> jury;
+    private final Supplier<SuspicionQuorum> suspicions;
     private final Barrier barrier = new Barrier();
     private final Complaints complaints;
 
@@ -52,12 +52,12 @@ final class Leadership {
     private boolean awake;
     private boolean over;
 
-    Leadership(Loop loop, Consensus consensus, ClusterState state, Watch watch, Supplier<Jury> jury) {
+    Leadership(Loop loop, Consensus consensus, ClusterState state, Watch watch, Supplier<SuspicionQuorum> suspicions) {
         this.loop = loop;
         this.consensus = consensus;
         this.state = state;
         this.watch = watch;
-        this.jury = jury;
+        this.suspicions = suspicions;
         complaints = new Complaints(watch);
         nextProposalAt = loop.nanoTime();
         nextPlacingAt = nextProposalAt;
@@ -100,7 +100,7 @@ final class Leadership {
         if (over) {
             return;
         }
-        Jury now = jury.get();
+        SuspicionQuorum now = suspicions.get();
         List<Command> batch = new ArrayList<>(barrier.verdicts(state, now));
         int bytes = 0;
         for (Iterator<Command> next = queued.iterator(); next.hasNext() && bytes < ENTRY_BYTES; next.remove()) {

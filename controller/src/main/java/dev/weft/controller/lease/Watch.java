@@ -1,6 +1,6 @@
 package dev.weft.controller.lease;
 
-import dev.weft.controller.quorum.PeerMessage.Testimony;
+import dev.weft.controller.quorum.PeerMessage.SuspicionReport;
 import dev.weft.controller.quorum.Ticks;
 import dev.weft.controller.state.ClusterState;
 import dev.weft.controller.state.Registration;
@@ -34,7 +34,10 @@ final class Watch {
     private final Map<Long, Heard> members = new LinkedHashMap<>();
     private final Map<Ticket, Granted> granted = new LinkedHashMap<>();
 
-    /** Grants that this controller has forgotten, in an earlier run or under an earlier seat, were no later than this. */
+    /**
+     * Grants that this controller has forgotten, in an earlier run or under an earlier Raft instance, were no later
+     * than this.
+     */
     private long forgottenGrantsAt;
 
     private long lastGrantAt;
@@ -151,7 +154,7 @@ final class Watch {
         return member != null && member.returnedAt != 0 && tick - member.returnedAt < QUIET_TICKS;
     }
 
-    Testimony testimony(ClusterState state) {
+    SuspicionReport suspicionReport(ClusterState state) {
         boolean forgottenMayRun = loop.nanoTime() - forgottenGrantsAt < Timing.LEASE_WAIT;
         List<Long> leased = forgottenMayRun
                 ? List.copyOf(state.leaseWaits().keySet())
@@ -159,7 +162,7 @@ final class Watch {
                         .map(Granted::incarnation)
                         .filter(state.leaseWaits()::containsKey)
                         .toList();
-        return new Testimony(state.view().epoch(), silentFor(QUIET_TICKS), silent(state), leased);
+        return new SuspicionReport(state.view().epoch(), silentFor(QUIET_TICKS), silent(state), leased);
     }
 
     private List<Long> silent(ClusterState state) {

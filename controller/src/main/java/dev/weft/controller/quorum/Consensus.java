@@ -12,24 +12,24 @@ import java.util.List;
  */
 public interface Consensus {
     /**
-     * Stops for good whatever seat is open, reads the disk, and opens a new seat that is in no group. The former
+     * Stops for good whatever Raft instance is open, reads the disk, and opens a new instance that is in no group. The former
      * listener hears nothing more.
      */
     void open(Listener listener);
 
-    /** Enters a group, once for each seat: as one of its founders, or with no voters, to wait for the leader. */
-    void start(Group group, List<Seat> voters);
+    /** Enters a group, once for each Raft instance: as one of its founders, or with no voters, to wait for the leader. */
+    void start(Group group, List<RaftInstance> voters);
 
     /** On the leader: replaces the voters, once the new ones have caught up. May do nothing; ask again. */
-    void setVoters(List<Seat> voters);
+    void setVoters(List<RaftInstance> voters);
 
     /** On the leader: appends to the log. May do nothing; ask again. */
     void propose(byte[] entry);
 
     /** One vote, used by one process in one group and never again. */
-    record Seat(int index, long id, int port) implements Writable {
-        static Seat read(In in) {
-            return new Seat(in.count(), in.i64(), in.count());
+    record RaftInstance(int index, long id, int port) implements Writable {
+        static RaftInstance read(In in) {
+            return new RaftInstance(in.count(), in.i64(), in.count());
         }
 
         @Override
@@ -83,20 +83,20 @@ public interface Consensus {
     }
 
     /**
-     * A seat's place in its group.
+     * A Raft instance's place in its group.
      *
      * @param leads true only after every entry of earlier leaders has been applied here
-     * @param admitted this seat is a voter, and every entry from before it became one has been applied here
-     * @param voters the newest that this seat knows of
+     * @param admitted this instance is a voter, and every entry from before it became one has been applied here
+     * @param voters the newest that this instance knows of
      * @param formerVoters during a change of voters, those whose majority is needed too; otherwise empty
      */
-    record Standing(boolean leads, boolean admitted, List<Seat> voters, List<Seat> formerVoters) {
+    record Standing(boolean leads, boolean admitted, List<RaftInstance> voters, List<RaftInstance> formerVoters) {
         public static final Standing NONE = new Standing(false, false, List.of(), List.of());
     }
 
-    /** Hears of one seat. */
+    /** Hears of one Raft instance. */
     interface Listener {
-        void opened(Seat seat, Saved saved);
+        void opened(RaftInstance instance, Saved saved);
 
         void changed(Standing standing);
 
@@ -109,7 +109,7 @@ public interface Consensus {
         /** Another controller's snapshot stands in for the entries up to it. */
         void restored(byte[] snapshot);
 
-        /** The seat is of no more use, as after a disk error. */
+        /** The Raft instance is of no more use, as after a disk error. */
         void failed(String reason);
     }
 }

@@ -2,7 +2,7 @@ package dev.weft.controller.quorum;
 
 import dev.weft.controller.quorum.Consensus.Group;
 import dev.weft.controller.quorum.Consensus.Position;
-import dev.weft.controller.quorum.Consensus.Seat;
+import dev.weft.controller.quorum.Consensus.RaftInstance;
 import dev.weft.controller.state.Command;
 import dev.weft.membership.protocol.Encodings;
 import dev.weft.membership.protocol.ToController;
@@ -19,8 +19,13 @@ public sealed interface PeerMessage extends Writable {
         return switch (tag - FIRST_TAG) {
             case 0 ->
                 new Beat(
-                        in.count(), in.string(), in.varint(), Encodings.numbers(in), Post.read(in), Testimony.read(in));
-            case 1 -> new Found(Group.read(in), Encodings.list(in, Seat::read), in.bytes());
+                        in.count(),
+                        in.string(),
+                        in.varint(),
+                        Encodings.numbers(in),
+                        Post.read(in),
+                        SuspicionReport.read(in));
+            case 1 -> new Found(Group.read(in), Encodings.list(in, RaftInstance::read), in.bytes());
             case 2 -> new Submit(Command.read(in));
             case 3 -> new Reported(in.varint(), ToController.Report.read(in));
             case 4 -> new Complained(in.varint(), in.varint());
@@ -33,49 +38,49 @@ public sealed interface PeerMessage extends Writable {
      *
      * @param hears the indexes of the controllers whose beats reach it
      */
-    record Beat(int index, String machine, long pid, List<Long> hears, Post post, Testimony testimony)
+    record Beat(int index, String machine, long pid, List<Long> hears, Post post, SuspicionReport suspicionReport)
             implements PeerMessage {
         @Override
         public void write(Out out) {
             Encodings.numbers(
                     Encodings.tag(out, FIRST_TAG).varint(index).string(machine).varint(pid), hears);
             post.write(out);
-            testimony.write(out);
+            suspicionReport.write(out);
         }
     }
 
     /**
-     * Where a controller stands in {@link Seating}. The seat and the group are zeros until it has them.
+     * Where a controller stands in {@link InstanceLifecycle}. The Raft instance and the group are zeros until it has them.
      *
      * @param caughtUp it votes and has the state, so it grants leases
-     * @param knownSeats those that its log names as voters
+     * @param knownInstances those that its log names as voters
      */
     record Post(
-            Seating.Stage stage,
-            Seat seat,
+            InstanceLifecycle.Stage stage,
+            RaftInstance instance,
             Group group,
             Position saved,
             boolean caughtUp,
             boolean leads,
-            List<Seat> knownSeats)
+            List<RaftInstance> knownInstances)
             implements Writable {
         static Post read(In in) {
             return new Post(
-                    Seating.Stage.values()[in.u8()],
-                    Seat.read(in),
+                    InstanceLifecycle.Stage.values()[in.u8()],
+                    RaftInstance.read(in),
                     Group.read(in),
                     Position.read(in),
                     in.bool(),
                     in.bool(),
-                    Encodings.list(in, Seat::read));
+                    Encodings.list(in, RaftInstance::read));
         }
 
         @Override
         public void write(Out out) {
-            seat.write(out.u8(stage.ordinal()));
+            instance.write(out.u8(stage.ordinal()));
             group.write(out);
             saved.write(out);
-            Encodings.list(out.bool(caughtUp).bool(leads), knownSeats);
+            Encodings.list(out.bool(caughtUp).bool(leads), knownInstances);
         }
     }
 
@@ -86,11 +91,12 @@ public sealed interface PeerMessage extends Writable {
      * @param silent members that it has not heard for long enough to evict them
      * @param leased evicted members whose last grant from it may not have run out
      */
-    record Testimony(long epoch, List<Long> quiet, List<Long> silent, List<Long> leased) implements Writable {
-        public static final Testimony NONE = new Testimony(0, List.of(), List.of(), List.of());
+    record SuspicionReport(long epoch, List<Long> quiet, List<Long> silent, List<Long> leased) implements Writable {
+        public static final SuspicionReport NONE = new SuspicionReport(0, List.of(), List.of(), List.of());
 
-        static Testimony read(In in) {
-            return new Testimony(in.varint(), Encodings.numbers(in), Encodings.numbers(in), Encodings.numbers(in));
+        static SuspicionReport read(In in) {
+            return new SuspicionReport(
+                    in.varint(), Encodings.numbers(in), Encodings.numbers(in), Encodings.numbers(in));
         }
 
         @Override
@@ -101,12 +107,12 @@ public sealed interface PeerMessage extends Writable {
         }
     }
 
-    /** Asks the seats to pledge themselves to a new group, which starts from this state. */
-    record Found(Group group, List<Seat> seats, byte[] state) implements PeerMessage {
+    /** Asks the Raft instances to pledge themselves to a new group, which starts from this state. */
+    record Found(Group group, List<RaftInstance> instances, byte[] state) implements PeerMessage {
         @Override
         public void write(Out out) {
             group.write(Encodings.tag(out, FIRST_TAG + 1));
-            Encodings.list(out, seats);
+            Encodings.list(out, instances);
             out.bytes(state);
         }
     }

@@ -66,7 +66,7 @@ public final class Peers {
     public @Nullable Beat leader() {
         return fresh().stream()
                 .filter(beat -> beat.post().leads())
-                .max(Comparator.comparingLong(beat -> beat.testimony().epoch()))
+                .max(Comparator.comparingLong(beat -> beat.suspicionReport().epoch()))
                 .orElse(null);
     }
 

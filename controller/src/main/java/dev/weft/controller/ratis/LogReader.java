@@ -31,10 +31,10 @@ final class LogReader extends BaseStateMachine {
     private static final long SNAPSHOT_WAIT_SECONDS = 5;
 
     private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
-    private final RatisSeat seat;
+    private final RatisInstance instance;
 
-    LogReader(RatisSeat seat) {
-        this.seat = seat;
+    LogReader(RatisInstance instance) {
+        this.instance = instance;
     }
 
     @Override
@@ -56,7 +56,7 @@ final class LogReader extends BaseStateMachine {
     @Override
     public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
         LogEntryProto entry = transaction.getLogEntry();
-        seat.applied(entry.getStateMachineLogEntry().getLogData().toByteArray());
+        instance.applied(entry.getStateMachineLogEntry().getLogData().toByteArray());
         updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
         return CompletableFuture.completedFuture(Message.EMPTY);
     }
@@ -66,10 +66,10 @@ final class LogReader extends BaseStateMachine {
     public long takeSnapshot() throws IOException {
         TermIndex upTo = getLastAppliedTermIndex();
         CompletableFuture<byte[]> state = new CompletableFuture<>();
-        seat.tell(listener -> state.complete(listener.snapshot()));
+        instance.tell(listener -> state.complete(listener.snapshot()));
         byte[] sealed;
         try {
-            sealed = SeatFolders.seal(state.get(SNAPSHOT_WAIT_SECONDS, TimeUnit.SECONDS));
+            sealed = InstanceFolders.seal(state.get(SNAPSHOT_WAIT_SECONDS, TimeUnit.SECONDS));
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new IOException(e);
@@ -103,23 +103,23 @@ final class LogReader extends BaseStateMachine {
         PrivateFiles.sync(file);
         PrivateFiles.sync(folder);
         PrivateFiles.sync(Objects.requireNonNull(folder.getParent()));
-        byte[] state = SeatFolders.unseal(file);
-        seat.tell(listener -> listener.restored(state));
+        byte[] state = InstanceFolders.unseal(file);
+        instance.tell(listener -> listener.restored(state));
         getLifeCycle().startAndTransition(() -> setLastAppliedTermIndex(snapshot.getTermIndex()));
     }
 
     @Override
     public void notifyLeaderReady() {
-        seat.lookSoon();
+        instance.lookSoon();
     }
 
     @Override
     public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto configuration) {
-        seat.lookSoon();
+        instance.lookSoon();
     }
 
     @Override
     public void notifyLogFailed(Throwable cause, LogEntryProto entry) {
-        seat.fail(cause);
+        instance.fail(cause);
     }
 }

@@ -22,19 +22,19 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
     private final ClusterConfig config;
     private final int index;
     private final int port;
-    private final SeatFolders folders;
+    private final InstanceFolders folders;
     private final SecureRandom random = new SecureRandom();
     private final ExecutorService worker = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("weft-log").daemon().factory());
     private final ScheduledExecutorService poller = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("weft-raft-poller").daemon().factory());
 
-    private volatile @Nullable RatisSeat seat;
+    private volatile @Nullable RatisInstance instance;
 
     /**
      * The folder is named for the cluster and the index, so that nobody else's state is ever read or deleted.
      *
-     * @param port where each seat listens, or 0 for any free port
+     * @param port where each Raft instance listens, or 0 for any free port
      */
     public RatisConsensus(Loop loop, ClusterConfig config, int index, int port, Path dataDir) {
         Staging.requireSupport();
@@ -42,43 +42,46 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
         this.config = config;
         this.index = index;
         this.port = port;
-        folders = new SeatFolders(dataDir.resolve("controller-" + index + "-of-" + config.id()));
+        folders = new InstanceFolders(dataDir.resolve("controller-" + index + "-of-" + config.id()));
         var _ = poller.scheduleWithFixedDelay(
-                () -> withSeat(Runnable::run, RatisSeat::look), 0, RatisSeat.LOOK_MILLIS, TimeUnit.MILLISECONDS);
+                () -> withInstance(Runnable::run, RatisInstance::look),
+                0,
+                RatisInstance.LOOK_MILLIS,
+                TimeUnit.MILLISECONDS);
     }
 
     @Override
     public void open(Listener listener) {
-        giveUpSeat();
-        seat = new RatisSeat(loop, listener, config, poller);
-        withSeat(worker, fresh -> {
+        giveUpInstance();
+        instance = new RatisInstance(loop, listener, config, poller);
+        withInstance(worker, fresh -> {
             Saved saved = folders.keepNewest();
             long id = random.nextLong();
-            Seat opened = fresh.open(index, id, port, folders.folder(id));
+            RaftInstance opened = fresh.open(index, id, port, folders.folder(id));
             fresh.tell(to -> to.opened(opened, saved));
         });
     }
 
     @Override
-    public void start(Group group, List<Seat> voters) {
-        withSeat(worker, open -> open.start(group, voters));
+    public void start(Group group, List<RaftInstance> voters) {
+        withInstance(worker, open -> open.start(group, voters));
     }
 
     @Override
-    public void setVoters(List<Seat> voters) {
-        withSeat(worker, open -> open.setVoters(voters));
+    public void setVoters(List<RaftInstance> voters) {
+        withInstance(worker, open -> open.setVoters(voters));
     }
 
     @Override
     public void propose(byte[] entry) {
-        withSeat(Runnable::run, RatisSeat::expectCommit);
-        withSeat(worker, open -> open.propose(entry));
+        withInstance(Runnable::run, RatisInstance::expectCommit);
+        withInstance(worker, open -> open.propose(entry));
     }
 
     /** Call this after the loop has stopped. */
     @Override
     public void close() {
-        giveUpSeat();
+        giveUpInstance();
         worker.shutdown();
         try {
             worker.awaitTermination(CLOSE_WAIT_SECONDS, TimeUnit.SECONDS);
@@ -88,13 +91,13 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
         poller.shutdownNow();
     }
 
-    private void giveUpSeat() {
-        withSeat(Runnable::run, RatisSeat::abandon);
-        withSeat(worker, RatisSeat::close);
+    private void giveUpInstance() {
+        withInstance(Runnable::run, RatisInstance::abandon);
+        withInstance(worker, RatisInstance::close);
     }
 
-    private void withSeat(Executor where, Action action) {
-        RatisSeat present = seat;
+    private void withInstance(Executor where, Action action) {
+        RatisInstance present = instance;
         if (present != null) {
             where.execute(() -> {
                 try {
@@ -108,6 +111,6 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
     }
 
     private interface Action {
-        void run(RatisSeat seat) throws IOException;
+        void run(RatisInstance instance) throws IOException;
     }
 }

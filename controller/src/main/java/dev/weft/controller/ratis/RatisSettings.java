@@ -29,7 +29,7 @@ final class RatisSettings {
     static {
         // gRPC's shared event loops default to two for each core. Groups of Ratis's own would take 2 s to close.
         System.setProperty("org.apache.ratis.thirdparty.io.netty.eventLoopThreads", "1");
-        // Ratis would end the JVM when it cannot have its port. With this it throws, and only the seat fails.
+        // Ratis would end the JVM when it cannot have its port. With this it throws, and only the Raft instance fails.
         ExitUtils.disableSystemExit();
     }
 
@@ -60,7 +60,8 @@ final class RatisSettings {
         // With this on, a follower that is still writing one request acknowledges a longer one from the same index,
         // without appending the rest.
         Log.setAppendEntriesComposeEnabled(properties, false);
-        // These entries record the commit index for a restart, at one more flush each; no seat is ever restarted.
+        // These entries record the commit index for a restart, at one more flush each; no Raft instance is ever
+        // restarted.
         Log.setLogMetadataEnabled(properties, false);
 
         Log.Appender.setBufferByteLimit(properties, LARGEST_ENTRY);

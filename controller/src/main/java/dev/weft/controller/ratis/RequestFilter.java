@@ -16,8 +16,8 @@ import org.apache.ratis.thirdparty.io.grpc.util.TransmitStatusRuntimeExceptionIn
  * Turns away the requests that Ratis must not see.
  *
  * <ul>
- *   <li>All, until the seat's group has started: Ratis would begin to install a snapshot before it has a log.
- *   <li>Those for an earlier seat on the same port. Ratis does not check whom a request names, so this seat's answers
+ *   <li>All, until the Raft instance's group has started: Ratis would begin to install a snapshot before it has a log.
+ *   <li>Those for an earlier instance on the same port. Ratis does not check whom a request names, so this instance's answers
  *       would count as that voter's, though it has neither that voter's log nor its votes.
  * </ul>
  */
@@ -26,7 +26,7 @@ record RequestFilter(RaftPeerId self, BooleanSupplier started) implements Server
     public <Q, R> ServerCall.Listener<Q> interceptCall(
             ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
         if (!started.getAsBoolean()) {
-            call.close(Status.UNAVAILABLE.withDescription("this seat has not started"), new Metadata());
+            call.close(Status.UNAVAILABLE.withDescription("this Raft instance has not started"), new Metadata());
             return new ServerCall.Listener<>() {};
         }
         return TransmitStatusRuntimeExceptionInterceptor.instance()
@@ -39,10 +39,10 @@ record RequestFilter(RaftPeerId self, BooleanSupplier started) implements Server
 
             @Override
             public void onMessage(Q request) {
-                if (!isForThisSeat(request)) {
+                if (!isForThisInstance(request)) {
                     refused = true;
                     throw Status.UNAVAILABLE
-                            .withDescription("that seat is gone")
+                            .withDescription("that Raft instance is gone")
                             .asRuntimeException();
                 }
                 super.onMessage(request);
@@ -57,7 +57,7 @@ record RequestFilter(RaftPeerId self, BooleanSupplier started) implements Server
         };
     }
 
-    private boolean isForThisSeat(Object request) {
+    private boolean isForThisInstance(Object request) {
         return request instanceof Message message
                 && message.getAllFields().values().stream()
                         .anyMatch(field -> field instanceof RaftRpcRequestProto header

@@ -6,8 +6,9 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.server.RaftServer;
 
 /**
- * Has a leader look whether its new voter still answers. Ratis does so by itself only when that voter answers, or when nothing has
- * been committed for 500 ms. Under steady load a change to a dead seat would never end, and would keep out every later one.
+ * Has a leader look whether its new voter still answers. Ratis does so by itself only when that voter answers, or when
+ * nothing has been committed for 500 ms. Under steady load a change to a dead Raft instance would never end, and would
+ * keep out every later one.
  *
  * <p>Ratis has no public way to ask. This queues the event that an answer would, which is harmless at any time.
  */

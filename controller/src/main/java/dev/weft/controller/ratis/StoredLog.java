@@ -91,7 +91,7 @@ final class StoredLog {
     private void readSnapshot(Path file) throws IOException {
         TermIndex upTo = SimpleStateMachineStorage.getTermIndexFromSnapshotFile(file.toFile());
         if (upTo.compareTo(last) > 0) {
-            snapshot = SeatFolders.unseal(file);
+            snapshot = InstanceFolders.unseal(file);
             last = upTo;
         }
     }

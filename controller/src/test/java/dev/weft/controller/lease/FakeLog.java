@@ -3,8 +3,8 @@ package dev.weft.controller.lease;
 import dev.weft.controller.quorum.Consensus;
 import dev.weft.controller.quorum.Consensus.Group;
 import dev.weft.controller.quorum.Consensus.Position;
+import dev.weft.controller.quorum.Consensus.RaftInstance;
 import dev.weft.controller.quorum.Consensus.Saved;
-import dev.weft.controller.quorum.Consensus.Seat;
 import dev.weft.controller.quorum.Consensus.Standing;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -17,7 +17,7 @@ import java.util.function.Consumer;
 
 /**
  * Consensus as an oracle: an entry commits when the leader is in touch with a majority of the voters, and reaches each
- * seat while it is in touch with the leader. A deposed leader that is out of touch goes on believing that it leads.
+ * Raft instance while it is in touch with the leader. A deposed leader that is out of touch goes on believing that it leads.
  */
 final class FakeLog {
     private static final long STEP = 20 * World.MILLI;
@@ -26,8 +26,8 @@ final class FakeLog {
     /** By controller index. Tests replace these to give a controller an old or an empty disk. */
     final Map<Integer, Saved> disks = new HashMap<>();
 
-    /** Seats that hear their leader but never get its entries. */
-    private final Set<Seat> wedged = new HashSet<>();
+    /** Raft instances that hear their leader but never get its entries. */
+    private final Set<RaftInstance> wedged = new HashSet<>();
 
     private final World world;
     private final Map<Group, Log> logs = new LinkedHashMap<>();
@@ -40,7 +40,7 @@ final class FakeLog {
     void wedge(int index) {
         logs.values()
                 .forEach(log -> log.voters.stream()
-                        .filter(seat -> seat.index() == index)
+                        .filter(instance -> instance.index() == index)
                         .forEach(wedged::add));
     }
 
@@ -53,21 +53,21 @@ final class FakeLog {
                 if (replica != null) {
                     replica.closed = true;
                 }
-                Replica fresh = new Replica(host, new Seat(index, world.random.nextLong(), ++ports), listener);
+                Replica fresh = new Replica(host, new RaftInstance(index, world.random.nextLong(), ++ports), listener);
                 replica = fresh;
                 host.schedule(
                         100 * World.MILLI,
-                        () -> fresh.tell(to -> to.opened(fresh.seat, disks.getOrDefault(index, Saved.NONE))));
+                        () -> fresh.tell(to -> to.opened(fresh.instance, disks.getOrDefault(index, Saved.NONE))));
             }
 
             @Override
-            public void start(Group group, List<Seat> voters) {
+            public void start(Group group, List<RaftInstance> voters) {
                 replica.log = logs.computeIfAbsent(group, _ -> new Log(group, voters));
                 replica.log.replicas.add(replica);
             }
 
             @Override
-            public void setVoters(List<Seat> voters) {
+            public void setVoters(List<RaftInstance> voters) {
                 Log log = replica.log;
                 if (log.leader == replica && log.hasMajority(replica, log.voters) && log.hasMajority(replica, voters)) {
                     log.voters = voters;
@@ -86,21 +86,21 @@ final class FakeLog {
         final Group group;
         final List<byte[]> entries = new ArrayList<>();
         final List<Replica> replicas = new ArrayList<>();
-        List<Seat> voters;
+        List<RaftInstance> voters;
         Replica leader;
         long ledAt = world.now;
 
-        Log(Group group, List<Seat> voters) {
+        Log(Group group, List<RaftInstance> voters) {
             this.group = group;
             this.voters = voters;
             world.after(STEP, this::step);
         }
 
-        boolean hasMajority(Replica of, List<Seat> seats) {
+        boolean hasMajority(Replica of, List<RaftInstance> instances) {
             return replicas.stream()
-                            .filter(other -> seats.contains(other.seat) && of.reaches(other))
+                            .filter(other -> instances.contains(other.instance) && of.reaches(other))
                             .count()
-                    > seats.size() / 2;
+                    > instances.size() / 2;
         }
 
         void append(Replica by, byte[] entry) {
@@ -118,7 +118,7 @@ final class FakeLog {
                 replicas.stream().filter(leader::reaches).forEach(Replica::catchUp);
             } else if (world.now - ledAt > ELECTION) {
                 List<Replica> able = replicas.stream()
-                        .filter(one -> voters.contains(one.seat) && hasMajority(one, voters))
+                        .filter(one -> voters.contains(one.instance) && hasMajority(one, voters))
                         .toList();
                 leader = able.isEmpty() ? null : able.get(world.random.nextInt(able.size()));
             }
@@ -133,16 +133,16 @@ final class FakeLog {
 
     private final class Replica {
         final World.Host host;
-        final Seat seat;
+        final RaftInstance instance;
         final Consensus.Listener listener;
         Log log;
         Standing standing = Standing.NONE;
         int applied;
         boolean closed;
 
-        Replica(World.Host host, Seat seat, Consensus.Listener listener) {
+        Replica(World.Host host, RaftInstance instance, Consensus.Listener listener) {
             this.host = host;
-            this.seat = seat;
+            this.instance = instance;
             this.listener = listener;
         }
 
@@ -152,7 +152,7 @@ final class FakeLog {
 
         void store() {
             disks.put(
-                    seat.index(),
+                    instance.index(),
                     new Saved(
                             new Position(log.group.era(), 1, log.entries.size()),
                             new byte[0],
@@ -160,7 +160,7 @@ final class FakeLog {
         }
 
         void catchUp() {
-            if (wedged.contains(seat)) {
+            if (wedged.contains(instance)) {
                 return;
             }
             if (applied < log.entries.size()) {
@@ -173,8 +173,8 @@ final class FakeLog {
             stand(log.leader == this, log.voters);
         }
 
-        void stand(boolean leads, List<Seat> voters) {
-            Standing now = new Standing(leads, voters.contains(seat), voters, List.of());
+        void stand(boolean leads, List<RaftInstance> voters) {
+            Standing now = new Standing(leads, voters.contains(instance), voters, List.of());
             if (!now.equals(standing)) {
                 standing = now;
                 tell(to -> to.changed(now));

@@ -70,7 +70,7 @@ class RestartTest {
     }
 
     @Test
-    void aFollowerWhoseLogIsStuckTakesANewSeat() {
+    void aFollowerWhoseLogIsStuckTakesANewInstance() {
         FakeCluster cluster = new FakeCluster(1, 3, 1);
         Member node = cluster.node("a", "ma");
         cluster.settle();

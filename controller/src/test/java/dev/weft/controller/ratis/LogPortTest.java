@@ -40,11 +40,11 @@ class LogPortTest {
 
     @BeforeEach
     void listen(@TempDir Path folder) throws IOException {
-        RaftPeerId seat = RaftPeerId.valueOf("seat");
+        RaftPeerId instance = RaftPeerId.valueOf("instance");
         server = RaftServer.newBuilder()
-                .setServerId(seat)
+                .setServerId(instance)
                 .setProperties(RatisSettings.properties(HOST, 0, folder))
-                .setParameters(RatisSettings.parameters(credentials, new RequestFilter(seat, () -> false)))
+                .setParameters(RatisSettings.parameters(credentials, new RequestFilter(instance, () -> false)))
                 .setStateMachine(new BaseStateMachine())
                 .build();
         server.start();

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weft.config.ClusterConfig;
 import dev.weft.controller.quorum.Consensus;
 import dev.weft.controller.quorum.Consensus.Group;
+import dev.weft.controller.quorum.Consensus.RaftInstance;
 import dev.weft.controller.quorum.Consensus.Saved;
-import dev.weft.controller.quorum.Consensus.Seat;
 import dev.weft.controller.quorum.Consensus.Standing;
 import dev.weft.loop.CarrierLoop;
 import dev.weft.loop.Loop;
@@ -58,7 +58,7 @@ class RatisConsensusTest {
 
     @Test
     void aProposalThatRatisHoldsUpDoesNotHoldUpTheLoop() throws Exception {
-        Events seat = lead(1);
+        Events instance = lead(1);
         String appending = "RaftServerImpl.appendTransaction";
         CompletableFuture<Boolean> heldUp = new CompletableFuture<>();
         CompletableFuture<Boolean> loopGoesOn = new CompletableFuture<>();
@@ -72,11 +72,11 @@ class RatisConsensusTest {
             loopGoesOn.complete(true);
             CodeInjectionForTesting.remove(appending);
         }
-        assertThat(seat.applied.get()).isEqualTo(ENTRY);
+        assertThat(instance.applied.get()).isEqualTo(ENTRY);
     }
 
     @Test
-    void aPortThatCannotBeHadFailsOnlyTheSeat() throws Exception {
+    void aPortThatCannotBeHadFailsOnlyTheInstance() throws Exception {
         int port;
         try (ServerSocket taken = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             port = taken.getLocalPort();
@@ -84,24 +84,24 @@ class RatisConsensusTest {
             consensus = new RatisConsensus(loop, CONFIG, 0, port, dir);
             assertThat(open(consensus).failure.get()).contains("" + port);
         }
-        assertThat(open(consensus).seat.get().port()).isEqualTo(port);
+        assertThat(open(consensus).instance.get().port()).isEqualTo(port);
     }
 
     @Test
-    void aSeatOnAFormerVotersPortIsNotCountedAsThatVoter() throws Exception {
+    void anInstanceOnAFormerVotersPortIsNotCountedAsThatVoter() throws Exception {
         Group group = new Group(1, 1);
         try (RatisConsensus other = new RatisConsensus(loop, CONFIG, 1, 0, dir)) {
             Events voter = open(consensus);
-            Seat newcomer = open(other).seat.get();
-            Seat former = new Seat(1, newcomer.id() + 1, newcomer.port());
+            RaftInstance newcomer = open(other).instance.get();
+            RaftInstance former = new RaftInstance(1, newcomer.id() + 1, newcomer.port());
             try (RatisConsensus third = new RatisConsensus(loop, CONFIG, 1, 0, dir.resolve("third"))) {
                 Events second = open(third);
-                List<Seat> voters = List.of(voter.seat.get(), second.seat.get(), former);
+                List<RaftInstance> voters = List.of(voter.instance.get(), second.instance.get(), former);
                 CompletableFuture<Boolean> reached = new CompletableFuture<>();
                 String entriesArrive = "RaftServerImpl.appendEntries";
                 String name = "1-%016x".formatted(newcomer.id());
                 CodeInjectionForTesting.put(
-                        entriesArrive, (seat, _, _) -> seat.toString().equals(name) && reached.complete(true));
+                        entriesArrive, (instance, _, _) -> instance.toString().equals(name) && reached.complete(true));
                 try {
                     loop.execute(() -> {
                         other.start(group, List.of());
@@ -120,14 +120,14 @@ class RatisConsensusTest {
 
     @Test
     void aLeaderThatNobodyHasReplacedLeadsOnAfterAPause() throws Exception {
-        Events seat = lead(1);
+        Events instance = lead(1);
         Process pause = new ProcessBuilder("sh", "-c", "kill -STOP $PPID; sleep 1.2; kill -CONT $PPID").start();
         assertThat(pause.waitFor()).isZero();
-        assertThat(seat.deposed).failsWithin(Duration.ofSeconds(1));
+        assertThat(instance.deposed).failsWithin(Duration.ofSeconds(1));
     }
 
     @Test
-    void anErrorInThePollerFailsTheSeat() throws Exception {
+    void anErrorInThePollerFailsTheInstance() throws Exception {
         AtomicBoolean broken = new AtomicBoolean();
         Loop failing = (Loop) Proxy.newProxyInstance(
                 Loop.class.getClassLoader(), new Class<?>[] {Loop.class}, (_, method, arguments) -> {
@@ -141,26 +141,26 @@ class RatisConsensusTest {
                 });
         consensus.close();
         consensus = new RatisConsensus(failing, CONFIG, 0, 0, dir);
-        Events seat = lead(1);
+        Events instance = lead(1);
         broken.set(true);
-        assertThat(seat.failure).succeedsWithin(SOON).asString().contains("another Ratis");
+        assertThat(instance.failure).succeedsWithin(SOON).asString().contains("another Ratis");
     }
 
     @Test
     void strayFilesNeitherHideALogNorAreDeleted() throws Exception {
         Path segment = commit(1);
-        Path seat = segment.getParent().getParent().getParent();
+        Path instance = segment.getParent().getParent().getParent();
         for (Path folder : all().stream().filter(Files::isDirectory).toList()) {
             Files.writeString(folder.resolve(".DS_Store"), "x");
             Files.createDirectory(folder.resolve("lost+found"));
         }
         Files.copy(segment, Path.of(segment + ".bak"));
-        Path copy = Files.createDirectory(Path.of(seat + " (copy)"));
+        Path copy = Files.createDirectory(Path.of(instance + " (copy)"));
         assertThat(open(consensus).saved.get().entries()).containsExactly(ENTRY);
 
         commit(2);
         assertThat(segment).as("the log of the era before").doesNotExist();
-        assertThat(all()).contains(copy, seat.resolve(".DS_Store"), seat.resolveSibling("lost+found"));
+        assertThat(all()).contains(copy, instance.resolve(".DS_Store"), instance.resolveSibling("lost+found"));
     }
 
     @Test
@@ -201,8 +201,8 @@ class RatisConsensusTest {
 
     private Events lead(long era) throws Exception {
         Events events = open(consensus);
-        Seat seat = events.seat.get();
-        loop.execute(() -> consensus.start(new Group(era, 1), List.of(seat)));
+        RaftInstance instance = events.instance.get();
+        loop.execute(() -> consensus.start(new Group(era, 1), List.of(instance)));
         events.leads.get();
         return events;
     }
@@ -212,7 +212,7 @@ class RatisConsensusTest {
         Events events = lead(era);
         loop.execute(() -> consensus.propose(ENTRY));
         events.applied.get();
-        open(consensus).seat.get();
+        open(consensus).instance.get();
         return all().stream()
                 .filter(file -> file.getFileName().toString().startsWith("log_"))
                 .findFirst()
@@ -227,7 +227,7 @@ class RatisConsensusTest {
 
     /** The first event of each kind. */
     private static final class Events implements Consensus.Listener {
-        final CompletableFuture<Seat> seat = new CompletableFuture<>();
+        final CompletableFuture<RaftInstance> instance = new CompletableFuture<>();
         final CompletableFuture<Saved> saved = new CompletableFuture<>();
         final CompletableFuture<Standing> leads = new CompletableFuture<>();
         final CompletableFuture<Standing> deposed = new CompletableFuture<>();
@@ -235,8 +235,8 @@ class RatisConsensusTest {
         final CompletableFuture<String> failure = new CompletableFuture<>();
 
         @Override
-        public void opened(Seat opened, Saved found) {
-            seat.complete(opened);
+        public void opened(RaftInstance opened, Saved found) {
+            instance.complete(opened);
             saved.complete(found);
         }
 

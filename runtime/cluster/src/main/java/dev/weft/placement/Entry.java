@@ -12,10 +12,10 @@ import java.util.Arrays;
  * <pre>
  * recovering   --the primary reports service--&gt;     serving
  * recovering   --it names a better copy--&gt;          recovering (term + 1)
- * serving      --the target is ready--&gt;             serving (lineup + 1)
+ * serving      --the target is ready--&gt;             serving (replica-set version + 1)
  * serving      --the successor is ready--&gt;          handing over (term + 1)
  * handing over --the primary reports service--&gt;     serving
- * any          --the primary or giver is lost--&gt;    recovering (term + 1, generation + 1)
+ * any          --either primary is lost--&gt;          recovering (term + 1, generation + 1)
  * </pre>
  */
 public final class Entry {
@@ -31,12 +31,12 @@ public final class Entry {
     private long reached;
     private int generation;
     private long fence;
-    private int lineup;
+    private int replicaSetVersion;
     private IntList voters = IntList.of();
     private IntList target = IntList.of();
     private int primary = Node.NONE;
     private int successor = Node.NONE;
-    private int giver = Node.NONE;
+    private int outgoingPrimary = Node.NONE;
     private boolean whole;
     private boolean doubted;
     private int salvagedBefore;
@@ -85,8 +85,8 @@ public final class Entry {
     }
 
     /** Counts the changes of {@link #voters}. */
-    public int lineup() {
-        return lineup;
+    public int replicaSetVersion() {
+        return replicaSetVersion;
     }
 
     /** The nodes whose copies count, live or not. Every saved record is on a {@link #quorum} of them. */
@@ -109,8 +109,8 @@ public final class Entry {
     }
 
     /** The last term's primary, while it hands over. */
-    public int giver() {
-        return giver;
+    public int outgoingPrimary() {
+        return outgoingPrimary;
     }
 
     /** Whether every voter has caught up. */
@@ -149,13 +149,13 @@ public final class Entry {
 
     /** Whether no move of a copy or of the primary is under way. */
     public boolean still() {
-        return target.isEmpty() && successor == Node.NONE && giver == Node.NONE;
+        return target.isEmpty() && successor == Node.NONE && outgoingPrimary == Node.NONE;
     }
 
     Entry withVoters(IntList nodes) {
         Entry next = cancelled();
         next.voters = nodes;
-        next.lineup++;
+        next.replicaSetVersion++;
         return next;
     }
 
@@ -188,20 +188,20 @@ public final class Entry {
         Entry next = cancelled();
         next.term++;
         next.primary = node;
-        next.giver = Node.NONE;
+        next.outgoingPrimary = Node.NONE;
         return next;
     }
 
     Entry handedOver() {
         Entry next = ledBy(successor);
-        next.giver = primary;
+        next.outgoingPrimary = primary;
         return next;
     }
 
     Entry served() {
         Entry next = copy();
         next.settled = term;
-        next.giver = Node.NONE;
+        next.outgoingPrimary = Node.NONE;
         next.doubted = false;
         next.spare = Node.NONE;
         next.spareStamp = 0;
@@ -248,8 +248,8 @@ public final class Entry {
         next.settled = Math.max(settled, line.settled());
         next.generation = Math.max(generation, line.generation());
         next.doubted = true;
-        if (line.lineup() > lineup) {
-            next.lineup = line.lineup();
+        if (line.replicaSetVersion() > replicaSetVersion) {
+            next.replicaSetVersion = line.replicaSetVersion();
             next.voters = itsVoters;
         }
         return next.brokenOff();
@@ -292,12 +292,12 @@ public final class Entry {
         next.reached = reached;
         next.generation = generation;
         next.fence = fence;
-        next.lineup = lineup;
+        next.replicaSetVersion = replicaSetVersion;
         next.voters = voters;
         next.target = target;
         next.primary = primary;
         next.successor = successor;
-        next.giver = giver;
+        next.outgoingPrimary = outgoingPrimary;
         next.whole = whole;
         next.doubted = doubted;
         next.salvagedBefore = salvagedBefore;
@@ -313,12 +313,12 @@ public final class Entry {
         entry.settled = in.count();
         entry.generation = in.count();
         entry.fence = in.varint();
-        entry.lineup = in.count();
+        entry.replicaSetVersion = in.count();
         entry.voters = readNodes(in);
         entry.target = readNodes(in);
         entry.primary = in.count() - 1;
         entry.successor = in.count() - 1;
-        entry.giver = in.count() - 1;
+        entry.outgoingPrimary = in.count() - 1;
         entry.whole = in.bool();
         entry.doubted = in.bool();
         entry.reached = version < 2 ? 0 : in.varint();
@@ -338,12 +338,12 @@ public final class Entry {
                 .varint(settled)
                 .varint(generation)
                 .varint(fence)
-                .varint(lineup);
+                .varint(replicaSetVersion);
         writeNodes(voters, out);
         writeNodes(target, out);
         out.varint(primary + 1L)
                 .varint(successor + 1L)
-                .varint(giver + 1L)
+                .varint(outgoingPrimary + 1L)
                 .bool(whole)
                 .bool(doubted)
                 .varint(reached)
@@ -367,6 +367,8 @@ public final class Entry {
     @Override
     public String toString() {
         return "term " + term + (serving() ? " served by " : " led by ") + primary + ", voters " + voters
-                + (still() ? "" : ", target " + target + ", successor " + successor + ", giver " + giver);
+                + (still()
+                        ? ""
+                        : ", target " + target + ", successor " + successor + ", outgoing primary " + outgoingPrimary);
     }
 }

@@ -18,29 +18,33 @@ public record JoinHistory(long since, List<Line> lines) implements Writable {
     private static final int VERSION = 1;
 
     /** The parts of an {@link Entry} that must never go back. Nodes are named, as ids are forgotten with the map. */
-    public record Line(int shard, int term, int settled, int generation, int lineup, List<String> voters) {
+    public record Line(int shard, int term, int settled, int generation, int replicaSetVersion, List<String> voters) {
         public static Line of(int shard, Layout layout) {
             Entry entry = layout.entry(shard);
             List<String> voters = entry.voters()
                     .intStream()
                     .mapToObj(node -> layout.nodes().get(node).name())
                     .toList();
-            return new Line(shard, entry.term(), entry.settled(), entry.generation(), entry.lineup(), voters);
+            return new Line(
+                    shard, entry.term(), entry.settled(), entry.generation(), entry.replicaSetVersion(), voters);
         }
 
         /** Whether this proves that the controllers have forgotten something. */
         public boolean newerThan(Entry entry) {
-            return term > entry.term() || lineup > entry.lineup() || generation > entry.generation();
+            return term > entry.term()
+                    || replicaSetVersion > entry.replicaSetVersion()
+                    || generation > entry.generation();
         }
 
         /** Whether the present voters cannot have followed these. */
         boolean contradicts(Line present) {
-            return lineup > present.lineup || (lineup == present.lineup && !voters.equals(present.voters));
+            return replicaSetVersion > present.replicaSetVersion
+                    || (replicaSetVersion == present.replicaSetVersion && !voters.equals(present.voters));
         }
 
         /** Whether a recovery under way has a number that the node may know from a forgotten one. */
         public boolean mayClashWith(Entry entry) {
-            boolean recovering = !entry.serving() && entry.giver() == Node.NONE;
+            boolean recovering = !entry.serving() && entry.outgoingPrimary() == Node.NONE;
             return recovering && (term == entry.term() || generation == entry.generation());
         }
     }
@@ -73,7 +77,7 @@ public record JoinHistory(long since, List<Line> lines) implements Writable {
                     .varint(line.term)
                     .varint(line.settled)
                     .varint(line.generation)
-                    .varint(line.lineup);
+                    .varint(line.replicaSetVersion);
             out.u8(line.voters.size());
             line.voters.forEach(out::string);
         }

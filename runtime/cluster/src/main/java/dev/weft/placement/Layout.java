@@ -54,7 +54,7 @@ public final class Layout implements ShardMap {
 
     @Override
     public boolean isRecovering(int shard) {
-        return !entries[shard].serving() && entries[shard].giver() == Node.NONE;
+        return !entries[shard].serving() && entries[shard].outgoingPrimary() == Node.NONE;
     }
 
     @Override

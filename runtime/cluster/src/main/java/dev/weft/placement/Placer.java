@@ -146,7 +146,7 @@ public final class Placer {
         }
         for (int shard : draft.shards(id)) {
             Entry entry = entries[shard];
-            if (entry.primary() == id || entry.giver() == id) {
+            if (entry.primary() == id || entry.outgoingPrimary() == id) {
                 set(shard, entry.brokenOff());
             } else {
                 set(
@@ -185,7 +185,7 @@ public final class Placer {
             boolean hindered = entry.voters().contains(id)
                     ? !nodes.get(id).sound()
                     : !nodes.get(id).is(Node.Condition.SOUND);
-            if (hindered && entry.giver() == Node.NONE && !entry.still()) {
+            if (hindered && entry.outgoingPrimary() == Node.NONE && !entry.still()) {
                 set(shard, entry.cancelled());
             }
         }
@@ -199,7 +199,7 @@ public final class Placer {
             }
             return;
         }
-        int entitled = report.kind() == Report.Kind.HAND_OVER_STUCK ? entry.giver() : entry.primary();
+        int entitled = report.kind() == Report.Kind.HAND_OVER_STUCK ? entry.outgoingPrimary() : entry.primary();
         if (report.revision() != entry.revision() || from != entitled) {
             return;
         }
@@ -337,7 +337,7 @@ public final class Placer {
 
     /** Once any shard has had voters, a shard without is one whose nodes are yet to return, not a new one. */
     private boolean placed() {
-        return Arrays.stream(entries).anyMatch(entry -> entry.lineup() > 0);
+        return Arrays.stream(entries).anyMatch(entry -> entry.replicaSetVersion() > 0);
     }
 
     private int idOf(String name) {

@@ -102,7 +102,7 @@ final class Planner {
             Entry entry = entries[shard];
             IntList voters = live(entry.voters());
             boolean canSave = voters.size() >= Entry.quorum(entry.voters().size()) || rules != Placer.Rules.PRESENT;
-            if ((entry.serving() && canSave) || entry.giver() != Node.NONE) {
+            if ((entry.serving() && canSave) || entry.outgoingPrimary() != Node.NONE) {
                 continue;
             }
             // Recovery then hears that copy too, and takes the newest. A fourth voter is dropped afterwards.

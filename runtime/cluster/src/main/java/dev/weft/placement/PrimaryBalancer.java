@@ -36,7 +36,7 @@ final class PrimaryBalancer {
         for (Entry entry : entries) {
             if (!entry.still()) {
                 taken[entry.primary()] = true;
-                taken[entry.successor() == Node.NONE ? entry.giver() : entry.successor()] = true;
+                taken[entry.successor() == Node.NONE ? entry.outgoingPrimary() : entry.successor()] = true;
             }
         }
         List<Integer> heaviest = nodes.stream()

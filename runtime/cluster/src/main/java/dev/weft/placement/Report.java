@@ -26,7 +26,7 @@ public record Report(int shard, long revision, Kind kind, int node, long stamp) 
         MOVE_STUCK,
         /** Its disk has fallen far behind, and the named voter can take over at once. */
         DISK_STALLED,
-        /** From the giver: the new primary has not taken over in time. */
+        /** From the outgoing primary: the new primary has not taken over in time. */
         HAND_OVER_STUCK,
         /** It has the only copy, and has stored it up to the stamp. Its saves wait for the map to say so. */
         REACHED,

@@ -44,7 +44,7 @@ public class WovenCodeTest {
                         "CallingBack",
                         "Comparing",
                         "Constructing",
-                        "Glancing",
+                        "ReadingOnly",
                         "Locking",
                         "Reading",
                         "Saving",

@@ -64,8 +64,8 @@ final class Feed {
 
     private long timedAtNanos;
 
-    /** The lineup that its node has yet to store, or 0. */
-    private int lineupOwed;
+    /** The replica-set version that its node has yet to store, or 0. */
+    private int versionOwed;
 
     Feed(Site site, Replica replica, int term, int node, long incarnation) {
         this.site = site;
@@ -114,18 +114,18 @@ final class Feed {
         lane = peer.live();
         Out body = new Out().i64(replica.stamp()).i64(replica.cuts().lastWrite(replica.stamp()));
         lane.add(Item.PROBE, replica.shard, session, term, body.array(), 0, body.size());
-        if (owesLineup()) {
-            askToStore(lineupOwed);
+        if (owesReplicaSetVersion()) {
+            askToStore(versionOwed);
         }
     }
 
-    void askToStore(int lineup) {
-        lineupOwed = lineup;
-        peer.live().add(Item.LINEUP, replica.shard, session, lineup);
+    void askToStore(int replicaSetVersion) {
+        versionOwed = replicaSetVersion;
+        peer.live().add(Item.REPLICA_SET, replica.shard, session, replicaSetVersion);
     }
 
-    boolean owesLineup() {
-        return lineupOwed != 0;
+    boolean owesReplicaSetVersion() {
+        return versionOwed != 0;
     }
 
     void receive(Item item, long number, In body) {
@@ -137,7 +137,7 @@ final class Feed {
                 hasRoom = body.bool();
                 lastWrite = body.i64();
             }
-            case LINEUP_STORED -> lineupOwed = number >= lineupOwed ? 0 : lineupOwed;
+            case REPLICA_SET_STORED -> versionOwed = number >= versionOwed ? 0 : versionOwed;
             case NO_ROOM -> pause();
             default -> throw new IllegalArgumentException("a leader was sent " + item);
         }

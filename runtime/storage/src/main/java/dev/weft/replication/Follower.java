@@ -71,7 +71,7 @@ final class Follower {
                 Objects.requireNonNull(staged).install(body, offset, length);
                 site.whenDurable(() -> answer(Item.CHUNK_TAKEN, site.isShortOfCores() ? 1 : 0));
             }
-            case LINEUP -> site.whenDurable(() -> answer(Item.LINEUP_STORED, number));
+            case REPLICA_SET -> site.whenDurable(() -> answer(Item.REPLICA_SET_STORED, number));
             case COPY_END -> {
                 replica.replace(Objects.requireNonNull(staged), Arrays.copyOfRange(body, offset, offset + length));
                 replica.intact = true;

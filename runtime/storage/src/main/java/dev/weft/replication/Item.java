@@ -25,8 +25,8 @@ enum Item {
     COPY_END,
     /** Ends a hand-over's old term. Number: its last stamp. Body: the note. */
     NOTE,
-    /** The voters have changed. Number: the new lineup. */
-    LINEUP,
+    /** The voters have changed. Number: the new replica-set version. */
+    REPLICA_SET,
 
     /** As {@link #RECORD}, for one that the probe showed the leader to lack. These come just before the position. */
     MISSED,
@@ -36,8 +36,8 @@ enum Item {
     ACK,
     /** A chunk is on disk. Number: 1 if the node is short of cores. */
     CHUNK_TAKEN,
-    /** The node has that lineup on disk. */
-    LINEUP_STORED,
+    /** The node has that replica-set version on disk. */
+    REPLICA_SET_STORED,
     /** The copy has ended the session, as too much awaits its disk. */
     NO_ROOM;
 

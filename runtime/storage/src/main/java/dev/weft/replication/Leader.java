@@ -25,7 +25,7 @@ import org.slf4j.Logger;
  * POLLING  --enough voters answered, none has more--&gt;        STARTING  it adopts its copy and writes the term's start
  * POLLING  --enough answered, and one has more--&gt;            YIELDED   for good; the map moves on to that one
  * POLLING  --a quorum's copies are empty--&gt;                  BEREFT    for good; the map notes the loss, and begins again
- * AWAITING --the giver's note follows its last record--&gt;     STARTING
+ * AWAITING --the hand-over's note follows the records--&gt;     STARTING
  * STARTING --the start is saved and the fence is stable--&gt;   SERVING
  * </pre>
  */
@@ -104,7 +104,7 @@ final class Leader implements Flusher.Copies {
 
     private long moveProgressNanos;
     private long paceNanos;
-    private int ownLineupsOwed;
+    private int ownVersionsOwed;
 
     /** Any report that counts raises the revision, so a second for the same one could only be ignored. */
     private boolean reported;
@@ -124,7 +124,7 @@ final class Leader implements Flusher.Copies {
         term = entry.term();
         self = entry.primary();
         beganEmpty = replica.stamp() == 0;
-        phase = entry.giver() == Node.NONE ? Phase.POLLING : Phase.AWAITING;
+        phase = entry.outgoingPrimary() == Node.NONE ? Phase.POLLING : Phase.AWAITING;
         moveProgressNanos = site.loop.nanoTime();
     }
 
@@ -153,7 +153,7 @@ final class Leader implements Flusher.Copies {
     void update(Layout layout, View view) {
         Entry now = layout.entry(replica.shard);
         boolean revised = now.revision() != entry.revision();
-        boolean newVoters = now.lineup() != entry.lineup();
+        boolean newVoters = now.replicaSetVersion() != entry.replicaSetVersion();
         entry = now;
         this.layout = layout;
         votersAreApart = layout.soundMachines(now.voters()) > 1;
@@ -175,7 +175,7 @@ final class Leader implements Flusher.Copies {
                 || (revised && !now.voters().contains(feed.node)));
         addFeeds(now.voters(), layout);
         if (newVoters) {
-            storeLineup(now.lineup());
+            storeReplicaSetVersion(now.replicaSetVersion());
         }
         addFeeds(now.target(), layout);
         if (!now.still()) {
@@ -188,11 +188,11 @@ final class Leader implements Flusher.Copies {
      * Should the controllers forget the change, recovery asks the former voters. So no record is saved without a voter
      * until that one's disk says who the voters are now.
      */
-    private void storeLineup(int lineup) {
-        feeds.forEach(feed -> feed.askToStore(lineup));
-        ownLineupsOwed++;
+    private void storeReplicaSetVersion(int replicaSetVersion) {
+        feeds.forEach(feed -> feed.askToStore(replicaSetVersion));
+        ownVersionsOwed++;
         site.whenDurable(() -> {
-            ownLineupsOwed--;
+            ownVersionsOwed--;
             replica.announceDurable();
         });
     }
@@ -323,10 +323,10 @@ final class Leader implements Flusher.Copies {
         return empty.size() > 1 && (!votersAreApart || layout.soundMachines(empty) > 1);
     }
 
-    /** The copy has every record of the giver, which writes no more. */
-    void takeOver(byte[] giversNote) {
+    /** The copy has every record of the outgoing primary, which writes no more. */
+    void takeOver(byte[] handOverNote) {
         if (phase == Phase.AWAITING) {
-            note = giversNote;
+            note = handOverNote;
             adopt();
             step();
         }
@@ -385,7 +385,7 @@ final class Leader implements Flusher.Copies {
         long now = site.loop.nanoTime();
         for (int i = 0; i < feeds.size(); i++) {
             Feed feed = feeds.get(i);
-            if (feed.owesLineup() || moveFloor != NOT_YET) {
+            if (feed.owesReplicaSetVersion() || moveFloor != NOT_YET) {
                 return null;
             }
             if (feed.caughtUp()
@@ -410,9 +410,9 @@ final class Leader implements Flusher.Copies {
         }
         if (phase == Phase.STARTING && saved > 0 && stable) {
             phase = Phase.SERVING;
-            byte[] giversNote = note;
+            byte[] handOverNote = note;
             note = null;
-            site.listener().serving(replica.shard, giversNote);
+            site.listener().serving(replica.shard, handOverNote);
         } else if (rose) {
             announceSaved();
         }
@@ -442,11 +442,11 @@ final class Leader implements Flusher.Copies {
             stamp = Math.min(stamp, quorumStamp(entry.target(), targetIsApart));
         }
         for (int i = 0; i < feeds.size(); i++) {
-            if (feeds.get(i).owesLineup() && isSound(feeds.get(i).node)) {
+            if (feeds.get(i).owesReplicaSetVersion() && isSound(feeds.get(i).node)) {
                 stamp = Math.min(stamp, feeds.get(i).acked());
             }
         }
-        return ownLineupsOwed > 0 && isSound(self) ? Math.min(stamp, replica.durable()) : stamp;
+        return ownVersionsOwed > 0 && isSound(self) ? Math.min(stamp, replica.durable()) : stamp;
     }
 
     /** A node whose disk has failed is waited for no more than one that is gone. */
@@ -513,7 +513,7 @@ final class Leader implements Flusher.Copies {
         return entry.voters().intStream().allMatch(this::caughtUp);
     }
 
-    /** All of the target must keep up, not just its quorum, as saves will wait for each to store the new lineup. */
+    /** All of the target must keep up, not just its quorum, as saves will wait for each to store the new replica-set version. */
     private boolean moveReady() {
         IntList needed = entry.target().isEmpty() ? IntList.of(entry.successor()) : entry.target();
         if (!isSound(self) && layout.sound(needed) >= 2) {

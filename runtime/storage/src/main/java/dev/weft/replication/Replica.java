@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 final class Replica {
     final int shard;
 
-    /** At most one of these is set, but for a new primary that still takes the giver's last records. */
+    /** At most one of these is set, but for a new primary that still takes the outgoing primary's last records. */
     @Nullable
     Leader leader;
 

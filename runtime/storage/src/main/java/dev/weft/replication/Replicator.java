@@ -276,10 +276,10 @@ public final class Replicator implements Shards {
     /** Applying a view with a later term is what seals a copy against the earlier ones. */
     private void endBrokenRoles(Replica replica) {
         Entry entry = layout.entry(replica.shard);
-        if (replica.leader != null && replica.leader.term != entry.term() && entry.giver() != self) {
+        if (replica.leader != null && replica.leader.term != entry.term() && entry.outgoingPrimary() != self) {
             replica.resign();
         }
-        boolean takingOver = entry.primary() == self && entry.giver() != Node.NONE;
+        boolean takingOver = entry.primary() == self && entry.outgoingPrimary() != Node.NONE;
         int followed = takingOver ? entry.term() - 1 : entry.term();
         if (replica.follower != null && (replica.follower.term() != followed || !entry.involves(self))) {
             replica.seal();
@@ -288,7 +288,7 @@ public final class Replicator implements Shards {
 
     private void handOverIfAsked(Replica replica) {
         Entry entry = layout.entry(replica.shard);
-        if (entry.giver() == self && replica.leader != null) {
+        if (entry.outgoingPrimary() == self && replica.leader != null) {
             boolean sent = replica.leader.handOver(entry.primary());
             replica.resign();
             givings.add(new Giving(replica.shard, entry.term(), site.loop.nanoTime() + (sent ? HAND_OVER_NANOS : 0)));
@@ -372,7 +372,7 @@ public final class Replicator implements Shards {
         forEachLeader(Leader::tick);
         givings.removeIf(giving -> {
             Entry entry = layout.entry(giving.shard);
-            return entry.term() != giving.term || entry.giver() != self;
+            return entry.term() != giving.term || entry.outgoingPrimary() != self;
         });
         for (Giving giving : givings) {
             if (site.loop.nanoTime() - giving.deadlineNanos >= 0) {

@@ -134,7 +134,7 @@ final class FakeControllers {
         for (int shard = 0; shard < view.shards().count(); shard++) {
             Entry before = view.shards().entry(shard);
             Entry now = placer.layout().entry(shard);
-            oneWitness |= now.lineup() == before.lineup() + 1
+            oneWitness |= now.replicaSetVersion() == before.replicaSetVersion() + 1
                     && now.voters()
                                     .intStream()
                                     .filter(before.voters()::contains)

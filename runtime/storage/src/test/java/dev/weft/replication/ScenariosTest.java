@@ -150,11 +150,11 @@ class ScenariosTest {
     @Test
     void aHandOverThatHangsRaisesTheGeneration() {
         Cluster cluster = running(3, 1);
-        FakeNode giver = cluster.primary(0);
-        cluster.controllers.placer.drain(giver.name, true);
+        FakeNode outgoingPrimary = cluster.primary(0);
+        cluster.controllers.placer.drain(outgoingPrimary.name, true);
         cluster.controllers.commit();
-        cluster.await("the hand-over", () -> cluster.entry(0).giver() != Node.NONE);
-        giver.stallLinks(cluster.primary(0).self(), 8_000 * MILLI);
+        cluster.await("the hand-over", () -> cluster.entry(0).outgoingPrimary() != Node.NONE);
+        outgoingPrimary.stallLinks(cluster.primary(0).self(), 8_000 * MILLI);
         assertThat(cluster.time.runUntil(() -> cluster.served(0), 4_000 * MILLI))
                 .isTrue();
         assertThat(cluster.entry(0).generation()).isEqualTo(1);

@@ -54,13 +54,13 @@ public final class ControllerHost extends Host {
     }
 
     boolean leads() {
-        RaftSeat seat = seat();
-        return seat != null && seat.leads();
+        FakeRaftInstance instance = instance();
+        return instance != null && instance.leads();
     }
 
     @Nullable
-    RaftSeat seat() {
-        return raft == null ? null : raft.seat;
+    FakeRaftInstance instance() {
+        return raft == null ? null : raft.instance;
     }
 
     boolean diskWorks() {

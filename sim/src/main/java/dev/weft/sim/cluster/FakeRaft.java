@@ -7,14 +7,14 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Stands in for Ratis in one controller process: opens one {@link RaftSeat} after another. */
+/** Stands in for Ratis in one controller process: opens one {@link FakeRaftInstance} after another. */
 final class FakeRaft implements Consensus {
     private final Cluster cluster;
     private final ControllerHost host;
     private final SimProcess process;
 
     @Nullable
-    RaftSeat seat;
+    FakeRaftInstance instance;
 
     FakeRaft(Cluster cluster, ControllerHost host, SimProcess process) {
         this.cluster = cluster;
@@ -25,32 +25,32 @@ final class FakeRaft implements Consensus {
     @Override
     public void open(Listener listener) {
         Timeline timeline = cluster.timeline;
-        Seat name = new Seat(host.index, timeline.random.nextLong(), timeline.random.nextInt(1, 200));
-        RaftSeat opened = new RaftSeat(cluster, host, process, name, listener);
-        seat = opened;
+        RaftInstance name = new RaftInstance(host.index, timeline.random.nextLong(), timeline.random.nextInt(1, 200));
+        FakeRaftInstance opened = new FakeRaftInstance(cluster, host, process, name, listener);
+        instance = opened;
         opened.later(timeline.between(Timeline.MILLI, 300 * Timeline.MILLI), () -> listener.opened(name, host.saved()));
     }
 
     @Override
-    public void start(Group group, List<Seat> voters) {
-        Objects.requireNonNull(seat).start(group, voters);
+    public void start(Group group, List<RaftInstance> voters) {
+        Objects.requireNonNull(instance).start(group, voters);
     }
 
     @Override
-    public void setVoters(List<Seat> voters) {
-        Objects.requireNonNull(seat).setVoters(voters);
+    public void setVoters(List<RaftInstance> voters) {
+        Objects.requireNonNull(instance).setVoters(voters);
     }
 
     @Override
     public void propose(byte[] entry) {
-        Objects.requireNonNull(seat).propose(entry);
+        Objects.requireNonNull(instance).propose(entry);
     }
 
     void fail() {
-        RaftSeat failed = seat;
+        FakeRaftInstance failed = instance;
         if (failed != null && failed.started()) {
             failed.later(0, () -> {
-                seat = null;
+                instance = null;
                 failed.listener.failed("Input/output error");
             });
         }

@@ -1,7 +1,7 @@
 package dev.weft.sim.cluster;
 
 import dev.weft.controller.quorum.Consensus;
-import dev.weft.controller.quorum.Consensus.Seat;
+import dev.weft.controller.quorum.Consensus.RaftInstance;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -19,13 +19,13 @@ record RaftEntry(
         @Nullable RaftEntry previous,
         Consensus.Position position,
         byte @Nullable [] payload,
-        List<Seat> voters,
-        List<Seat> formerVoters) {
+        List<RaftInstance> voters,
+        List<RaftInstance> formerVoters) {
     long index() {
         return position.index();
     }
 
-    RaftEntry then(long term, byte @Nullable [] next, List<Seat> newVoters, List<Seat> newFormer) {
+    RaftEntry then(long term, byte @Nullable [] next, List<RaftInstance> newVoters, List<RaftInstance> newFormer) {
         return new RaftEntry(
                 this, new Consensus.Position(position.era(), term, index() + 1), next, newVoters, newFormer);
     }
@@ -39,16 +39,16 @@ record RaftEntry(
         return entries.reversed();
     }
 
-    boolean quorum(Predicate<Seat> agrees) {
+    boolean quorum(Predicate<RaftInstance> agrees) {
         return majority(voters, agrees) && (formerVoters.isEmpty() || majority(formerVoters, agrees));
     }
 
-    private static boolean majority(List<Seat> seats, Predicate<Seat> agrees) {
+    private static boolean majority(List<RaftInstance> instances, Predicate<RaftInstance> agrees) {
         int count = 0;
-        for (Seat seat : seats) {
-            count += agrees.test(seat) ? 1 : 0;
+        for (RaftInstance instance : instances) {
+            count += agrees.test(instance) ? 1 : 0;
         }
-        return count > seats.size() / 2;
+        return count > instances.size() / 2;
     }
 
     Consensus.Saved saved() {

@@ -107,21 +107,21 @@ final class FieldSites {
         if (mask == 0) {
             return 0;
         }
-        Glance.Verdict verdict = Glance.of(site, index);
-        if (verdict == Glance.Verdict.LOOKUP && willHaveValue) {
+        ReadOnlyAccess.Verdict verdict = ReadOnlyAccess.of(site, index);
+        if (verdict == ReadOnlyAccess.Verdict.LOOKUP && willHaveValue) {
             return mask;
         }
-        if (verdict == Glance.Verdict.MAY_CHANGE && willHaveValue && isOnlyFilled(site, index)) {
+        if (verdict == ReadOnlyAccess.Verdict.MAY_CHANGE && willHaveValue && isOnlyFilled(site, index)) {
             // The mark goes with the store, since working out the element may release the monitor.
             Objects.requireNonNull(site.operands.output(index)).consumers.stream()
                     .filter(consumer -> site.listing.at(consumer) instanceof ArrayStoreInstruction)
                     .forEach(store -> site.fills.put(store, mask));
-            verdict = Glance.Verdict.HARMLESS;
+            verdict = ReadOnlyAccess.Verdict.HARMLESS;
         }
         site.code.aload(site.frameSlot).loadConstant(mask);
         site.hook(
-                verdict != Glance.Verdict.HARMLESS
-                        ? Glance.usesOnlyElements(site, index) ? "reachedElements" : "reached"
+                verdict != ReadOnlyAccess.Verdict.HARMLESS
+                        ? ReadOnlyAccess.usesOnlyElements(site, index) ? "reachedElements" : "reached"
                         : readsNoElement(site, index) ? "glancedOnce" : "glanced");
         return 0;
     }

@@ -1,8 +1,8 @@
 package dev.weft.controller.quorum;
 
 import dev.weft.controller.quorum.Consensus.Group;
+import dev.weft.controller.quorum.Consensus.RaftInstance;
 import dev.weft.controller.quorum.Consensus.Saved;
-import dev.weft.controller.quorum.Consensus.Seat;
 import dev.weft.controller.quorum.Consensus.Standing;
 import dev.weft.controller.quorum.PeerMessage.Beat;
 import dev.weft.controller.quorum.PeerMessage.Found;
@@ -22,22 +22,22 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Gets this controller a vote and the replicated state. A process never resumes a seat from its disk, which may be old.
+ * Gets this controller a vote and the replicated state. A process never resumes a Raft instance from its disk, which may be old.
  *
  * <pre>
- * OPENING -> FREE      a new, empty seat is open, and the disk has been read
- * FREE    -> JOINING   another controller leads; it will put this seat in the place of the old one
+ * OPENING -> FREE      a new, empty instance is open, and the disk has been read
+ * FREE    -> JOINING   another controller leads; it will put this instance in the place of the old one
  * JOINING -> VOTING    it has, and everything before that is applied here
  * FREE    -> PLEDGED   all are FREE, and the one with the newest log names a new group and its first state
  * PLEDGED -> VOTING    all have pledged
- * any     -> OPENING   the seat failed or is stuck behind the leader, or its group can never have a leader again
+ * any     -> OPENING   the instance failed or is stuck behind the leader, or its group can never have a leader again
  * </pre>
  *
- * A seat enters one group at most, and a group starts only once every controller's present seat is pledged to it. So
- * by then no earlier group has a seat left, and the logs that were compared can no longer grow.
+ * An instance enters one group at most, and a group starts only once every controller's present instance is pledged to it. So
+ * by then no earlier group has an instance left, and the logs that were compared can no longer grow.
  */
-public final class Seating {
-    private static final Logger log = LoggerFactory.getLogger(Seating.class);
+public final class InstanceLifecycle {
+    private static final Logger log = LoggerFactory.getLogger(InstanceLifecycle.class);
 
     private static final int PLEDGE_TICKS = Ticks.ofMillis(3_000);
     private static final int DOOMED_TICKS = Ticks.ofMillis(500);
@@ -47,7 +47,7 @@ public final class Seating {
     /** The last resort, for a group that should work and does not. It is long, since a new era evicts every member. */
     private static final int HOPELESS_TICKS = Ticks.ofMillis(90_000);
 
-    private static final Seat NO_SEAT = new Seat(0, 0, 0);
+    private static final RaftInstance NO_INSTANCE = new RaftInstance(0, 0, 0);
     private static final Group NO_GROUP = new Group(0, 0);
 
     /** The order is part of the wire format. */
@@ -77,7 +77,7 @@ public final class Seating {
     private final Listener listener;
 
     private Stage stage = Stage.OPENING;
-    private Seat seat = NO_SEAT;
+    private RaftInstance instance = NO_INSTANCE;
     private Group group = NO_GROUP;
     private Saved saved = Saved.NONE;
     private Standing standing = Standing.NONE;
@@ -94,7 +94,7 @@ public final class Seating {
 
     private boolean failed;
 
-    public Seating(
+    public InstanceLifecycle(
             Consensus consensus,
             Peers peers,
             Supplier<ClusterState> emptyState,
@@ -108,10 +108,10 @@ public final class Seating {
     }
 
     public void start() {
-        consensus.open(new SeatListener());
+        consensus.open(new InstanceListener());
     }
 
-    /** The state, once this controller has caught up. Until then it grants nothing and testifies to nothing. */
+    /** The state, once this controller has caught up. Until then it grants nothing and reports no suspicion. */
     public @Nullable ClusterState state() {
         return stage == Stage.VOTING ? state : null;
     }
@@ -121,9 +121,9 @@ public final class Seating {
     }
 
     public Post post() {
-        List<Seat> known = Stream.concat(standing.voters().stream(), standing.formerVoters().stream())
+        List<RaftInstance> known = Stream.concat(standing.voters().stream(), standing.formerVoters().stream())
                 .toList();
-        return new Post(stage, seat, group, saved.position(), state() != null, leads(), known);
+        return new Post(stage, instance, group, saved.position(), state() != null, leads(), known);
     }
 
     /** The beats of the others that have caught up with this controller's log. */
@@ -150,7 +150,7 @@ public final class Seating {
                 && leaderlessTicks > (canElect() ? HOPELESS_TICKS : DOOMED_TICKS)) {
             reopen("its group can no longer elect a leader");
         } else if (leads()) {
-            replaceSeats();
+            replaceInstances();
         } else if (ticksInStage % REOPEN_TICKS == 0) {
             proposeStart();
         }
@@ -165,7 +165,7 @@ public final class Seating {
         } else if (stage == Stage.FREE && peers.allInTouch()) {
             foundIfNewest();
         } else if (stage == Stage.PLEDGED && founding != null && allPledged()) {
-            consensus.start(group, founding.seats());
+            consensus.start(group, founding.instances());
             enter(Stage.VOTING);
         } else if (group != NO_GROUP && leader != null && leader.post().group().era() > group.era()) {
             reopen("a newer group has a leader");
@@ -173,7 +173,7 @@ public final class Seating {
     }
 
     public void pledge(Found found) {
-        if (stage == Stage.FREE && found.seats().contains(seat)) {
+        if (stage == Stage.FREE && found.instances().contains(instance)) {
             founding = found;
             group = found.group();
             enter(Stage.PLEDGED);
@@ -187,18 +187,18 @@ public final class Seating {
     }
 
     private void foundIfNewest() {
-        List<Seat> seats = new ArrayList<>(List.of(seat));
+        List<RaftInstance> instances = new ArrayList<>(List.of(instance));
         for (Beat beat : peers.fresh()) {
             int order = beat.post().saved().compareTo(saved.position());
             if (beat.post().stage() != Stage.FREE || order > 0 || (order == 0 && beat.index() < peers.self())) {
                 return;
             }
-            seats.add(beat.post().seat());
+            instances.add(beat.post().instance());
         }
         ClusterState first = replay(saved);
         first.beginEra();
         Found found =
-                new Found(new Group(saved.position().era() + 1, random.nextLong()), seats, Encodings.bytes(first));
+                new Found(new Group(saved.position().era() + 1, random.nextLong()), instances, Encodings.bytes(first));
         log.info(
                 "Starting era {} of the controllers at epoch {}",
                 found.group().era(),
@@ -237,13 +237,14 @@ public final class Seating {
         ClusterState own = state();
         return leader != null
                 && stage.compareTo(Stage.JOINING) >= 0
-                && (own == null || own.view().epoch() < leader.testimony().epoch());
+                && (own == null || own.view().epoch() < leader.suspicionReport().epoch());
     }
 
     private boolean canElect() {
-        List<Seat> present = Stream.concat(Stream.of(seat), inGroup().stream().map(Post::seat))
+        List<RaftInstance> present = Stream.concat(
+                        Stream.of(instance), inGroup().stream().map(Post::instance))
                 .toList();
-        Predicate<List<Seat>> quorate =
+        Predicate<List<RaftInstance>> quorate =
                 voters -> voters.stream().filter(present::contains).count() >= peers.majority();
         if (standing.voters().isEmpty()) {
             return founding != null;
@@ -252,13 +253,13 @@ public final class Seating {
                 && (standing.formerVoters().isEmpty() || quorate.test(standing.formerVoters()));
     }
 
-    private void replaceSeats() {
+    private void replaceInstances() {
         for (Post post : inGroup()) {
             if (post.stage().compareTo(Stage.JOINING) >= 0
-                    && !standing.voters().contains(post.seat())
+                    && !standing.voters().contains(post.instance())
                     && standing.formerVoters().isEmpty()) {
                 consensus.setVoters(standing.voters().stream()
-                        .map(voter -> voter.index() == post.seat().index() ? post.seat() : voter)
+                        .map(voter -> voter.index() == post.instance().index() ? post.instance() : voter)
                         .toList());
                 return;
             }
@@ -272,13 +273,13 @@ public final class Seating {
     }
 
     private void reopen(String why) {
-        log.info("Giving up this controller's seat: {}", why);
-        leaveSeat();
+        log.info("Giving up this controller's Raft instance: {}", why);
+        leaveInstance();
         start();
     }
 
-    private void leaveSeat() {
-        seat = NO_SEAT;
+    private void leaveInstance() {
+        instance = NO_INSTANCE;
         group = NO_GROUP;
         standing = Standing.NONE;
         founding = null;
@@ -302,10 +303,10 @@ public final class Seating {
         listener.moved();
     }
 
-    private final class SeatListener implements Consensus.Listener {
+    private final class InstanceListener implements Consensus.Listener {
         @Override
-        public void opened(Seat opened, Saved found) {
-            seat = opened;
+        public void opened(RaftInstance opened, Saved found) {
+            instance = opened;
             saved = found;
             enter(Stage.FREE);
             advance();
@@ -358,7 +359,7 @@ public final class Seating {
         public void failed(String reason) {
             log.warn("This controller's log has failed, so it will start a new one: {}", reason);
             failed = true;
-            leaveSeat();
+            leaveInstance();
         }
     }
 }

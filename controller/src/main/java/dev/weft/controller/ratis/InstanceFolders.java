@@ -23,20 +23,20 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A controller's disk: one Ratis folder for each seat, at {@code SEAT/GROUP}. Ratis never reopens one. They are read
+ * A controller's disk: one Ratis folder for each Raft instance, at {@code INSTANCE/GROUP}. Ratis never reopens one. They are read
  * here, as far as their checksums hold, only to offer a first state to a new era. Whatever else lies beside them is
  * left alone.
  */
-final class SeatFolders {
-    private static final Logger log = LoggerFactory.getLogger(SeatFolders.class);
+final class InstanceFolders {
+    private static final Logger log = LoggerFactory.getLogger(InstanceFolders.class);
 
-    private static final Pattern SEAT = Pattern.compile("seat-[0-9a-f]{16}");
+    private static final Pattern INSTANCE = Pattern.compile("seat-[0-9a-f]{16}");
     private static final Pattern GROUP = Pattern.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
     private static final Pattern ANY = Pattern.compile(".*", Pattern.DOTALL);
 
     private final Path root;
 
-    SeatFolders(Path root) {
+    InstanceFolders(Path root) {
         this.root = root;
     }
 
@@ -44,20 +44,21 @@ final class SeatFolders {
         return RaftGroupId.valueOf(new UUID(group.era(), group.nonce()));
     }
 
-    Path folder(long seatId) {
-        return root.resolve("seat-" + HexFormat.of().toHexDigits(seatId));
+    Path folder(long instanceId) {
+        return root.resolve("seat-" + HexFormat.of().toHexDigits(instanceId));
     }
 
     /**
-     * Returns the newest log. Of the others, it deletes those that were read whole, and sets the damaged ones aside. If a
-     * file cannot be opened, it throws and changes nothing, since that log may be intact and the newest. No seat may be open.
+     * Returns the newest log. Of the others, it deletes those that were read whole, and sets the damaged ones aside. If
+     * a file cannot be opened, it throws and changes nothing, since that log may be intact and the newest. No Raft
+     * instance may be open.
      */
     Saved keepNewest() throws IOException {
         PrivateFiles.createFolder(root);
-        List<Path> seats = StoredLog.list(root, SEAT);
+        List<Path> instances = StoredLog.list(root, INSTANCE);
         List<StoredLog> logs = new ArrayList<>();
-        for (Path seat : seats) {
-            for (Path group : StoredLog.list(seat, GROUP)) {
+        for (Path instance : instances) {
+            for (Path group : StoredLog.list(instance, GROUP)) {
                 logs.add(new StoredLog(group));
             }
         }
@@ -71,9 +72,9 @@ final class SeatFolders {
                 FileUtils.deleteFully(older.folder());
             }
         }
-        for (Path seat : seats) {
-            if (StoredLog.list(seat, ANY).isEmpty()) {
-                Files.deleteIfExists(seat);
+        for (Path instance : instances) {
+            if (StoredLog.list(instance, ANY).isEmpty()) {
+                Files.deleteIfExists(instance);
             }
         }
         return newest;

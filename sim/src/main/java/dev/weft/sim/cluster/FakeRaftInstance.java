@@ -2,7 +2,7 @@ package dev.weft.sim.cluster;
 
 import dev.weft.controller.quorum.Consensus;
 import dev.weft.controller.quorum.Consensus.Group;
-import dev.weft.controller.quorum.Consensus.Seat;
+import dev.weft.controller.quorum.Consensus.RaftInstance;
 import dev.weft.controller.quorum.Consensus.Standing;
 import dev.weft.sim.world.SimProcess;
 import dev.weft.sim.world.Timeline;
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * election is won or not tried in one instant. Appends and their answers take the wires, with delays and partitions, so
  * a deposed leader goes on for a while and uncommitted entries are lost.
  */
-final class RaftSeat {
+final class FakeRaftInstance {
     private static final long HEARTBEAT_NANOS = 150 * Timeline.MILLI;
     private static final long ELECTION_NANOS = 300 * Timeline.MILLI;
     private static final long STEP_DOWN_NANOS = 1_000 * Timeline.MILLI;
@@ -28,7 +28,7 @@ final class RaftSeat {
     private final Timeline timeline;
     private final ControllerHost host;
     private final SimProcess process;
-    private final Seat name;
+    private final RaftInstance name;
 
     private @Nullable Group group;
     private @Nullable RaftEntry log;
@@ -41,13 +41,14 @@ final class RaftSeat {
     private boolean leader;
 
     /** On the leader: how far each follower's log is known to match, and when it last answered. */
-    private final Map<Seat, Answer> answers = new HashMap<>();
+    private final Map<RaftInstance, Answer> answers = new HashMap<>();
 
-    private List<Seat> wantedVoters = List.of();
+    private List<RaftInstance> wantedVoters = List.of();
 
     private record Answer(long index, long at) {}
 
-    RaftSeat(Cluster cluster, ControllerHost host, SimProcess process, Seat name, Consensus.Listener listener) {
+    FakeRaftInstance(
+            Cluster cluster, ControllerHost host, SimProcess process, RaftInstance name, Consensus.Listener listener) {
         this.cluster = cluster;
         this.timeline = cluster.timeline;
         this.host = host;
@@ -64,18 +65,18 @@ final class RaftSeat {
         return standing.leads();
     }
 
-    /** Runs the task in the process, unless the seat has been given up by then. */
+    /** Runs the task in the process, unless the Raft instance has been given up by then. */
     void later(long delayNanos, Runnable task) {
         timeline.after(
                 delayNanos,
                 () -> process.deliver(SimProcess.Source.NETWORK, () -> {
-                    if (host.seat() == this) {
+                    if (host.instance() == this) {
                         task.run();
                     }
                 }));
     }
 
-    void start(Group entered, List<Seat> voters) {
+    void start(Group entered, List<RaftInstance> voters) {
         group = entered;
         heardAt = timeline.now();
         if (!voters.isEmpty()) {
@@ -90,7 +91,7 @@ final class RaftSeat {
         }
     }
 
-    void setVoters(List<Seat> voters) {
+    void setVoters(List<RaftInstance> voters) {
         wantedVoters = voters;
     }
 
@@ -99,7 +100,7 @@ final class RaftSeat {
         long now = timeline.now();
         if (log != null && leader) {
             leader = now - heardAt < STEP_DOWN_NANOS
-                    || log.quorum(seat -> seat.equals(name) || now - answer(seat).at < STEP_DOWN_NANOS);
+                    || log.quorum(instance -> instance.equals(name) || now - answer(instance).at < STEP_DOWN_NANOS);
             replicate();
         } else if (log != null && now - heardAt > ELECTION_NANOS && log.voters().contains(name) && host.diskWorks()) {
             campaign(log);
@@ -108,18 +109,19 @@ final class RaftSeat {
     }
 
     private void campaign(RaftEntry own) {
-        List<RaftSeat> backers = new ArrayList<>(List.of(this));
+        List<FakeRaftInstance> backers = new ArrayList<>(List.of(this));
         for (ControllerHost other : cluster.controllers) {
-            RaftSeat seat = other.seat();
-            if (seat != null && seat != this && seat.wouldVoteFor(this, own)) {
-                backers.add(seat);
+            FakeRaftInstance instance = other.instance();
+            if (instance != null && instance != this && instance.wouldVoteFor(this, own)) {
+                backers.add(instance);
             }
         }
-        if (own.quorum(voter -> backers.stream().anyMatch(seat -> seat.name.equals(voter)))) {
-            long next = backers.stream().mapToLong(seat -> seat.term).max().orElseThrow() + 1;
-            for (RaftSeat seat : backers) {
-                seat.term = next;
-                seat.heardAt = timeline.now();
+        if (own.quorum(voter -> backers.stream().anyMatch(instance -> instance.name.equals(voter)))) {
+            long next =
+                    backers.stream().mapToLong(instance -> instance.term).max().orElseThrow() + 1;
+            for (FakeRaftInstance instance : backers) {
+                instance.term = next;
+                instance.heardAt = timeline.now();
             }
             leader = true;
             answers.clear();
@@ -128,7 +130,7 @@ final class RaftSeat {
         }
     }
 
-    private boolean wouldVoteFor(RaftSeat candidate, RaftEntry theirs) {
+    private boolean wouldVoteFor(FakeRaftInstance candidate, RaftEntry theirs) {
         return Objects.equals(group, candidate.group)
                 && !leader
                 && process.isRunning()
@@ -156,7 +158,7 @@ final class RaftSeat {
         long inTerm = term;
         long commit = committed;
         for (ControllerHost other : cluster.controllers) {
-            RaftSeat to = other.seat();
+            FakeRaftInstance to = other.instance();
             if (to != null && to != this && Objects.equals(group, to.group) && replicatesTo(to.name, sent)) {
                 RaftEntry base = to.applied == null && timeline.chance(0.5) ? applied : null;
                 send(to, () -> to.appended(this, inTerm, sent, commit));
@@ -167,11 +169,13 @@ final class RaftSeat {
         }
     }
 
-    private boolean replicatesTo(Seat seat, RaftEntry sent) {
-        return sent.voters().contains(seat) || sent.formerVoters().contains(seat) || wantedVoters.contains(seat);
+    private boolean replicatesTo(RaftInstance instance, RaftEntry sent) {
+        return sent.voters().contains(instance)
+                || sent.formerVoters().contains(instance)
+                || wantedVoters.contains(instance);
     }
 
-    private void sendSnapshot(RaftSeat to) {
+    private void sendSnapshot(FakeRaftInstance to) {
         RaftEntry base = applied;
         byte[] snapshot = listener.snapshot();
         send(to, () -> {
@@ -183,13 +187,13 @@ final class RaftSeat {
         });
     }
 
-    private void send(RaftSeat to, Runnable message) {
+    private void send(FakeRaftInstance to, Runnable message) {
         if (cluster.wires.reaches(host, to.host)) {
             to.later(cluster.wires.delay() + timeline.between(0, 2 * Timeline.MILLI), message);
         }
     }
 
-    private void appended(RaftSeat from, long inTerm, RaftEntry sent, long commit) {
+    private void appended(FakeRaftInstance from, long inTerm, RaftEntry sent, long commit) {
         if (inTerm >= term) {
             term = inTerm;
             leader = false;
@@ -208,7 +212,7 @@ final class RaftSeat {
         send(from, () -> from.answered(name, inTerm, ownTerm, sent.index()));
     }
 
-    private void answered(Seat from, long inTerm, long theirTerm, long index) {
+    private void answered(RaftInstance from, long inTerm, long theirTerm, long index) {
         if (theirTerm > term) {
             term = theirTerm;
             leader = false;
@@ -223,7 +227,7 @@ final class RaftSeat {
     private void advance(RaftEntry own) {
         long before = committed;
         for (RaftEntry entry : own.after(committed)) {
-            if (entry.position().term() == term && own.quorum(seat -> answer(seat).index >= entry.index())) {
+            if (entry.position().term() == term && own.quorum(instance -> answer(instance).index >= entry.index())) {
                 committed = entry.index();
             }
         }
@@ -234,24 +238,24 @@ final class RaftSeat {
                 && !wantedVoters.isEmpty()
                 && !wantedVoters.equals(own.voters())
                 && wantedVoters.stream()
-                        .allMatch(seat -> own.voters().contains(seat) || answer(seat).index == committed)) {
+                        .allMatch(instance -> own.voters().contains(instance) || answer(instance).index == committed)) {
             append(own.then(term, null, wantedVoters, own.voters()));
         } else if (committed > before) {
             replicate();
         }
     }
 
-    private Answer answer(Seat seat) {
-        return answers.getOrDefault(seat, new Answer(0, Long.MIN_VALUE / 2));
+    private Answer answer(RaftInstance instance) {
+        return answers.getOrDefault(instance, new Answer(0, Long.MIN_VALUE / 2));
     }
 
-    /** Applies what is committed, and tells the listener where the seat stands. */
+    /** Applies what is committed, and tells the listener where the Raft instance stands. */
     private void report() {
         if (log == null) {
             return;
         }
         for (RaftEntry entry : log.after(applied == null ? 0 : applied.index())) {
-            if (entry.index() <= committed && host.seat() == this) {
+            if (entry.index() <= committed && host.instance() == this) {
                 applied = entry;
                 if (entry.payload() != null) {
                     listener.applied(entry.payload());
@@ -261,7 +265,7 @@ final class RaftSeat {
         boolean leads = leader && applied != null && applied.position().term() == term;
         boolean admitted = applied != null && applied.voters().contains(name);
         Standing now = new Standing(leads, admitted, log.voters(), log.formerVoters());
-        if (!now.equals(standing) && host.seat() == this) {
+        if (!now.equals(standing) && host.instance() == this) {
             standing = now;
             listener.changed(now);
         }

@@ -19,7 +19,7 @@ import java.util.Set;
  * that out. Unlike {@link Uses}, which goes by methods' names, it must be right whatever the classes turn out to be:
  * a wrong yes would lose a write. So no code may run on a mutable part, and no such part may leave the method.
  */
-final class Glance {
+final class ReadOnlyAccess {
     /** What reading a field may do to its value. */
     enum Verdict {
         /** Only elements and fields are read. */
@@ -41,20 +41,20 @@ final class Glance {
     private final Set<List<Object>> followed = new HashSet<>();
     private boolean searched;
 
-    private Glance(WovenMethod site) {
+    private ReadOnlyAccess(WovenMethod site) {
         this.site = site;
     }
 
     static Verdict of(WovenMethod site, int read) {
-        Glance glance = new Glance(site);
-        return !glance.isHarmless(read, true)
+        ReadOnlyAccess analysis = new ReadOnlyAccess(site);
+        return !analysis.isHarmless(read, true)
                 ? Verdict.MAY_CHANGE
-                : glance.searched ? Verdict.LOOKUP : Verdict.HARMLESS;
+                : analysis.searched ? Verdict.LOOKUP : Verdict.HARMLESS;
     }
 
     /** Whether the field's value is only the receiver of calls that leave the caller with no place in a collection. */
     static boolean usesOnlyElements(WovenMethod site, int read) {
-        return new Glance(site).usesOnlyElements(read);
+        return new ReadOnlyAccess(site).usesOnlyElements(read);
     }
 
     private boolean usesOnlyElements(int producer) {

@@ -3,7 +3,7 @@ package dev.weft.controller.ratis;
 import dev.weft.config.ClusterConfig;
 import dev.weft.controller.quorum.Consensus;
 import dev.weft.controller.quorum.Consensus.Group;
-import dev.weft.controller.quorum.Consensus.Seat;
+import dev.weft.controller.quorum.Consensus.RaftInstance;
 import dev.weft.controller.quorum.Consensus.Standing;
 import dev.weft.loop.Loop;
 import dev.weft.model.Address;
@@ -45,10 +45,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One Ratis server, with an empty folder, an identity and a port of its own, from its start until it is given up. */
-final class RatisSeat {
+final class RatisInstance {
     static final int LOOK_MILLIS = 50;
 
-    private static final Logger log = LoggerFactory.getLogger(RatisSeat.class);
+    private static final Logger log = LoggerFactory.getLogger(RatisInstance.class);
     private static final int LEAST_PATIENCE_LOOKS = 750 / LOOK_MILLIS;
     private static final int MOST_PATIENCE_LOOKS = 12_000 / LOOK_MILLIS;
 
@@ -65,7 +65,7 @@ final class RatisSeat {
     /** Looks since the oldest proposal that no commit has followed, or 0 if there is none. */
     private final AtomicInteger uncommittedLooks = new AtomicInteger();
 
-    /** Looks since the loop last ran a task of this seat's poller. */
+    /** Looks since the loop last ran a task of this Raft instance's poller. */
     private final AtomicInteger loopLooks = new AtomicInteger();
 
     private volatile @Nullable RaftServer server;
@@ -78,7 +78,7 @@ final class RatisSeat {
 
     private int patienceLooks = LEAST_PATIENCE_LOOKS;
 
-    RatisSeat(Loop loop, Consensus.Listener listener, ClusterConfig config, Executor poller) {
+    RatisInstance(Loop loop, Consensus.Listener listener, ClusterConfig config, Executor poller) {
         this.loop = loop;
         this.listener = listener;
         this.config = config;
@@ -86,7 +86,7 @@ final class RatisSeat {
     }
 
     /** Blocks. */
-    Seat open(int index, long id, int port, Path folder) throws IOException {
+    RaftInstance open(int index, long id, int port, Path folder) throws IOException {
         RaftPeerId self = peerId(index, id);
         RaftProperties properties =
                 RatisSettings.properties(config.controllers().get(index).host(), port, folder);
@@ -105,13 +105,14 @@ final class RatisSeat {
             throw new IOException(
                     "cannot listen on " + (port == 0 ? "any port" : "port " + port) + ": " + e.getCause(), e);
         }
-        return new Seat(index, id, started.getServerRpc().getInetSocketAddress().getPort());
+        return new RaftInstance(
+                index, id, started.getServerRpc().getInetSocketAddress().getPort());
     }
 
     /** Blocks. */
-    void start(Group group, List<Seat> voters) throws IOException {
+    void start(Group group, List<RaftInstance> voters) throws IOException {
         RaftServer open = Objects.requireNonNull(server);
-        RaftGroupId id = SeatFolders.groupId(group);
+        RaftGroupId id = InstanceFolders.groupId(group);
         RaftClientReply reply = open.groupManagement(GroupManagementRequest.newAdd(
                 client, open.getId(), calls.incrementAndGet(), RaftGroup.valueOf(id, peers(voters)), true));
         if (!reply.isSuccess()) {
@@ -151,7 +152,7 @@ final class RatisSeat {
     }
 
     /** Blocks, as {@link #propose} does. */
-    void setVoters(List<Seat> voters) {
+    void setVoters(List<RaftInstance> voters) {
         if (changingVoters.compareAndSet(false, true)) {
             var _ = call((to, group) -> to.setConfigurationAsync(new SetConfigurationRequest(
                             client, to.getId(), group, calls.incrementAndGet(), peers(voters))))
@@ -214,11 +215,11 @@ final class RatisSeat {
     }
 
     /**
-     * Has a follower stand for election at once. Merely stepping down does not do: this seat's timer would usually fire
+     * Has a follower stand for election at once. Merely stepping down does not do: this Raft instance's timer would usually fire
      * first, and it would lead again. Blocks.
      *
      * <p>This sends the request that Ratis's own transfer of leadership ends with, without first waiting for the follower to
-     * have all of this stalled seat's log. A follower refuses if its log ends before the entry that the request names. So
+     * have all of this stalled instance's log. A follower refuses if its log ends before the entry that the request names. So
      * that entry has the current term and index 0, which any follower with an entry of this term has passed. It is safe,
      * because the election still compares the logs.
      */
@@ -271,8 +272,8 @@ final class RatisSeat {
         Standing now = new Standing(
                 member.getInfo().isLeaderReady(),
                 admitted,
-                seats(configuration.getCurrentPeers()),
-                seats(configuration.getPreviousPeers()));
+                instances(configuration.getCurrentPeers()),
+                instances(configuration.getPreviousPeers()));
         if (!now.equals(told)) {
             told = now;
             tell(to -> to.changed(now));
@@ -302,27 +303,30 @@ final class RatisSeat {
         return RaftPeerId.valueOf(index + "-" + HexFormat.of().toHexDigits(id));
     }
 
-    private List<RaftPeer> peers(List<Seat> seats) {
-        return seats.stream()
-                .map(seat -> RaftPeer.newBuilder()
-                        .setId(peerId(seat.index(), seat.id()))
+    private List<RaftPeer> peers(List<RaftInstance> instances) {
+        return instances.stream()
+                .map(instance -> RaftPeer.newBuilder()
+                        .setId(peerId(instance.index(), instance.id()))
                         .setAddress(new Address(
-                                        config.controllers().get(seat.index()).host(), seat.port())
+                                        config.controllers()
+                                                .get(instance.index())
+                                                .host(),
+                                        instance.port())
                                 .toString())
                         .build())
                 .toList();
     }
 
-    private static List<Seat> seats(Collection<RaftPeer> peers) {
+    private static List<RaftInstance> instances(Collection<RaftPeer> peers) {
         return peers.stream()
-                .map(RatisSeat::seat)
-                .sorted(Comparator.comparingInt(Seat::index))
+                .map(RatisInstance::instance)
+                .sorted(Comparator.comparingInt(RaftInstance::index))
                 .toList();
     }
 
-    private static Seat seat(RaftPeer peer) {
+    private static RaftInstance instance(RaftPeer peer) {
         String[] id = peer.getId().toString().split("-", -1);
-        return new Seat(
+        return new RaftInstance(
                 Integer.parseInt(id[0]),
                 HexFormat.fromHexDigitsToLong(id[1]),
                 Address.parse(peer.getAddress()).port());

@@ -14,8 +14,8 @@ import java.util.Objects;
 import java.util.function.Consumer;
 
 /** A method that provably only looks saves nothing, and one that merely seems to still saves. */
-public final class Glancing {
-    private Glancing() {}
+public final class ReadingOnly {
+    private ReadingOnly() {}
 
     static class Box {
         int number = 1;

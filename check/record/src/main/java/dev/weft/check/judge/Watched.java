@@ -23,7 +23,7 @@ final class Watched {
     void add(Event.OfCluster event) {
         switch (event) {
             case Event.Ready(long at) -> ready.add(at);
-            case Event.Owners(long at, List<String> nodes) -> owners.put(at, nodes);
+            case Event.Owners(long _, long at, List<String> nodes) -> owners.put(at, nodes);
             case Event.Evicted eviction -> evictions.add(eviction);
         }
     }

@@ -12,6 +12,13 @@ public sealed interface Event {
         long op();
     }
 
+    /** Where a thread found the first objects of its {@link Calls}, between the operation's start and {@code at}. */
+    sealed interface Trail extends OfOperation {
+        long at();
+
+        List<String> nodes();
+    }
+
     /** Something that the cluster's status showed. */
     sealed interface OfCluster extends Event {}
 
@@ -55,11 +62,16 @@ public sealed interface Event {
     record Began(long op, Kind kind, long at, String detail) implements OfOperation {}
 
     /**
-     * All the objects that an operation may call, as {@link Ids#object} numbers them. A plan has none on record, since
-     * it inherits the unsaved releases of others, from any node. Nor has a guard, whose lock is never idle and so can
-     * stay on any earlier owner.
+     * All the objects that an operation may call, as {@link Ids#object} numbers them, in the order of its thread's frames.
+     * A plan has none on record, since it inherits the unsaved releases of others, from any node.
      */
     record Calls(long op, long[] objects) implements OfOperation {}
+
+    /** The thread has come back from these nodes. */
+    record Visited(long op, long at, List<String> nodes) implements Trail {}
+
+    /** A call that was to interrupt the operation's thread began at {@code from}, and threw {@code ThreadFailedError}. */
+    record InterrupterFailed(long op, long from, long at, String error) implements OfOperation {}
 
     record Ended(long op, long at, Outcome outcome, String error) implements OfOperation {}
 
@@ -88,7 +100,7 @@ public sealed interface Event {
     record Held(long op, int cell, long token, long enteredBy, long heldAt) implements OfOperation {}
 
     /** By this time the thread was waiting, with frames on these nodes. */
-    record Parked(long op, long at, List<String> nodes) implements OfOperation {}
+    record Parked(long op, long at, List<String> nodes) implements Trail {}
 
     /** Attempts to notify the waiter began at {@code from}. One was acknowledged at {@code at}, or none if that is 0. */
     record Notified(long op, long from, long at) implements OfOperation {}
@@ -115,6 +127,6 @@ public sealed interface Event {
     /** The cluster was ready. */
     record Ready(long at) implements OfCluster {}
 
-    /** The primary of each shard, or an empty name. */
-    record Owners(long at, List<String> nodes) implements OfCluster {}
+    /** The primary of each shard, or an empty name. The map changed between {@code since} and {@code at}. */
+    record Owners(long since, long at, List<String> nodes) implements OfCluster {}
 }

@@ -30,7 +30,9 @@ final class EventCodec {
             Event.Evicted.class,
             Event.Ready.class,
             Event.Owners.class,
-            Event.Calls.class);
+            Event.Calls.class,
+            Event.Visited.class,
+            Event.InterrupterFailed.class);
     private static final List<RecordComponent[]> COMPONENTS =
             TYPES.stream().map(Class::getRecordComponents).toList();
     private static final List<Constructor<?>> CONSTRUCTORS = TYPES.stream()

@@ -23,7 +23,7 @@ import java.util.zip.CRC32C;
  */
 public final class RecordFile {
     public static final String SUFFIX = ".record";
-    static final byte[] HEADER = "weft-check-record 2\n".getBytes(StandardCharsets.US_ASCII);
+    static final byte[] HEADER = "weft-check-record 3\n".getBytes(StandardCharsets.US_ASCII);
 
     private RecordFile() {}
 

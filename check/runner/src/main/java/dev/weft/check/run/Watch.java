@@ -70,11 +70,13 @@ public final class Watch implements AutoCloseable {
     }
 
     private void follow() {
+        long lastLook = clock.now();
         while (!closed) {
             try {
                 long asked = clock.now();
                 note(admin.status(LIMIT), asked);
-                note(admin.view(LIMIT).shards());
+                note(admin.view(LIMIT).shards(), lastLook);
+                lastLook = asked;
             } catch (AdminException e) {
                 // No controller answers during some faults. Evictions are still listed when one does.
             }
@@ -82,10 +84,10 @@ public final class Watch implements AutoCloseable {
         }
     }
 
-    private void note(Layout layout) {
+    private void note(Layout layout, long lastLook) {
         List<String> owners = owners(layout);
         if (!owners.equals(owners(shards))) {
-            recorder.add(new Event.Owners(clock.now(), owners));
+            recorder.add(new Event.Owners(lastLook, clock.now(), owners));
         }
         shards = layout;
     }

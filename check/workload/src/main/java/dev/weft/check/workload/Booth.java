@@ -1,6 +1,7 @@
 package dev.weft.check.workload;
 
 import dev.weft.Shared;
+import dev.weft.Weft;
 import java.util.List;
 
 /** A lock that is held for a long time, or a place where one thread at a time waits to be notified. */
@@ -11,6 +12,9 @@ public class Booth {
     private long answered;
     private long notices;
     private long lastProbe;
+
+    /** The probe before this one, and the booth's node. */
+    record Probed(long before, String node) {}
 
     /** Holds the monitor for the whole errand. */
     synchronized <T> T holdDuring(Errand<T> errand, List<Relay> relays) throws InterruptedException {
@@ -46,10 +50,10 @@ public class Booth {
     }
 
     /** A write that must be saved, with no lock to queue for. */
-    long probe(long op) {
+    Probed probe(long op) {
         long before = lastProbe;
         lastProbe = op;
-        return before;
+        return new Probed(before, Weft.nodeName());
     }
 
     synchronized void enterAndLeave() {}

@@ -42,7 +42,7 @@ final class Cancels {
         SPIN
     }
 
-    private record Report(int raises, String head, Moment arrived, Moment raised) {}
+    private record Report(int raises, List<String> trail, Moment arrived, Moment raised) {}
 
     private record Sent(String sender, Moment sent, Moment returned) {
         static Sent of(Runnable interrupt) {
@@ -52,18 +52,22 @@ final class Cancels {
         }
     }
 
+    private interface Sending {
+        Sent run() throws InterruptedException;
+    }
+
     private record Linger(Posture posture, Relay here) implements Errand<Report> {
         @Override
         public Report run(List<String> trail) {
             if (posture == Posture.WAIT) {
                 synchronized (here) {
-                    return linger();
+                    return linger(trail);
                 }
             }
-            return linger();
+            return linger(trail);
         }
 
-        private Report linger() {
+        private Report linger(List<String> trail) {
             Moment arrived = Moment.now();
             boolean onTheWay = Thread.currentThread().isInterrupted();
             boolean raised = switch (posture) {
@@ -72,7 +76,7 @@ final class Cancels {
                 case SPIN -> raisedWhileSpinning();
             };
             Moment raisedAt = onTheWay ? arrived : Moment.now();
-            return new Report((raised ? 1 : 0) + furtherRaises(), Weft.nodeName(), arrived, raisedAt);
+            return new Report((raised ? 1 : 0) + furtherRaises(), trail, arrived, raisedAt);
         }
 
         private boolean raisedWhileWaiting() {
@@ -145,10 +149,10 @@ final class Cancels {
         List<Relay> relays = new ArrayList<>(session.keys.someRelays(hops - 1, random));
         relays.add(last);
         List<Relay> sender = session.keys.someRelays(1, random);
-        session.calls(op, relays, way == Event.Way.ID ? sender.toArray() : new Object[0]);
+        session.calls(op, relays, way == Event.Way.ID ? sender : List.of());
         Callable<Report> chain = () -> {
             Report head = new Linger(posture, last).via(relays, List.of());
-            return new Report(head.raises + furtherRaises(), head.head, head.arrived, head.raised);
+            return new Report(head.raises + furtherRaises(), head.trail, head.arrived, head.raised);
         };
         Report report;
         if (way == Event.Way.THREAD) {
@@ -162,24 +166,32 @@ final class Cancels {
                     way == Event.Way.ID ? () -> sendFromNode(sender, target) : () -> sendFromHere(target::interrupt));
             report = target.join();
         }
-        session.record(new Event.Raised(op, report.raises, report.head, time(report.arrived), time(report.raised)));
+        session.visited(op, report.trail);
+        session.record(new Event.Raised(op, report.raises, report.trail.getLast(), time(report.arrived), time(report.raised)));
     }
 
     private void sendFromHere(Runnable interrupt) throws InterruptedException {
         Thread.sleep(delayMillis);
-        record(Sent.of(interrupt), false);
+        send(() -> Sent.of(interrupt), false);
     }
 
     private void sendFromNode(List<Relay> node, LogicalThread<?> target) throws InterruptedException {
-        try {
-            record(new InterruptLater(target.id(), delayMillis).via(node, List.of()), false);
-        } catch (ThreadFailedError e) {
-            record(Sent.of(target::interrupt), true);
+        if (!send(() -> new InterruptLater(target.id(), delayMillis).via(node, List.of()), false)) {
+            send(() -> Sent.of(target::interrupt), true);
         }
     }
 
-    private void record(Sent sent, boolean repeat) {
-        session.record(new Event.Interrupted(op, way, sent.sender, time(sent.sent), time(sent.returned), repeat));
+    /** Records one call of the interrupter, and returns whether it succeeded. */
+    private boolean send(Sending call, boolean repeat) throws InterruptedException {
+        long from = session.now();
+        try {
+            Sent sent = call.run();
+            session.record(new Event.Interrupted(op, way, sent.sender, time(sent.sent), time(sent.returned), repeat));
+            return true;
+        } catch (ThreadFailedError e) {
+            session.record(new Event.InterrupterFailed(op, from, session.now(), String.valueOf(e.getMessage())));
+            return false;
+        }
     }
 
     private long time(Moment moment) {

@@ -1,6 +1,7 @@
 package dev.weft.check.workload;
 
 import dev.weft.Shared;
+import dev.weft.Weft;
 import dev.weft.check.record.Ids;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -75,6 +76,12 @@ public class Cell {
             clash = holder;
         }
         holder = op;
+    }
+
+    /** As {@link #open}. Returns the cell's node. */
+    synchronized String openAndLocate(long op) {
+        open(op);
+        return Weft.nodeName();
     }
 
     synchronized boolean isHeldBy(long op) {

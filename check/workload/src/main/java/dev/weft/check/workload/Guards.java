@@ -29,10 +29,12 @@ final class Guards {
 
     private record Overlap(String node, Moment at) {}
 
-    /** Returns the last overlap on this node, whoever found it, since the finder itself may fail. */
-    private record Occupy(String guard, int millis) implements Errand<List<Overlap>> {
+    /** Has the last overlap on the head's node, whoever found it, since the finder itself may fail. */
+    private record Report(List<Overlap> overlaps, List<String> trail) {}
+
+    private record Occupy(String guard, int millis) implements Errand<Report> {
         @Override
-        public List<Overlap> run(List<String> trail) {
+        public Report run(List<String> trail) {
             Semaphore gate = new Semaphore(0);
             Semaphore earlier = OCCUPIED.put(guard, gate);
             if (earlier != null && earlier.hasQueuedThreads()) {
@@ -42,7 +44,7 @@ final class Guards {
                 CompletableFuture.delayedExecutor(millis, TimeUnit.MILLISECONDS).execute(gate::release);
                 gate.acquireUninterruptibly();
             }
-            return Stream.ofNullable(OVERLAPS.get(guard)).toList();
+            return new Report(Stream.ofNullable(OVERLAPS.get(guard)).toList(), trail);
         }
     }
 
@@ -55,9 +57,12 @@ final class Guards {
         Event.Ended ended = session.attempt(op, () -> {
             Occupy occupy = new Occupy(keys.key(name), random.nextInt(LONGEST_BLOCK_MILLIS));
             List<Relay> relays = List.of(keys.someRelays(1, random).getFirst(), keys.relay(number));
-            LogicalThread<List<Overlap>> holder =
+            session.calls(op, List.of(keys.booth(name)), relays);
+            LogicalThread<Report> holder =
                     Weft.start(() -> keys.booth(name).holdDuring(occupy, relays));
-            for (Overlap overlap : join(holder, session)) {
+            Report report = join(holder, session);
+            session.visited(op, report.trail);
+            for (Overlap overlap : report.overlaps) {
                 session.record(new Event.Overlapped(op, overlap.node, overlap.at.on(session.load.clock())));
             }
         });

@@ -17,10 +17,12 @@ final class Holds {
     /** The hold lasted until after this time: a call that began then has succeeded inside it. */
     private long heldAt;
 
-    private record CallBack(Cell cell, long op) implements Errand<Boolean> {
+    private record Answer(boolean sawOwnWrite, List<String> trail) {}
+
+    private record CallBack(Cell cell, long op) implements Errand<Answer> {
         @Override
-        public Boolean run(List<String> trail) {
-            return cell.isHeldBy(op);
+        public Answer run(List<String> trail) {
+            return new Answer(cell.isHeldBy(op), trail);
         }
     }
 
@@ -43,18 +45,19 @@ final class Holds {
     private void hold() throws InterruptedException {
         Cell cell = session.keys.cell(number);
         List<Relay> relays = session.keys.someRelays(random.nextInt(1, 4), random);
-        session.calls(op, relays, cell);
+        session.calls(op, List.of(cell), relays);
         Cell.View view;
         heldAt = session.now();
         synchronized (cell) {
             token = Weft.fencingToken(cell);
             enteredBy = session.now();
-            cell.open(op);
+            String node = cell.openAndLocate(op);
             Thread.sleep(random.nextInt(20));
             long calledAt = session.now();
-            boolean sawOwnWrite = new CallBack(cell, op).via(relays, List.of());
+            Answer answer = new CallBack(cell, op).via(relays, List.of(node));
             long closingAt = session.now();
-            session.record(new Event.Reentered(op, sawOwnWrite, closingAt - calledAt));
+            session.record(new Event.Reentered(op, answer.sawOwnWrite, closingAt - calledAt));
+            session.visited(op, answer.trail);
             view = cell.close(session.stopAt(number, Ids.write(op, 1), true), 0, 0);
             heldAt = closingAt;
         }

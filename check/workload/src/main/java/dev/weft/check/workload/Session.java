@@ -74,11 +74,17 @@ final class Session implements AutoCloseable {
     }
 
     /** Names all the objects that an operation may call, so that only faults of their nodes excuse its failure. */
-    void calls(long op, List<?> objects, Object... more) {
-        long[] ids = Stream.concat(objects.stream(), Stream.of(more))
+    void calls(long op, List<?>... objects) {
+        long[] ids = Stream.of(objects)
+                .flatMap(List::stream)
                 .mapToLong(object -> Ids.object(object.getClass(), Weft.keyOf(object)))
                 .toArray();
         record(new Event.Calls(op, ids));
+    }
+
+    /** Says where the operation's thread found its objects, in the order in which {@link #calls} named them. */
+    void visited(long op, List<String> nodes) {
+        record(new Event.Visited(op, now(), nodes));
     }
 
     /** Runs the task and says how it ended. The caller records that, after the operation's other events. */

@@ -49,7 +49,7 @@ final class Waits {
             List<Relay> relays = session.keys.someRelays(routes.nextInt(3), routes);
             Await await = new Await(booth(), op);
             Booth outer = session.keys.booth("outer-" + name);
-            session.calls(op, relays, outer, booth());
+            session.calls(op, List.of(outer), relays, List.of(booth()));
             if (!Weft.start(() -> outer.holdDuring(await, relays)).join()) {
                 session.record(new Event.WokeSpuriously(op));
             }

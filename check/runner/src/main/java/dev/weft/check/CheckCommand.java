@@ -3,7 +3,6 @@ package dev.weft.check;
 import dev.weft.check.faults.FaultKind;
 import dev.weft.check.faults.Lab;
 import dev.weft.check.faults.Victim;
-import dev.weft.check.judge.Judge;
 import dev.weft.check.judge.Verdict;
 import dev.weft.check.record.Clock;
 import dev.weft.check.record.Fault;
@@ -156,11 +155,10 @@ public final class CheckCommand implements Callable<Integer> {
     }
 
     private int conclude(Path folder, Duration clockError, Optional<String> trouble) throws IOException {
-        Verdict verdict = Judge.judge(folder, clockError);
-        System.out.println(verdict);
+        Verdict verdict = JudgeCommand.report(folder, clockError);
         trouble.ifPresent(why -> System.out.println("The check was cut short: " + why));
         Result result = trouble.isPresent() ? Result.FAILED : Result.of(verdict);
-        if (result != Result.FAILED && out == null) {
+        if (result != Result.FAILED && out == null && verdict.findings().isEmpty()) {
             Folders.delete(folder);
         }
         System.out.println(result.describe(verdict, seed)

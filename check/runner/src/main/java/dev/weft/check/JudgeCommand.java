@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
@@ -51,14 +52,27 @@ final class JudgeCommand implements Callable<Integer> {
             if (dir != null) {
                 sweep(dir, folder, seed);
             }
-            Verdict verdict = Judge.judge(folder, Duration.ofMillis(clockErrorMillis));
-            System.out.println(verdict);
+            Verdict verdict = report(folder, Duration.ofMillis(clockErrorMillis));
             Result result = Result.of(verdict);
             System.out.println(result.describe(verdict, seed));
             return result.exitCode;
         } catch (IOException e) {
             throw new UserError("cannot judge " + folder + ": " + e.getMessage(), e);
         }
+    }
+
+    /** Judges the folder, prints the verdict, and lists all its findings in a file there. */
+    static Verdict report(Path folder, Duration clockError) throws IOException {
+        Verdict verdict = Judge.judge(folder, clockError);
+        System.out.println(verdict);
+        Path file = folder.resolve("findings.txt");
+        List<String> findings = verdict.findings();
+        if (findings.isEmpty()) {
+            Files.deleteIfExists(file);
+        } else {
+            System.out.println("They are listed in " + Files.write(file, findings));
+        }
+        return verdict;
     }
 
     static void sweep(Path cluster, Path folder, long seed) throws IOException, InterruptedException {

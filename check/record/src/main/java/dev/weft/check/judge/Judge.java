@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /** Judges the record files and fault lists under a folder. */
@@ -52,7 +53,9 @@ public final class Judge {
         }
         Timeline timeline = new Timeline(faults, clients, watched, clockError);
         List<Event.Evicted> evictions = watched.evictions();
-        judgeOperations(timeline);
+        verdict.summarise("%d faults, %d evictions of nodes"
+                .formatted(faults.stream().map(Fault::start).distinct().count(), evictions.size()));
+        judgeOperations(new Touches(timeline, locateObjects(watched, timeline), true));
         new DataRules(files, timeline, verdict).judge((int) (bytes / BYTES_PER_SLICE) + 1);
         for (Event.Evicted eviction : evictions) {
             verdict.check(
@@ -77,8 +80,7 @@ public final class Judge {
                 Rule.RECORD,
                 returned.containsKey(Event.Kind.SWEEP) && returned.size() > 1,
                 () -> "it lacks the workload, or the sweep that reads every object at the end");
-        verdict.summarise("%d faults, %d evictions of nodes, %d threads failed; returned: %s"
-                .formatted(faults.stream().map(Fault::start).distinct().count(), evictions.size(), failed, returned));
+        verdict.check(Rule.RECORD, watched.hasOwners(), () -> "it lacks watch.record, which has the shards' owners");
         return verdict;
     }
 
@@ -89,21 +91,38 @@ public final class Judge {
         return counts.values().stream().reduce(0L, Math::max);
     }
 
-    private void judgeOperations(Timeline timeline) throws IOException {
-        ThreadRules threads = new ThreadRules(timeline, verdict);
-        LockRules locks = new LockRules(timeline, verdict);
+    private Whereabouts locateObjects(Watched watched, Timeline timeline) throws IOException {
+        Whereabouts whereabouts = new Whereabouts(watched, timeline);
         for (Path file : files) {
-            Operation.read(file, op -> {
-                        threads.judge(op);
-                        locks.add(op);
-                        if (op.ended().outcome() == Event.Outcome.RETURNED) {
-                            returned.merge(op.began().kind(), 1L, Long::sum);
-                        } else {
-                            failed++;
-                        }
-                    })
-                    .forEach(threads::hung);
+            Operation.read(file, whereabouts::add).operations().forEach(whereabouts::add);
+        }
+        return whereabouts;
+    }
+
+    private void judgeOperations(Touches touches) throws IOException {
+        ThreadRules threads = new ThreadRules(touches, verdict);
+        LockRules locks = new LockRules(touches.timeline(), verdict);
+        Excuses excuses = new Excuses(touches, verdict);
+        Consumer<Operation> judgeCall = call -> {
+            threads.judge(call);
+            excuses.add(call);
+            failed += call.ended().outcome() == Event.Outcome.RETURNED ? 0 : 1;
+        };
+        for (Path file : files) {
+            Operation.Unfinished unfinished = Operation.read(file, op -> {
+                judgeCall.accept(op);
+                op.failedInterrupters().forEach(judgeCall);
+                locks.add(op);
+                if (op.ended().outcome() == Event.Outcome.RETURNED) {
+                    returned.merge(op.began().kind(), 1L, Long::sum);
+                }
+            });
+            if (unfinished.hung()) {
+                unfinished.operations().forEach(threads::hung);
+            }
         }
         locks.finish();
+        verdict.summarise("%d threads failed; returned: %s".formatted(failed, returned));
+        excuses.finish();
     }
 }

@@ -2,7 +2,6 @@ package dev.weft.check.judge;
 
 import dev.weft.check.record.Event;
 import dev.weft.check.record.Fault;
-import dev.weft.check.record.Ids;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -13,29 +12,34 @@ final class ThreadRules {
     static final long INTERRUPT_LIMIT = 200_000;
     static final long FAILURE_LIMIT = 5_000_000;
 
+    private final Touches touches;
     private final Timeline timeline;
     private final Verdict verdict;
 
-    ThreadRules(Timeline timeline, Verdict verdict) {
-        this.timeline = timeline;
+    ThreadRules(Touches touches, Verdict verdict) {
+        this.touches = touches;
+        this.timeline = touches.timeline();
         this.verdict = verdict;
     }
 
     void judge(Operation op) {
-        boolean excused = op.failed() && timeline.touched(op, op.from(), op.to());
-        verdict.check(
-                Rule.PROGRESS,
-                op.ended().outcome() == Event.Outcome.RETURNED || excused,
-                () -> "no fault explains " + op);
+        boolean excused = op.failed() && touches.any(op, op.from(), op.to());
+        verdict.check(Rule.PROGRESS, !op.failed() || excused, () -> "no fault explains " + touches.describe(op));
+        if (op.ended().outcome() == Event.Outcome.THREW) {
+            verdict.violated(Finding.Kind.WRONG, Rule.PROGRESS, () -> "no fault explains " + touches.describe(op));
+        }
         for (Event.OfOperation event : op.events()) {
             switch (event) {
                 case Event.Reentered reentry -> reentered(op, reentry);
                 case Event.Interrupted interrupt -> interrupted(op, interrupt);
+                case Event.Raised raised -> raised(op, raised);
                 case Event.Parked parked -> parked(op, parked);
                 case Event.Notified notified -> notified(op, notified);
                 case Event.WokeSpuriously _ ->
                     verdict.check(
-                            Rule.P8, timeline.touched(op, op.from(), op.to()), () -> "a spurious wake-up in " + op);
+                            Rule.P8,
+                            touches.any(op, op.from(), op.to()),
+                            () -> "a spurious wake-up in " + touches.describe(op));
                 default -> {}
             }
         }
@@ -47,22 +51,23 @@ final class ThreadRules {
     }
 
     /** An operation that had not ended long after the last fault. */
-    void hung(Event.Began began) {
-        Supplier<String> how = () -> "%s %s %s, begun at %d, never ended"
-                .formatted(began.kind(), Ids.show(began.op()), began.detail(), began.at() / 1_000);
+    void hung(Operation op) {
+        Supplier<String> how = () -> (op.began().detail() + " never ended: " + touches.describe(op)).strip();
         verdict.violated(Rule.PROGRESS, how);
-        switch (began.kind()) {
+        switch (op.began().kind()) {
             case WAIT -> verdict.violated(Rule.P8, how);
             case CANCEL -> verdict.violated(Rule.P4, how);
-            case PROBE -> verdict.violated(Rule.P6, how);
+            case PROBE -> verdict.violated(Finding.Kind.UNEXPLAINED, Rule.P6, how);
             default -> {}
         }
     }
 
     private void reentered(Operation op, Event.Reentered reentry) {
-        verdict.check(Rule.P2, reentry.sawOwnWrite(), () -> "the callback missed its own write in " + op);
-        if (reentry.took() > 0 && !timeline.touched(op, op.from(), op.to())) {
-            verdict.checkTime(Rule.P2, reentry.took(), FAILURE_LIMIT, () -> "the callback blocked in " + op);
+        verdict.check(
+                Rule.P2, reentry.sawOwnWrite(), () -> "the callback missed its own write in " + touches.describe(op));
+        if (reentry.took() > 0 && !touches.any(op, op.from(), op.to())) {
+            verdict.checkTime(
+                    Rule.P2, reentry.took(), FAILURE_LIMIT, () -> "the callback blocked in " + touches.describe(op));
         }
     }
 
@@ -70,20 +75,22 @@ final class ThreadRules {
         long took = sent.returnedAt() - awakeSince(sent.sender(), sent.sentAt(), sent.returnedAt());
         // Once raised, a thread goes on for a while and may meet another fault, so only the interrupter is timed.
         if (op.failed() || took > FAILURE_LIMIT) {
-            verdict.checkTime(Rule.P4, took, FAILURE_LIMIT, () -> "the interrupter hung in " + op);
+            verdict.checkTime(Rule.P4, took, FAILURE_LIMIT, () -> "the interrupter hung in " + touches.describe(op));
         }
-        op.find(Event.Raised.class).ifPresent(raised -> raised(op, sent, raised));
     }
 
-    private void raised(Operation op, Event.Interrupted sent, Event.Raised raised) {
-        verdict.check(Rule.P4, raised.count() > 0, () -> "the interrupt was lost: " + sent + " in " + op);
+    /** Each call of the interrupter may be raised once, whether or not that call failed. */
+    private void raised(Operation op, Event.Raised raised) {
+        Optional<Event.Interrupted> sent = op.find(Event.Interrupted.class);
+        int calls = sent.map(last -> last.repeat() ? 2 : 1)
+                .orElse(op.failedInterrupters().size());
+        verdict.check(Rule.P4, raised.count() > 0, () -> "the interrupt was lost in " + touches.describe(op));
         verdict.check(
                 Rule.P3,
-                raised.count() <= (sent.repeat() ? 2 : 1),
-                () -> "raised " + raised.count() + " times in " + op);
-        if (raised.count() > 0 && !sent.repeat()) {
-            timedBy(op, sent, raised).ifPresent(rule -> time(rule, op, sent, raised));
-        }
+                raised.count() <= calls,
+                () -> "raised " + raised.count() + " times in " + touches.describe(op));
+        sent.filter(only -> raised.count() > 0 && !only.repeat())
+                .ifPresent(only -> timedBy(op, only, raised).ifPresent(rule -> time(rule, op, only, raised)));
     }
 
     /** The rule that times an interrupt, unless its head may have been out of reach. */
@@ -95,7 +102,7 @@ final class ThreadRules {
                     : Optional.of(timeline.recovering(ends, sent.sentAt(), raised.raisedAt()) ? Rule.RESUMED : Rule.P3);
         }
         // Until the head has arrived, nobody outside knows which of its nodes it is on.
-        return timeline.touched(op, op.from(), raised.raisedAt())
+        return touches.any(op, op.from(), raised.raisedAt())
                 ? Optional.empty()
                 : Optional.of(timeline.recovering(op.client(), op.from(), raised.raisedAt()) ? Rule.RESUMED : Rule.P3);
     }
@@ -109,13 +116,15 @@ final class ThreadRules {
                 raisedAt - sent.sentAt(),
                 INTERRUPT_LIMIT + timeline.clockError(),
                 () -> "by %s from %s at %d to a head on %s in %s"
-                        .formatted(sent.way(), sent.sender(), sent.sentAt() / 1_000, raised.head(), op));
+                        .formatted(
+                                sent.way(), sent.sender(), sent.sentAt() / 1_000, raised.head(), touches.describe(op)));
     }
 
     /** Nobody outside knows which of the faults that touched a thread has failed it, so the last one counts. */
     private void failed(Operation op) {
         long calledAt = op.find(Event.Notified.class).map(Event.Notified::from).orElse(op.from());
-        long since = timeline.touching(op, op.from(), op.to())
+        long since = touches.of(op)
+                .map(Touches.Touch::fault)
                 // A bad link or disk can cost a node its lease at any time.
                 .mapToLong(fault -> fault.effect() == Fault.Effect.DISTURBED ? fault.end() : fault.start())
                 .reduce(calledAt, Math::max);
@@ -126,13 +135,13 @@ final class ThreadRules {
                         : Rule.QUEUED,
                 op.to() - awakeSince(op.client(), since, op.to()),
                 FAILURE_LIMIT + timeline.clockError(),
-                op::toString);
+                () -> touches.describe(op));
     }
 
     private void probed(Operation op) {
         long took = op.to() - awakeSince(op.client(), op.from(), op.to());
         if (op.failed() || took > FAILURE_LIMIT) {
-            verdict.checkTime(Rule.P6, took, FAILURE_LIMIT, op::toString);
+            verdict.checkTime(Rule.P6, took, FAILURE_LIMIT, () -> touches.describe(op));
         }
     }
 
@@ -150,13 +159,23 @@ final class ThreadRules {
                         Rule.P6,
                         op.to() - awakeSince(op.client(), fault.start(), op.to()),
                         FAILURE_LIMIT + timeline.clockError(),
-                        () -> op + ", on " + parked.nodes() + ", after " + fault.toLine()));
+                        () -> "after " + fault.toLine() + ": " + touches.describe(op)));
         if (op.failed() && op.to() <= waitedUntil && !timeline.wideFault(op.to(), op.to())) {
             verdict.check(
                     Rule.PROGRESS,
-                    timeline.hit(route, parked.at(), op.to()),
-                    () -> "no fault touched " + route + ", and yet " + op);
+                    timeline.hit(route, parked.at(), op.to()) || doomedBeforeParking(op, parked),
+                    () -> "no fault touched " + route + ", and yet " + touches.describe(op));
         }
+    }
+
+    /**
+     * A thread is seen to be parked by what it wrote, and may have been dead or given up by then. Its error is due within
+     * 5 s, and while the fault is still at work.
+     */
+    private boolean doomedBeforeParking(Operation op, Event.Parked parked) {
+        return op.to() - awakeSince(op.client(), parked.at(), op.to()) <= FAILURE_LIMIT
+                && touches.of(op, op.from(), Math.min(parked.at(), op.to()))
+                        .anyMatch(touch -> timeline.during(op.to(), op.to()).anyMatch(touch.fault()::equals));
     }
 
     private static boolean silences(Fault fault) {
@@ -168,10 +187,10 @@ final class ThreadRules {
         if (notified.at() == 0) {
             return;
         }
-        if (timeline.touched(op, notified.from(), op.to())) {
+        if (touches.any(op, notified.from(), op.to())) {
             verdict.tested(Rule.P8);
         } else {
-            verdict.checkTime(Rule.P8, op.to() - notified.from(), FAILURE_LIMIT, op::toString);
+            verdict.checkTime(Rule.P8, op.to() - notified.from(), FAILURE_LIMIT, () -> touches.describe(op));
         }
     }
 

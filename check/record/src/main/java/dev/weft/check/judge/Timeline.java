@@ -1,6 +1,5 @@
 package dev.weft.check.judge;
 
-import dev.weft.check.record.Event;
 import dev.weft.check.record.Fault;
 import java.util.Collection;
 import java.util.List;
@@ -8,9 +7,8 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * Which faults were at work when, and which threads they can have touched. A fault counts from its start until 5 s after
- * its end, and on until the cluster is ready, but for at most {@link #RECOVERY}. Faults of single controllers and harmless
- * ones touch nobody, and a client's touch only that client's threads.
+ * Which faults were at work when. A fault counts from its start until 5 s after its end, and on until the cluster is
+ * ready, but for at most {@link #RECOVERY}. Harmless faults do not count.
  */
 final class Timeline {
     static final long RECOVERY = 10_000_000;
@@ -23,7 +21,7 @@ final class Timeline {
     private final long clockError;
 
     /** From {@code wideFrom} on, two copies of a shard may be out, which then stops with all threads in it. */
-    private record Span(Fault fault, long over, List<String> nodes, long wideFrom) {}
+    record Span(Fault fault, long over, List<String> nodes, long wideFrom) {}
 
     Timeline(List<Fault> faults, Set<String> clients, Watched watched, long clockError) {
         this.clients = clients;
@@ -74,7 +72,7 @@ final class Timeline {
         return spans(from, to).map(Span::fault);
     }
 
-    private Stream<Span> spans(long from, long to) {
+    Stream<Span> spans(long from, long to) {
         return near(from, to, RECOVERY).filter(span -> from <= span.over);
     }
 
@@ -104,24 +102,6 @@ final class Timeline {
 
     private Stream<Span> near(long from, long to, long after) {
         return spans.stream().filter(span -> span.fault.start() - clockError <= to && from <= span.fault.end() + after);
-    }
-
-    /** The faults that can have delayed or failed the operation's thread in this span. */
-    Stream<Fault> touching(Operation op, long from, long to) {
-        return spans(from, to).filter(span -> touches(span, op, to)).map(Span::fault);
-    }
-
-    boolean touched(Operation op, long from, long to) {
-        return touching(op, from, to).findAny().isPresent();
-    }
-
-    private boolean touches(Span span, Operation op, long to) {
-        return span.fault.hits(op.client())
-                || span.nodes.stream()
-                        .anyMatch(node -> span.wideFrom <= to
-                                || op.find(Event.Calls.class)
-                                        .map(calls -> watched.mayHaveRun(calls.objects(), node, op.from(), to))
-                                        .orElse(true));
     }
 
     /** Whether the node was frozen, cut off or evicted, so that nobody could stop its threads. */

@@ -8,24 +8,31 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** For each rule: how often it was put to the test, the worst time seen, and the violations. */
 public final class Verdict {
     private static final int EXAMPLES = 5;
+    private static final int KEPT_PER_RULE = 20_000;
+    private static final Comparator<Finding> GRAVEST_FIRST = Comparator.comparing(Finding::kind)
+            .thenComparing(Finding::rule)
+            .thenComparing(Finding::micros, Comparator.reverseOrder())
+            .thenComparing(Finding::text);
 
     private final Map<Rule, Tally> tallies = new EnumMap<>(Rule.class);
     private final List<String> summary = new ArrayList<>();
-
-    private record Example(long micros, String text) {}
 
     private static final class Tally {
         long cases;
         long violations;
         long worstMicros = -1;
-        /** The slowest, or where nothing is timed the first. */
-        final List<Example> examples = new ArrayList<>();
+        final Map<Finding.Kind, Long> counts = new EnumMap<>(Finding.Kind.class);
+        /** The least grave is at the head, to make room for others. */
+        final Queue<Finding> findings = new PriorityQueue<>(GRAVEST_FIRST.reversed());
     }
 
     /** The rules that were violated. */
@@ -50,6 +57,15 @@ public final class Verdict {
         return Duration.ofNanos(Math.max(0, tally(rule).worstMicros) * 1_000);
     }
 
+    /** Every violation and doubt, the gravest first, up to 20,000 for each rule. One may have several lines. */
+    public List<String> findings() {
+        return tallies.values().stream()
+                .flatMap(tally -> tally.findings.stream())
+                .sorted(GRAVEST_FIRST)
+                .map(Finding::toString)
+                .toList();
+    }
+
     void summarise(String line) {
         summary.add(line);
     }
@@ -69,23 +85,43 @@ public final class Verdict {
         tally(rule).worstMicros = Math.max(tally(rule).worstMicros, micros);
         tested(rule);
         if (micros > limit) {
-            violated(rule, micros, () -> millis(micros) + ": " + what.get());
+            add(Finding.Kind.LATE, rule, micros, () -> millis(micros) + ": " + what.get());
         }
     }
 
     void violated(Rule rule, Supplier<String> how) {
-        violated(rule, Long.MAX_VALUE, how);
+        Finding.Kind kind = switch (rule) {
+            case RECORD -> Finding.Kind.UNKNOWN;
+            case PROGRESS, HEALTH -> Finding.Kind.UNEXPLAINED;
+            default -> Finding.Kind.WRONG;
+        };
+        violated(kind, rule, how);
     }
 
-    private void violated(Rule rule, long micros, Supplier<String> how) {
-        List<Example> examples = tally(rule).examples;
-        tally(rule).violations++;
-        if (examples.size() < EXAMPLES || micros > examples.getLast().micros) {
-            examples.add(new Example(micros, how.get()));
-            examples.sort(Comparator.comparingLong(Example::micros).reversed());
-            examples.subList(Math.min(EXAMPLES, examples.size()), examples.size())
-                    .clear();
+    void violated(Finding.Kind kind, Rule rule, Supplier<String> how) {
+        add(kind, rule, 0, how);
+    }
+
+    void doubt(Rule rule, Supplier<String> what) {
+        add(Finding.Kind.DOUBT, rule, 0, what);
+    }
+
+    private void add(Finding.Kind kind, Rule rule, long micros, Supplier<String> how) {
+        Tally tally = tally(rule);
+        tally.violations += kind == Finding.Kind.DOUBT ? 0 : 1;
+        tally.counts.merge(kind, 1L, Long::sum);
+        tally.findings.add(new Finding(kind, rule, micros, how.get()));
+        if (tally.findings.size() > KEPT_PER_RULE) {
+            tally.findings.remove();
         }
+    }
+
+    private String total(Finding.Kind kind) {
+        List<String> counts = Stream.of(Rule.values())
+                .filter(rule -> tally(rule).counts.containsKey(kind))
+                .map(rule -> tally(rule).counts.get(kind) + " of " + rule)
+                .toList();
+        return "%-41s %s".formatted(kind.title + ":", counts.isEmpty() ? "nothing" : String.join(", ", counts));
     }
 
     private Tally tally(Rule rule) {
@@ -105,8 +141,14 @@ public final class Verdict {
             lines.add(String.format(Locale.ROOT, "%-8s %-7s %-50s %,11d cases", rule, state, rule.claim, tally.cases)
                     + (tally.violations > 0 ? ", " + tally.violations + " violations" : "")
                     + (tally.worstMicros >= 0 ? ", slowest " + rule.timed + " " + millis(tally.worstMicros) : ""));
-            tally.examples.forEach(example -> lines.add("    " + example.text));
+            tally.findings.stream()
+                    .filter(finding -> finding.kind() != Finding.Kind.DOUBT)
+                    .sorted(GRAVEST_FIRST)
+                    .limit(EXAMPLES)
+                    .forEach(finding -> lines.add(finding.text().indent(4).stripTrailing()));
         }
+        lines.add("");
+        Stream.of(Finding.Kind.values()).map(this::total).forEach(lines::add);
         return String.join("\n", lines);
     }
 }

@@ -9,21 +9,26 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.LongStream;
 
 /** What the cluster's status showed during a check: when it was ready, which node owned each shard, and who was evicted. */
 final class Watched {
-    /** An object that is in use stays behind when its shard moves. The workload's longest wait is 20 s. */
-    private static final long LOAN = 30_000_000;
+    /** Later than any time on record, with room to add to it. */
+    private static final long NEVER = Long.MAX_VALUE / 2;
 
     private final NavigableSet<Long> ready = new TreeSet<>();
-    private final NavigableMap<Long, List<String>> owners = new TreeMap<>();
+    private final NavigableMap<Long, Event.Owners> owners = new TreeMap<>();
     private final List<Event.Evicted> evictions = new ArrayList<>();
+
+    /**
+     * A node's time as the owner of a shard. It began after {@code from}, and ended after {@code lastSeen}. The next owner
+     * was seen at {@code to}.
+     */
+    record Term(String node, long from, long lastSeen, long to) {}
 
     void add(Event.OfCluster event) {
         switch (event) {
             case Event.Ready(long at) -> ready.add(at);
-            case Event.Owners(long _, long at, List<String> nodes) -> owners.put(at, nodes);
+            case Event.Owners map -> owners.put(map.at(), map);
             case Event.Evicted eviction -> evictions.add(eviction);
         }
     }
@@ -37,17 +42,27 @@ final class Watched {
         return Objects.requireNonNullElse(ready.ceiling(time), Long.MAX_VALUE);
     }
 
-    /** Whether one of these objects may have run on the node at some time in the span. With no map on record, it may. */
-    boolean mayHaveRun(long[] objects, String node, long from, long to) {
-        if (owners.isEmpty()) {
-            return true;
+    boolean hasOwners() {
+        return !owners.isEmpty();
+    }
+
+    /** The owners of the object's shard, in order. */
+    List<Term> terms(long object) {
+        List<Term> terms = new ArrayList<>();
+        String owner = "";
+        long from = 0;
+        long lastSeen = NEVER;
+        for (Event.Owners map : owners.values()) {
+            String node = map.nodes().get(Ref.shard(object, map.nodes().size()));
+            lastSeen = node.equals(owner) ? NEVER : Math.min(lastSeen, map.since());
+            if (!node.isEmpty() && !node.equals(owner)) {
+                terms.add(new Term(owner, from, lastSeen, map.at()));
+                owner = node;
+                from = map.since();
+                lastSeen = NEVER;
+            }
         }
-        long first = Objects.requireNonNullElse(owners.floorKey(from - LOAN), owners.firstKey());
-        // A move is seen only after it has happened, so the next map counts too.
-        long last = Objects.requireNonNullElse(owners.higherKey(to), owners.lastKey());
-        return owners.subMap(first, true, last, true).values().stream()
-                .anyMatch(nodes -> LongStream.of(objects)
-                        .anyMatch(object ->
-                                nodes.get(Ref.shard(object, nodes.size())).equals(node)));
+        terms.add(new Term(owner, from, lastSeen, NEVER));
+        return terms.subList(1, terms.size());
     }
 }

@@ -63,7 +63,7 @@ public sealed interface Event {
 
     /**
      * All the objects that an operation may call, as {@link Ids#object} numbers them, in the order of its thread's frames.
-     * A plan has none on record, since it inherits the unsaved releases of others, from any node.
+     * Plans are many, so only those that did not return have theirs on record.
      */
     record Calls(long op, long[] objects) implements OfOperation {}
 

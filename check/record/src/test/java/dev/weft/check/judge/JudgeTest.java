@@ -10,35 +10,23 @@ import dev.weft.check.record.Event.Way;
 import dev.weft.check.record.Fault;
 import dev.weft.check.record.Ids;
 import dev.weft.check.record.RecordFile;
-import dev.weft.check.record.Recorder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Each violation is planted in a small record that is otherwise clean. Times here are milliseconds. */
-class JudgeTest {
-    private static final long EPOCH = 1_800_000_000_000L;
+/** Each violation is planted in a small record that is otherwise clean. */
+class JudgeTest extends PlantedRecord {
     private static final long A = Ids.operation(9, 1);
     private static final long B = Ids.operation(9, 2);
     private static final long C = Ids.operation(9, 3);
-
-    @TempDir
-    Path folder;
-
-    private final List<Event> events = new ArrayList<>();
-    private final List<String> faults = new ArrayList<>();
-    private int operations;
 
     @Test
     void acceptsWritesOfFailedThreadsWhetherTheySurvivedOrNot() throws IOException {
@@ -134,14 +122,6 @@ class JudgeTest {
     }
 
     @Test
-    void excusesAFailureOfAnObjectThatStayedBehindWhenItsShardMoved() throws IOException {
-        events.add(new Event.Owners(at(-20_000), List.of("node-3")));
-        fault(1_000, 2_000, "killed node-3");
-        failedOn("node-2", 900, 1_500);
-        assertBroken();
-    }
-
-    @Test
     void excusesAnyFailureWhileTwoNodesAreDown() throws IOException {
         fault(1_000, 2_000, "killed node-3");
         fault(2_500, 3_000, "killed node-4");
@@ -223,6 +203,78 @@ class JudgeTest {
     }
 
     @Test
+    void timesEachCallOfAnInterrupterByItself() throws IOException {
+        fault(100, 20_000, "cut-off client-1");
+        op(
+                Kind.CANCEL,
+                0,
+                4_100,
+                Outcome.FAILED,
+                op -> List.of(interrupterFailed(op, 0, 4_100), interrupterFailed(op, 4_100, 8_100)));
+        assertBroken();
+    }
+
+    @Test
+    void catchesALateErrorOfAnInterruptersFirstCall() throws IOException {
+        fault(100, 20_000, "cut-off client-1");
+        op(
+                Kind.CANCEL,
+                0,
+                4_100,
+                Outcome.FAILED,
+                op -> List.of(interrupterFailed(op, 0, 5_101), interrupterFailed(op, 5_101, 5_200)));
+        assertBroken(Rule.P6);
+    }
+
+    @Test
+    void catchesALateErrorOfAnInterruptersSecondCall() throws IOException {
+        fault(100, 20_000, "cut-off client-1");
+        op(
+                Kind.CANCEL,
+                0,
+                4_100,
+                Outcome.FAILED,
+                op -> List.of(interrupterFailed(op, 0, 4_100), interrupterFailed(op, 4_100, 9_101)));
+        assertBroken(Rule.P6);
+    }
+
+    @Test
+    void catchesAnInterrupterThatFailsForNoFault() throws IOException {
+        op(Kind.CANCEL, 0, 100, op -> List.of(interrupterFailed(op, 0, 50)));
+        assertBroken(Rule.PROGRESS);
+    }
+
+    @Test
+    void catchesAThreadThatOutlivesItsFailedInterrupter() throws IOException {
+        fault(100, 20_000, "cut-off client-1");
+        op(
+                Kind.CANCEL,
+                0,
+                40_000,
+                op -> List.of(interrupterFailed(op, 0, 4_100), new Event.Raised(op, 0, "node-1", at(10), at(40_000))));
+        assertBroken(Rule.P4);
+    }
+
+    @Test
+    void tellsWhatIsWrongFromWhatIsLateOrUnexplained() throws IOException {
+        cancel(2, 5);
+        cancel(1, 201);
+        cancel(1, 202);
+        op(Kind.PLAN, 0, 1, Outcome.THREW, _ -> List.of());
+        op(Kind.PLAN, 0, 1, Outcome.FAILED, _ -> List.of());
+        assertThat(judge().toString())
+                .containsPattern("lost or wrong: +1 of P3, 1 of PROGRESS\\n")
+                .containsPattern("for no fault: +1 of PROGRESS\\n")
+                .containsPattern("only late: +2 of P3\\n");
+    }
+
+    @Test
+    void doesNotPassARecordWithoutTheShardsOwners() throws IOException {
+        assertThat(Judge.judge(folder, Duration.ZERO).findings())
+                .anyMatch(finding -> finding.startsWith("UNKNOWN RECORD it lacks watch.record"));
+    }
+
+    @Test
     void catchesAnAcknowledgedWriteThatIsReplaced() throws IOException {
         fault(15, 30, "killed node-1");
         wrote(0, 10, 1, 1, A);
@@ -249,7 +301,7 @@ class JudgeTest {
     @Test
     void catchesALateFailureError() throws IOException {
         fault(1_000, 9_000, "paused node-2");
-        op(Kind.WAIT, 0, 6_001, Outcome.FAILED, op -> List.of(parkedOn(op, "node-2")));
+        op(Kind.WAIT, 0, 6_001, Outcome.FAILED, op -> List.of(calls(op, 7), parkedOn(op, "node-2")));
         assertBroken(Rule.P6);
     }
 
@@ -279,7 +331,7 @@ class JudgeTest {
     @Test
     void timesAFrozenCallerFromWhenItThaws() throws IOException {
         fault(1_000, 9_000, "paused client-1");
-        op(Kind.WAIT, 0, 9_100, Outcome.FAILED, op -> List.of(parkedOn(op, "node-2")));
+        op(Kind.WAIT, 0, 9_100, Outcome.FAILED, op -> List.of(calls(op, 7), parkedOn(op, "node-2")));
         Verdict verdict = judge();
         assertThat(verdict.broken()).isEmpty();
         assertThat(verdict.worst(Rule.P6)).isEqualTo(Duration.ofMillis(100));
@@ -357,7 +409,7 @@ class JudgeTest {
     @Test
     void catchesAFailedWaiterWhoseNodesNoFaultTouched() throws IOException {
         fault(1_000, 2_000, "killed node-3");
-        op(Kind.WAIT, 0, 1_500, Outcome.FAILED, op -> List.of(parkedOn(op, "node-2")));
+        op(Kind.WAIT, 0, 1_500, Outcome.FAILED, op -> List.of(calls(op, 7), parkedOn(op, "node-2")));
         assertBroken(Rule.PROGRESS);
     }
 
@@ -410,22 +462,18 @@ class JudgeTest {
         assertThatThrownBy(() -> RecordFile.read(file, _ -> {})).hasMessageContaining("damaged");
     }
 
-    private static long at(long millis) {
-        return (EPOCH + millis) * 1_000;
+    private static Event interrupterFailed(long op, long from, long to) {
+        return new Event.InterrupterFailed(op, at(from), at(to), "");
     }
 
     private static Event parkedOn(long op, String node) {
         return new Event.Parked(op, at(200), List.of(node));
     }
 
-    private void fault(long from, long to, String what) {
-        faults.add((EPOCH + from) + " " + (EPOCH + to) + " " + what);
-    }
-
     /** A chain whose only object is on this node. */
     private void failedOn(String node, long from, long to) {
-        events.add(new Event.Owners(at(0), List.of(node)));
-        op(Kind.CANCEL, from, to, Outcome.FAILED, op -> List.of(new Event.Calls(op, new long[] {7})));
+        owner(0, node);
+        op(Kind.CANCEL, from, to, Outcome.FAILED, op -> List.of(calls(op, 7)));
     }
 
     private void cancel(int raises, long after) {
@@ -477,31 +525,5 @@ class JudgeTest {
                         new Event.Saw(op, cell, writes.length, last, false, 1, journal),
                         new Event.Swept(
                                 op, cell, writes.length, LongStream.of(writes).reduce(0, Ids::digest))));
-    }
-
-    private void op(Kind kind, long from, long to, LongFunction<List<Event>> parts) {
-        op(kind, from, to, Outcome.RETURNED, parts);
-    }
-
-    private void op(Kind kind, long from, long to, Outcome outcome, LongFunction<List<Event>> parts) {
-        long op = Ids.operation(1, ++operations);
-        events.add(new Event.Began(op, kind, at(from), ""));
-        events.addAll(parts.apply(op));
-        events.add(new Event.Ended(op, at(to), outcome, ""));
-    }
-
-    private Verdict judge() throws IOException {
-        op(Kind.PROBE, 0, 1, _ -> List.of());
-        swept(0);
-        try (Recorder recorder = new Recorder(folder.resolve("a" + RecordFile.SUFFIX), "client-1", _ -> {})) {
-            events.forEach(recorder::add);
-        }
-        Files.write(folder.resolve(Fault.FILE), faults);
-        return Judge.judge(folder, Duration.ZERO);
-    }
-
-    private void assertBroken(Rule... rules) throws IOException {
-        Verdict verdict = judge();
-        assertThat(verdict.broken()).as(verdict.toString()).containsExactlyInAnyOrder(rules);
     }
 }

@@ -167,7 +167,8 @@ final class Cancels {
             report = target.join();
         }
         session.visited(op, report.trail);
-        session.record(new Event.Raised(op, report.raises, report.trail.getLast(), time(report.arrived), time(report.raised)));
+        session.record(
+                new Event.Raised(op, report.raises, report.trail.getLast(), time(report.arrived), time(report.raised)));
     }
 
     private void sendFromHere(Runnable interrupt) throws InterruptedException {

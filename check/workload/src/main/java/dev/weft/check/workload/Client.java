@@ -66,7 +66,8 @@ public final class Client {
         long op = session.begin(Event.Kind.PROBE, name);
         Booth booth = session.keys.booth(name);
         session.calls(op, List.of(booth));
-        session.record(session.attempt(op, () -> session.visited(op, List.of(booth.probe(op).node()))));
+        session.record(session.attempt(
+                op, () -> session.visited(op, List.of(booth.probe(op).node()))));
     }
 
     /** Starts operations at random times, whether or not earlier ones have ended. */

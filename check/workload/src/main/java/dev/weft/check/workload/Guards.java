@@ -58,8 +58,7 @@ final class Guards {
             Occupy occupy = new Occupy(keys.key(name), random.nextInt(LONGEST_BLOCK_MILLIS));
             List<Relay> relays = List.of(keys.someRelays(1, random).getFirst(), keys.relay(number));
             session.calls(op, List.of(keys.booth(name)), relays);
-            LogicalThread<Report> holder =
-                    Weft.start(() -> keys.booth(name).holdDuring(occupy, relays));
+            LogicalThread<Report> holder = Weft.start(() -> keys.booth(name).holdDuring(occupy, relays));
             Report report = join(holder, session);
             session.visited(op, report.trail);
             for (Overlap overlap : report.overlaps) {

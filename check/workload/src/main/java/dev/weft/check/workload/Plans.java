@@ -24,13 +24,19 @@ final class Plans {
             stops.add(session.stopAt(cell, writes ? Ids.write(op, tier + 1) : 0, first || held));
         }
         Route route = new Route(op, session.keys, stops, random.nextInt(10) < 6);
-        session.record(session.attempt(op, () -> {
+        Event.Ended ended = session.attempt(op, () -> {
             Cell.Trip trip =
                     Weft.start(() -> route.cell(0).visit(route, 0, 0, 0)).join();
             trip.views().forEach(view -> session.record(op, view));
             if (route.callsBack()) {
                 session.record(new Event.Reentered(op, trip.sawOwnWrite(), 0));
             }
-        }));
+        });
+        if (ended.outcome() != Event.Outcome.RETURNED) {
+            session.calls(
+                    op,
+                    stops.stream().map(stop -> session.keys.cell(stop.cell())).toList());
+        }
+        session.record(ended);
     }
 }

@@ -73,7 +73,7 @@ final class Session implements AutoCloseable {
         return op;
     }
 
-    /** Names all the objects that an operation may call, so that only faults of their nodes excuse its failure. */
+    /** Names all the objects that an operation may call, in the order of its frames. */
     void calls(long op, List<?>... objects) {
         long[] ids = Stream.of(objects)
                 .flatMap(List::stream)

@@ -1,0 +1,242 @@
+package dev.weft.check.judge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weft.check.record.Event;
+import dev.weft.check.record.Event.Kind;
+import dev.weft.check.record.Event.Outcome;
+import dev.weft.check.record.Ids;
+import dev.weft.check.record.KilledProcess;
+import dev.weft.check.record.RecordFile;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The one shard moves from node-3 to node-2 at time 0. What became of an object decides whose faults excuse its callers. */
+class WhereaboutsTest extends PlantedRecord {
+    private static final long OBJECT = 7;
+
+    @BeforeEach
+    void moveTheShard() {
+        owner(-20_000, "node-3");
+        owner(0, "node-2");
+    }
+
+    @Test
+    void excusesAFailureOnANodeWhereABusyObjectStayedForAMinute() throws IOException {
+        used(-1_000, 40_000, "node-3");
+        used(30_000, 60_001, "node-3");
+        fault(60_000, 61_000, "killed node-3");
+        failed(59_000, 61_000);
+        Verdict verdict = judge();
+        assertThat(verdict.findings()).isEmpty();
+        assertThat(verdict.toString())
+                .contains(" 1 failed after a fault that hit a node where an object was seen on loan");
+    }
+
+    @Test
+    void catchesAFailureSoonAfterAnIdleObjectMoved() throws IOException {
+        used(-2_000, -1_000, "node-3");
+        fault(2_000, 3_000, "killed node-3");
+        failed(1_000, 2_500);
+        assertBroken(Rule.PROGRESS);
+    }
+
+    @Test
+    void catchesAFailureOnceTheObjectHasFallenIdle() throws IOException {
+        used(-1_000, 58_999, "node-3");
+        fault(60_000, 61_000, "killed node-3");
+        failed(59_000, 61_000);
+        assertBroken(Rule.PROGRESS);
+    }
+
+    @Test
+    void catchesAFailureOfAnotherObjectThanTheOneOnLoan() throws IOException {
+        used(-1_000, 60_001, "node-3");
+        fault(60_000, 61_000, "killed node-3");
+        op(Kind.CANCEL, 59_000, 61_000, Outcome.FAILED, op -> List.of(calls(op, OBJECT + 1)));
+        assertBroken(Rule.PROGRESS);
+    }
+
+    @Test
+    void catchesAFailureOnceTheObjectWasFoundElsewhere() throws IOException {
+        used(-1_000, 60_001, "node-3");
+        used(50_000, 50_010, "node-2");
+        fault(60_000, 61_000, "killed node-3");
+        failed(59_000, 61_000);
+        assertBroken(Rule.PROGRESS);
+    }
+
+    @Test
+    void doesNotEndALoanByAThreadThatMetTheObjectOnAnEarlierOwner() throws IOException {
+        owner(-30_000, "node-1");
+        used(-25_000, 10, "node-1");
+        used(-1_000, 60_001, "node-3");
+        fault(60_000, 61_000, "killed node-3");
+        failed(59_000, 61_000);
+        assertBroken();
+    }
+
+    @Test
+    void catchesAFailureOnceTheBorrowerHasBeenEvicted() throws IOException {
+        used(-1_000, 60_001, "node-3");
+        fault(20_000, 21_000, "killed node-3");
+        events.add(new Event.Evicted("node-3", at(20_500), ""));
+        fault(60_000, 61_000, "killed node-3");
+        failed(59_000, 61_000);
+        assertBroken(Rule.PROGRESS);
+    }
+
+    @Test
+    void excusesACallThatWaitedForAFailover() throws IOException {
+        fault(-3_000, 50_000, "paused node-3");
+        failed(500, 4_600);
+        assertBroken();
+    }
+
+    @Test
+    void catchesAFailureLongAfterAFailoverThoughTheOldOwnerIsStillDown() throws IOException {
+        fault(-3_000, 50_000, "paused node-3");
+        failed(5_001, 5_100);
+        assertBroken(Rule.PROGRESS);
+    }
+
+    @Test
+    void catchesAFailureDuringAFaultOfALaterOwner() throws IOException {
+        fault(50_000, 58_000, "killed node-4");
+        owner(62_000, "node-4");
+        failed(59_000, 61_000);
+        assertBroken(Rule.PROGRESS);
+    }
+
+    @Test
+    void excusesAFailureOnAnOwnerThatCameBetweenTwoLooks() throws IOException {
+        fault(60_950, 62_000, "killed node-4");
+        owner(61_100, "node-4");
+        failed(59_000, 61_000);
+        assertBroken();
+    }
+
+    @Test
+    void timesAnErrorFromTheFaultOfTheBorrower() throws IOException {
+        used(-1_000, 60_001, "node-3");
+        fault(51_000, 51_500, "paused node-2");
+        events.add(new Event.Ready(at(57_000)));
+        fault(60_000, 61_000, "killed node-3");
+        failed(50_000, 65_000);
+        assertBroken();
+    }
+
+    @Test
+    void catchesALateErrorOnLoanAndGivesItsRouteAndFault() throws IOException {
+        used(-1_000, 60_001, "node-3");
+        fault(60_000, 61_000, "killed node-3");
+        failed(59_000, 65_001);
+        Verdict verdict = judge();
+        assertThat(verdict.findings())
+                .singleElement()
+                .asString()
+                .startsWith("LATE P6 5001.0 ms")
+                .contains("route: client-1 > [node-3 or node-2]", "at +1000 ms", "killed node-3");
+        assertThat(verdict.toString())
+                .containsPattern("lost or wrong: +nothing")
+                .containsPattern("only late: +1 of P6");
+    }
+
+    @Test
+    void listsAnExcuseThatRestsOnALoanWhichNobodySaw() throws IOException {
+        used(-1_000, 59_500, "node-3");
+        fault(60_000, 61_000, "killed node-3");
+        failed(59_000, 61_000);
+        Verdict verdict = judge();
+        assertThat(verdict.broken()).isEmpty();
+        assertThat(verdict.findings()).singleElement().asString().startsWith("DOUBT PROGRESS");
+        assertThat(verdict.toString()).containsPattern("excused without proof: +1 of PROGRESS");
+    }
+
+    @Test
+    void countsTheThreadsOfAKilledClientAsUsers() throws IOException {
+        long waiter = Ids.operation(2, 1);
+        Path file = folder.resolve("b" + RecordFile.SUFFIX);
+        KilledProcess.record(
+                file,
+                List.of(
+                        new Event.Opened("client-2"),
+                        new Event.Began(waiter, Kind.WAIT, at(-1_000), ""),
+                        calls(waiter, OBJECT),
+                        new Event.Began(Ids.operation(2, 2), Kind.PLAN, at(58_000), "")));
+        fault(60_000, 61_000, "killed node-3");
+        failed(59_000, 61_000);
+        assertBroken();
+    }
+
+    @Test
+    void excusesAGuardByTheNodeThatKeptItsLock() throws IOException {
+        used(-1_000, 60_001, "node-3");
+        fault(60_000, 61_000, "killed node-3");
+        op(Kind.GUARD, 59_000, 61_000, Outcome.FAILED, op -> List.of(calls(op, OBJECT)));
+        assertBroken();
+    }
+
+    @Test
+    void catchesAGuardThatFailsInAFaultOfAnotherNode() throws IOException {
+        fault(60_000, 61_000, "killed node-4");
+        op(Kind.GUARD, 59_000, 61_000, Outcome.FAILED, op -> List.of(calls(op, OBJECT)));
+        assertBroken(Rule.PROGRESS);
+    }
+
+    @Test
+    void doesNotExcuseAThreadWhoseObjectsAreNotOnRecord() throws IOException {
+        fault(60_000, 61_000, "killed node-2");
+        op(Kind.CANCEL, 59_000, 61_000, Outcome.FAILED, _ -> List.of());
+        assertBroken(Rule.PROGRESS);
+    }
+
+    @Test
+    void excusesAWaiterThatAFaultHeldUpBeforeItParked() throws IOException {
+        fault(-3_000, 9_000, "paused node-3");
+        waiterFailed(-2_900, 1_000, 1_200);
+        assertBroken();
+    }
+
+    @Test
+    void catchesAWaiterThatFailsLongAfterItParked() throws IOException {
+        fault(-3_000, 9_000, "disturbed node-3");
+        waiterFailed(-2_900, 1_000, 6_001);
+        assertBroken(Rule.PROGRESS);
+    }
+
+    @Test
+    void catchesAWaiterThatFailsAfterThatFaultIsOver() throws IOException {
+        fault(-6_000, -5_000, "paused node-3");
+        events.add(new Event.Ready(at(1_100)));
+        waiterFailed(-2_900, 1_000, 1_200);
+        assertBroken(Rule.PROGRESS);
+    }
+
+    @Test
+    void catchesAWaiterThatFailsByALaterFaultOffItsRoute() throws IOException {
+        fault(1_100, 9_000, "paused node-3");
+        waiterFailed(-2_900, 1_000, 1_200);
+        assertBroken(Rule.PROGRESS);
+    }
+
+    private void used(long from, long to, String node) {
+        op(Kind.HOLD, from, to, op -> List.of(calls(op, OBJECT), new Event.Visited(op, at(to), List.of(node))));
+    }
+
+    private void failed(long from, long to) {
+        op(Kind.CANCEL, from, to, Outcome.FAILED, op -> List.of(calls(op, OBJECT)));
+    }
+
+    private void waiterFailed(long from, long parked, long to) {
+        op(
+                Kind.WAIT,
+                from,
+                to,
+                Outcome.FAILED,
+                op -> List.of(calls(op, OBJECT), new Event.Parked(op, at(parked), List.of("node-2"))));
+    }
+}

@@ -8,7 +8,7 @@ record Finding(Kind kind, Rule rule, long micros, String text) {
         UNKNOWN("missing from the record"),
         UNEXPLAINED("hung, or failed or evicted for no fault"),
         LATE("only late"),
-        /** Not a violation. It would be one if an object had left its old node by then, which nobody saw. */
+        /** Not a violation. It is excused by the fault of a node on which an object may have been, though nobody saw it there. */
         DOUBT("excused without proof");
 
         final String title;

@@ -12,8 +12,6 @@ import java.util.stream.Stream;
  */
 final class Timeline {
     static final long RECOVERY = 10_000_000;
-    /** Three looks at the cluster's status. */
-    private static final long JUST_BEFORE = 750_000;
 
     private final List<Span> spans;
     private final Set<String> clients;
@@ -60,7 +58,7 @@ final class Timeline {
     private boolean runsInto(Fault earlier, Fault later) {
         return earlier.start() <= later.start()
                 && later.start() <= over(earlier)
-                && later.start() <= watched.readyFrom(Math.max(earlier.end(), later.start() - JUST_BEFORE));
+                && later.start() <= watched.readyFrom(Math.max(earlier.end(), later.start() - Watched.THREE_LOOKS));
     }
 
     /** How far two processes' clocks may differ. */

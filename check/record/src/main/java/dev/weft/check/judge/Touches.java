@@ -22,7 +22,7 @@ record Touches(Timeline timeline, Whereabouts whereabouts, boolean unproven) {
         LOAN("hit a node where an object was seen on loan"),
         TWO_NODES("left two nodes out at once"),
         ANY_NODE("hit a node that a plan may have depended on"),
-        UNPROVEN("hit a node that may still have had an object");
+        UNPROVEN("hit a node that may have had an object");
 
         final String text;
 
@@ -59,13 +59,11 @@ record Touches(Timeline timeline, Whereabouts whereabouts, boolean unproven) {
         }
         List<Reason> reasons = new ArrayList<>();
         long from = Math.max(op.from(), span.fault().start());
+        long until = Math.min(to, span.over());
         for (long object : op.objects()) {
-            for (Whereabouts.Stay stay : whereabouts.of(object, from, Math.min(to, span.over()))) {
+            for (Whereabouts.Stay stay : whereabouts.of(object, from, until)) {
                 if (span.nodes().contains(stay.node())) {
-                    reasons.add(
-                            from <= stay.ownedTo()
-                                    ? Reason.OWNER
-                                    : from <= stay.seenTo() ? Reason.LOAN : Reason.UNPROVEN);
+                    reasons.add(reason(stay, from, until));
                 }
             }
         }
@@ -76,6 +74,17 @@ record Touches(Timeline timeline, Whereabouts whereabouts, boolean unproven) {
             reasons.add(Reason.ANY_NODE);
         }
         return reasons.stream().min(Comparator.naturalOrder()).filter(reason -> unproven || reason != Reason.UNPROVEN);
+    }
+
+    private static Reason reason(Whereabouts.Stay stay, long from, long to) {
+        Watched.Term term = stay.term();
+        if (to < term.firstSeen() - Watched.THREE_LOOKS) {
+            return Reason.UNPROVEN;
+        }
+        if (from <= Math.min(term.to(), term.lastSeen() + Watched.THREE_LOOKS)) {
+            return Reason.OWNER;
+        }
+        return from <= stay.seenTo() ? Reason.LOAN : Reason.UNPROVEN;
     }
 
     /** The operation, and on further lines its route and each fault that touched it. */

@@ -12,6 +12,9 @@ import java.util.TreeSet;
 
 /** What the cluster's status showed during a check: when it was ready, which node owned each shard, and who was evicted. */
 final class Watched {
+    /** The status is read four times a second, so the time of a change is known to within this, unless nobody answers. */
+    static final long THREE_LOOKS = 750_000;
+
     /** Later than any time on record, with room to add to it. */
     private static final long NEVER = Long.MAX_VALUE / 2;
 
@@ -20,10 +23,10 @@ final class Watched {
     private final List<Event.Evicted> evictions = new ArrayList<>();
 
     /**
-     * A node's time as the owner of a shard. It began after {@code from}, and ended after {@code lastSeen}. The next owner
-     * was seen at {@code to}.
+     * A node's time as the owner of a shard. It is known to cover {@code firstSeen} to {@code lastSeen}, and to lie between
+     * {@code from} and {@code to}.
      */
-    record Term(String node, long from, long lastSeen, long to) {}
+    record Term(String node, long from, long firstSeen, long lastSeen, long to) {}
 
     void add(Event.OfCluster event) {
         switch (event) {
@@ -46,23 +49,25 @@ final class Watched {
         return !owners.isEmpty();
     }
 
-    /** The owners of the object's shard, in order. */
+    /** The owners of the object's shard, in order. A time without an owner goes to the one before. */
     List<Term> terms(long object) {
         List<Term> terms = new ArrayList<>();
         String owner = "";
         long from = 0;
+        long firstSeen = 0;
         long lastSeen = NEVER;
         for (Event.Owners map : owners.values()) {
             String node = map.nodes().get(Ref.shard(object, map.nodes().size()));
             lastSeen = node.equals(owner) ? NEVER : Math.min(lastSeen, map.since());
             if (!node.isEmpty() && !node.equals(owner)) {
-                terms.add(new Term(owner, from, lastSeen, map.at()));
+                terms.add(new Term(owner, from, firstSeen, lastSeen, map.at()));
                 owner = node;
                 from = map.since();
+                firstSeen = map.at();
                 lastSeen = NEVER;
             }
         }
-        terms.add(new Term(owner, from, lastSeen, NEVER));
-        return terms.subList(1, terms.size());
+        terms.add(new Term(owner, from, firstSeen, lastSeen, NEVER));
+        return terms.stream().filter(term -> !term.node.isEmpty()).toList();
     }
 }

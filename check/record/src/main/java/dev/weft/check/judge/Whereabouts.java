@@ -23,10 +23,14 @@ final class Whereabouts {
     private final Map<Long, List<Stay>> stays = new HashMap<>();
 
     /**
-     * An object's time on a node. The node owned the shard until {@code ownedTo}, and a thread that found the object there
-     * was under way until {@code seenTo}. From then until {@code to} the record does not show where the object was.
+     * An object's time on a node, which begins with the node's term. A thread that found the object there was under way
+     * until {@code seenTo}. From then until {@code to} the record does not show where the object was.
      */
-    record Stay(String node, long from, long ownedTo, long seenTo, long to) {}
+    record Stay(Watched.Term term, long seenTo, long to) {
+        String node() {
+            return term.node();
+        }
+    }
 
     /** One operation's time with an object. If {@code node} is known, the thread had found it there by {@code foundBy}. */
     private record Use(long from, long to, @Nullable String node, long foundBy) {}
@@ -54,7 +58,8 @@ final class Whereabouts {
     /** The object's stays that reach into this span, oldest first. */
     List<Stay> of(long object, long from, long to) {
         return stays.computeIfAbsent(object, this::trace).stream()
-                .filter(stay -> stay.from - timeline.clockError() <= to && from <= stay.to + timeline.clockError())
+                .filter(stay ->
+                        stay.term.from() - timeline.clockError() <= to && from <= stay.to + timeline.clockError())
                 .toList();
     }
 
@@ -74,8 +79,8 @@ final class Whereabouts {
         long seenTo = ofObject.stream()
                 .filter(use -> term.node().equals(use.node) && use.from <= to)
                 .mapToLong(Use::to)
-                .reduce(term.to(), Math::max);
-        return new Stay(term.node(), term.from(), term.to(), Math.min(seenTo, to), to);
+                .reduce(term.lastSeen(), Math::max);
+        return new Stay(term, Math.min(seenTo, to), to);
     }
 
     /** The first time from this one on at which no operation used the object. */

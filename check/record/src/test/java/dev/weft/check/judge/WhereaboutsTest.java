@@ -116,7 +116,15 @@ class WhereaboutsTest extends PlantedRecord {
         fault(60_950, 62_000, "killed node-4");
         owner(61_100, "node-4");
         failed(59_000, 61_000);
-        assertBroken();
+        assertThat(judge().findings()).isEmpty();
+    }
+
+    @Test
+    void listsAnExcuseFromATimeInWhichNobodySawTheOwners() throws IOException {
+        fault(60_000, 62_000, "killed node-4");
+        events.add(new Event.Owners(at(58_000), at(63_000), List.of("node-4")));
+        failed(59_000, 61_000);
+        assertThat(judge().findings()).singleElement().asString().startsWith("DOUBT PROGRESS");
     }
 
     @Test

@@ -121,7 +121,9 @@ public final class Verdict {
                 .filter(rule -> tally(rule).counts.containsKey(kind))
                 .map(rule -> tally(rule).counts.get(kind) + " of " + rule)
                 .toList();
-        return "%-41s %s".formatted(kind.title + ":", counts.isEmpty() ? "nothing" : String.join(", ", counts));
+        boolean unknown = kind == Finding.Kind.WRONG && broken().contains(Rule.RECORD);
+        String none = unknown ? "unknown, since the record is incomplete" : "nothing";
+        return "%-41s %s".formatted(kind.title + ":", counts.isEmpty() ? none : String.join(", ", counts));
     }
 
     private Tally tally(Rule rule) {

@@ -437,7 +437,9 @@ class JudgeTest extends PlantedRecord {
     @Test
     void doesNotPassARecordWithoutItsSweep() throws IOException {
         wrote(0, 10, 1, 1, A);
-        assertBroken(Rule.RECORD);
+        Verdict verdict = judge();
+        assertThat(verdict.broken()).containsExactly(Rule.RECORD);
+        assertThat(verdict.toString()).containsPattern("lost or wrong: +unknown");
     }
 
     @Test

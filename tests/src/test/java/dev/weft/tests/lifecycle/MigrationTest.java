@@ -44,11 +44,7 @@ class MigrationTest {
                 // The nodes that are braked have read accounts which have now been changed or deleted.
                 holder.awaitLine("holding");
                 Files.delete(signals.resolve("brake"));
-                // Only the house waits, for its tenant's monitor.
-                try (Command migrate = Command.weft("migrate", "--dir", dir)) {
-                    migrate.awaitLine("with 1 object to go");
-                }
-                holder.send("");
+                // The house does not wait for its tenant's monitor.
                 assertThat(weft(0, "migrate")).contains("has left 1 object ", "Estate$Scale[s]");
                 holder.send("");
                 holder.awaitSuccess();
@@ -94,6 +90,10 @@ class MigrationTest {
             assertThat(run(cluster, "read", "units", "weigh", "units"))
                     .containsSubsequence("units [kg][kg]", "weigh is refused", "Estate$Unit.uses", "units [kg][kg]")
                     .doesNotContain("read is refused");
+            // No undoing reaches the pooled instance, and the object must stay readable all the same.
+            assertThat(run(cluster, "use", "units", "weigh", "use", "units"))
+                    .containsSubsequence("use is refused", "units [kg][kg]", "weigh is refused", "use is refused")
+                    .doesNotContain("units is refused");
 
             restart(cluster, version("int uses;", "transient int uses;"));
             assertThat(weft(0, "migrate")).contains("has left 1 object ", "would drop its saved value");

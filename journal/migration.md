@@ -15,8 +15,11 @@ Both states hold the same values, so a body in the heap need not hear of it. Onl
 covers objects on loan. So nothing waits for a holder.
 
 The scratch copy skips the body's own transient initialisers, which may start threads. That is safe only if no part can reach the body, since a key's saved hash could depend on them.
-It may call keys to hash them, and nothing else. A call that waits for half a second fails the migration's thread, and the object comes again later. Leaving that thread
-to wait would have held up drains.
+Its checks of retyped fields still run. At first they were skipped too, so a `List<String>` was saved as a `List<Long>` that no later load would refuse.
+
+At first it called its keys to hash them, and a watchdog failed a call that waited for a monitor. But those calls loaded keys, ran their hooks and made deleted ones anew, in objects that
+nobody had asked for. Now every question is a probe of the key's saved state, and the watchdog is gone. A key of over 16 KB is not asked for its hash, or it would be decoded once for each of its
+holders. A collection with an unanswered key is saved with no hashes. A made-up hash would have lost the entry once the key existed again.
 
 ## Where progress is kept
 
@@ -43,6 +46,7 @@ A skipped object does not keep the gate shut, or the version that mends it could
 
 A method that only reads may end in a save, so such an object was unreadable at first; `MigrationTest` showed it. Saving it leniently in format 3 would lose the knowledge that it is excused. Comparing it with a second
 load would miss a change to a pooled instance, which both share. So a load of an older state is written once under a `Waiver`, and a refused save that gives the same bytes returns the old state.
+A refused change to the pooled instance cannot be undone, and at first every later read was refused for it. So after an undoing the body is compared with a new copy of its state.
 The cost is one more encoding for each load of an older state. If such an object also lacks an added field, the field's default is not saved, and is worked out at each load.
 
 ## Figures

@@ -48,7 +48,9 @@ The last pays for a deep copy, from which its checksum is taken.
 
 - **That listing a table's keys is harmless.** The first checksum listed the live table. fastutil's tree map then kept an entry set with a lambda in it, and the save was refused. A copy is listed now.
 - **That keys alone decide their places.** The table's code, a hashing strategy and an enum's ordinal do too. With a checksum of hash codes alone, edits of those would have gone from refused to silent.
-  An edit of a helper that the table calls in place of `hashCode` still does, since it looks just like a key that has expired.
+- **That an edited helper cannot be told from an expired key.** It went from refused to silent. A save now records which keys the table misses. That alone would refuse a key that expires
+  after the save, so a table that reads the clock records its lookups' code instead, if all of that can be named. Looking keys up in the shallow copy was rejected, since a splay tree's lookup moves the live nodes.
+- **That a load may sort once it has called its keys.** A key may be the object itself, or ask it, and its load hook has not run. An unrelated edit then disordered the collection for good.
 - **That a codec may ask which format it reads.** A removed field's bytes are carried into later formats, so each head must describe itself.
 - **That a deferred sort can use the saved keys.** A load hook may have added one since. It sorts what the collection has then.
 

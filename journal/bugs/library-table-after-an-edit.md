@@ -23,7 +23,7 @@ denies an expired key (`recheck4/03`); a key now counts as found if a table insi
 **Left by that fix.** A table with none of a set's or a map's methods cannot be asked. One that cannot be mended, and was saved with no hash, is refused only if a key's layout has changed. Otherwise a key that had
 been changed in place, under the same classes, would keep released data from opening. An object that has stored its own hash code keeps it.
 
-The other way round, a key that has expired or changed in place looks like one that an edit has lost, and only the old code could tell them apart. That was `lost-keys-after-an-edit`, which the checksum of [format 3](../record-and-compare.md) closes.
+The other way round, a key that has expired or changed in place looks like one that an edit has lost, and only the old code could tell them apart. That was `lost-keys-after-an-edit`, which [format 3](../record-and-compare.md) closes by a checksum and a record of the missed keys.
 `UnnoticedEditsTest.alsoIfOneOfItsKeysHasExpired` and `LibraryTablesTest.anEditOfOtherCodeLeavesAKeyThatHasChangedInPlaceWhereItWas` test it.
 
 **Tried for `lost-keys-after-an-edit`, and undone.** A record whose `hashCode` the compiler has made has no code to edit, so I stopped blaming an edit for such a key. A table with an expired key then opened.

@@ -9,4 +9,5 @@ A model's test found it.
 - **Cost.** None measured; the scratch instance is made at each load.
 - **Wrong guess.** Answering by identity is simpler, but a hash that goes by the key would then not find its entry, which one process does.
 - **Second fix.** If the hash read fields and the constructor or a load hook had effects, the key was still made anew. In [format 3](../record-and-compare.md) a state has the hashes of such keys, and a deleted one is placed by that. `Lifecycle.aLoadDoesNotRunADeletedKeysConstructor` and `ReloadingTest.noHashCollectionMakesADeletedKeyAnewAndEachFindsItsKeysAfterAnEdit` test it.
-- **Limit.** `Set.of` and `Map.of` keep no hashes, so they still ask.
+- **Third fix.** A key that is too deep or too long to look through now has its hash saved too, and a `Set.of` with two elements needs none. The migration only probes keys.
+- **Limit.** A larger `Set.of` or `Map.of` keeps no hashes, so it still asks.

@@ -54,23 +54,26 @@ final class Bodies implements Lifecycle {
 
     @Override
     public Object load(Ref ref, byte[] state, Consumer<Object> bind) {
+        return read(ref, state, bind, true);
+    }
+
+    @Override
+    public Object loadAsKey(Ref ref, byte[] state, Consumer<Object> bind) {
+        return read(ref, state, bind, false);
+    }
+
+    private Object read(Ref ref, byte[] state, Consumer<Object> bind, boolean mayLoadKeys) {
         Identity identity = new Identity(catalog.typeOf(ref), ref);
         space.knownClasses.requireOneName(
                 identity.type.type, name -> space.threads.refs(name).size());
         Object body = identity.type.blank(identity);
         identity.bind(body);
         bind.accept(body);
-        Parts.loading(
-                identity, () -> catalog.loading(body, () -> identity.setHasAddedFields(values.load(body, state))));
+        DeferredOrders orders = new DeferredOrders(mayLoadKeys, identity.type.callbacks.hasOnLoad());
+        Runnable fill = () -> identity.setHasAddedFields(orders.collect(() -> values.load(body, state)));
+        Parts.loading(identity, () -> catalog.loading(body, fill));
+        identity.deferredOrders = orders.isEmpty() ? null : orders;
         identity.noteFirstValues();
-        return body;
-    }
-
-    @Override
-    public Object loadAsKey(Ref ref, byte[] state, Consumer<Object> bind) {
-        DeferredOrders orders = new DeferredOrders();
-        Object body = orders.collect(() -> load(ref, state, bind));
-        Identity.require(body).deferredOrders = orders.isEmpty() ? null : orders;
         return body;
     }
 

@@ -39,6 +39,9 @@ final class Messages {
     /** The same, for {@link KeyUse#EXISTING}. */
     private static final byte EXISTING = Byte.MAX_VALUE - 1;
 
+    /** The same, for what a migration asks in place of a call. It is a probe that a large key does not answer. */
+    private static final byte GLANCE = Byte.MAX_VALUE - 2;
+
     private static final byte[] NOTHING_REPLY = {NOTHING};
 
     static final Object[] NO_ARGUMENTS = {};
@@ -99,8 +102,9 @@ final class Messages {
     private static void begin(Out out, long id) {
         out.truncate(0);
         out.i64(id);
-        if (KeyUse.current() != KeyUse.NONE) {
-            out.u8(markOf(KeyUse.current()));
+        KeyUse use = KeyUse.current();
+        if (use != KeyUse.NONE) {
+            out.u8(use != KeyUse.PROBE && StateUpgrades.isUnderWay() ? GLANCE : markOf(use));
         }
     }
 
@@ -133,7 +137,7 @@ final class Messages {
                 ? KeyUse.NONE
                 : switch (request.array()[request.position()]) {
                     case FOR_KEYS -> KeyUse.SEARCH;
-                    case PROBE -> KeyUse.PROBE;
+                    case PROBE, GLANCE -> KeyUse.PROBE;
                     case EXISTING -> KeyUse.EXISTING;
                     default -> KeyUse.NONE;
                 };
@@ -141,7 +145,11 @@ final class Messages {
 
     /** A request that is no operation's may have any byte after its ID. */
     static boolean mayBeProbe(byte[] request) {
-        return request.length > Long.BYTES && request[Long.BYTES] == PROBE;
+        return request.length > Long.BYTES && (request[Long.BYTES] == PROBE || isGlance(request));
+    }
+
+    static boolean isGlance(byte[] request) {
+        return request.length > Long.BYTES && request[Long.BYTES] == GLANCE;
     }
 
     byte[] returned(@Nullable Object value, String what) {

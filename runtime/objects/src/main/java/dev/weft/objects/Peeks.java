@@ -8,6 +8,7 @@ import dev.weft.objects.shared.Operation;
 import dev.weft.objects.shared.SharedType;
 import dev.weft.thread.state.Frame;
 import dev.weft.values.Values;
+import dev.weft.values.codec.DeferredOrders;
 import dev.weft.values.codec.KeyUse;
 import dev.weft.wire.In;
 import java.util.Arrays;
@@ -102,6 +103,7 @@ final class Peeks {
                 || !(reads.only() || must)
                 || (type.callbacks.hasOnLoad()
                         && (reads.transients() || !(rather || Reads.isKeyMethod(operation.member()))))
+                || (state.length >= LARGE_BYTES && Messages.isGlance(request))
                 || (!rather && (state.length >= LARGE_BYTES || type.hasTransients()))) {
             return null;
         }
@@ -111,8 +113,9 @@ final class Peeks {
         identity.markScratch();
         Silence reading = new Silence();
         try {
-            ScopedValue.where(SILENCE, reading)
-                    .run(() -> catalog.loading(copy, () -> identity.setHasAddedFields(values.load(copy, state))));
+            DeferredOrders unused = new DeferredOrders(true, false); // those of the asking load are not the copy's
+            Runnable fill = () -> identity.setHasAddedFields(unused.collect(() -> values.load(copy, state)));
+            ScopedValue.where(SILENCE, reading).run(() -> catalog.loading(copy, fill));
             // Only a real load saves what it has given an added field.
             if ((identity.hasAddedFields() && !rather) || (reading.anyButKeyMethods && reads.transients())) {
                 return null;

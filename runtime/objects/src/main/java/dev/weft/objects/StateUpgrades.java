@@ -8,6 +8,7 @@ import dev.weft.objects.shared.Operation;
 import dev.weft.thread.api.StateUpgrader;
 import dev.weft.values.ValueCodec;
 import dev.weft.values.Values;
+import dev.weft.values.codec.DeferredOrders;
 import dev.weft.values.codec.KeyUse;
 import dev.weft.values.format.Tag;
 import dev.weft.values.graph.IdleBody;
@@ -16,22 +17,17 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Saves an earlier release's state anew, by way of a scratch copy. That runs no constructor and no hook. It calls another shared
- * object only to hash or compare it as a key, since any other call may have an effect or make the object.
+ * Saves an earlier release's state anew, by way of a scratch copy. That runs no constructor and no hook, and neither loads nor makes
+ * any object: its keys are only {@linkplain KeyUse#PROBE probed}. A collection whose keys do not all answer is saved without their
+ * hashes, or with its order unchecked, so its next load asks them.
  */
 final class StateUpgrades implements StateUpgrader {
     private static final ScopedValue<Attempt> ATTEMPT = ScopedValue.newInstance();
 
     private static final class Attempt {
-        final Runnable beforeCall;
-
         /** Kept, since a load goes on after an initialiser has thrown. */
         @Nullable
         RefusedError refusedCall;
-
-        Attempt(Runnable beforeCall) {
-            this.beforeCall = beforeCall;
-        }
     }
 
     private final ClassLoader loader;
@@ -55,13 +51,17 @@ final class StateUpgrades implements StateUpgrader {
     static void calling(Operation operation) {
         if (ATTEMPT.isBound()) {
             Attempt attempt = ATTEMPT.get();
-            if (KeyUse.current() == KeyUse.NONE && !Reads.isKeyMethod(operation.member())) {
+            if (KeyUse.current() == KeyUse.NONE) {
                 attempt.refusedCall = new RefusedError("loading it calls " + operation + ", which a migration does not"
                         + " do. Call a method that changes the object, which saves it in the new format.");
                 throw attempt.refusedCall;
             }
-            attempt.beforeCall.run();
         }
+    }
+
+    /** Whether this thread is saving a state anew. */
+    static boolean isUnderWay() {
+        return ATTEMPT.isBound();
     }
 
     @Override
@@ -80,8 +80,8 @@ final class StateUpgrades implements StateUpgrader {
     }
 
     @Override
-    public byte[] upgrade(Ref ref, byte[] state, boolean mayDropFields, Runnable beforeCall) {
-        Attempt attempt = new Attempt(beforeCall);
+    public byte[] upgrade(Ref ref, byte[] state, boolean mayDropFields) {
+        Attempt attempt = new Attempt();
         try {
             byte[] upgraded = ScopedValue.where(ATTEMPT, attempt).call(() -> resave(ref, state, mayDropFields));
             if (attempt.refusedCall == null) {
@@ -117,12 +117,14 @@ final class StateUpgrades implements StateUpgrader {
         Object copy = identity.type.blank(identity);
         identity.bind(copy);
         identity.markScratch();
-        IdleBody.during(copy, () -> catalog.loading(copy, () -> codec.load(copy, state)));
+        DeferredOrders unchecked = new DeferredOrders(false, identity.type.callbacks.hasOnLoad());
+        IdleBody.during(copy, () -> catalog.loading(copy, () -> unchecked.collect(() -> codec.load(copy, state))));
         return copy;
     }
 
+    /** A save calls only to check keys. */
     private byte[] save(Values codec, Object copy) {
-        return catalog.filling(copy, () -> codec.save(copy));
+        return KeyUse.SEARCH.during(() -> catalog.filling(copy, () -> codec.save(copy)));
     }
 
     private Values keeping() {

@@ -8,6 +8,7 @@ import dev.weft.values.graph.IdleBody;
 import dev.weft.values.reflect.WeakIdentityMap;
 import dev.weft.wire.Out;
 import java.util.Arrays;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,22 @@ final class RefusedStates {
             byte[] waived = maybeWrite(body, waiver);
             if (waived != null && waiver.wasUsed()) {
                 bodies.put(body, new Loaded(state, waived));
+            }
+        }
+    }
+
+    /**
+     * An undoing cannot take back a refused change to a pooled value, which belongs to the process. So the body now counts as
+     * unchanged if it equals a new copy of its state, which has that value as it is.
+     */
+    void undone(Object body, Supplier<Object> blank) {
+        Loaded loaded = bodies.get(body);
+        if (loaded != null) {
+            Object copy = blank.get();
+            var _ = graphs.readCopy(loaded.state, copy, body, null);
+            byte[] waived = maybeWrite(copy, new Waiver());
+            if (waived != null && Arrays.equals(waived, maybeWrite(body, new Waiver()))) {
+                bodies.put(body, new Loaded(loaded.state, waived));
             }
         }
     }

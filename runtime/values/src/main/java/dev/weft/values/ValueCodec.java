@@ -108,7 +108,9 @@ public final class ValueCodec implements Values {
 
     @Override
     public Replaced restore(Object body, byte[] state, long keep, long walked) {
-        return bodyFields.restore(body, state, keep, walked);
+        Replaced replaced = bodyFields.restore(body, state, keep, walked);
+        refused.undone(body, codecs.ofBody(body.getClass())::scratch);
+        return replaced;
     }
 
     @Override

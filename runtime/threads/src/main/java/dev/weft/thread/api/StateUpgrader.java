@@ -5,7 +5,7 @@ import dev.weft.model.Ref;
 /** What a node's migration needs of application code: it turns the states that earlier releases saved into today's. */
 public interface StateUpgrader {
     /** For a member that keeps no states of an earlier release. */
-    StateUpgrader NONE = (_, state, _, _) -> state;
+    StateUpgrader NONE = (_, state, _) -> state;
 
     /** The first byte of a state that is saved today, or 0 if nothing is to be migrated. May run under the loop lock. */
     default int format() {
@@ -27,7 +27,6 @@ public interface StateUpgrader {
      * state must stay as it is.
      *
      * @param mayDropFields whether to leave out the values of fields that have become transient or static, as any save would
-     * @param beforeCall runs before each call on a shared object that the state has as a key
      */
-    byte[] upgrade(Ref ref, byte[] state, boolean mayDropFields, Runnable beforeCall);
+    byte[] upgrade(Ref ref, byte[] state, boolean mayDropFields);
 }

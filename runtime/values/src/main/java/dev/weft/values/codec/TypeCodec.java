@@ -114,6 +114,11 @@ public abstract class TypeCodec {
     /** May run more than once, if a key's hash depended on a collection that was settled later. */
     public void settle(GraphNode node) {}
 
+    /** Whether a filled hash collection has no way to place a key but to ask it, even if that has been deleted. */
+    public boolean needsEveryKey(GraphNode node) {
+        return true;
+    }
+
     /** Fills a hash collection so that it has all its keys, even equal ones. Without {@code callsKeys} it finds none. */
     public void keepAll(GraphNode node, boolean callsKeys) {}
 

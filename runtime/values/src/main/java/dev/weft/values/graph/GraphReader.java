@@ -1,6 +1,7 @@
 package dev.weft.values.graph;
 
 import dev.weft.RefusedError;
+import dev.weft.values.codec.DeferredOrders;
 import dev.weft.values.codec.GraphNode;
 import dev.weft.values.codec.TypeCodec;
 import dev.weft.values.format.Scalars;
@@ -339,6 +340,7 @@ final class GraphReader implements Settling.Graph {
             }
             if (plain == body || plain == live) {
                 reachesBody = true;
+                DeferredOrders.meetBody();
                 parent.lowest = 0;
             }
             if (part == 0 && parent.value().getClass().isHidden()) {

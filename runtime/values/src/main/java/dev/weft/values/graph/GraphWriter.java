@@ -439,9 +439,9 @@ final class GraphWriter implements WriteContext {
         int headAt = out.u8(0).size();
         @Nullable Object[] parts = codec.write(value, this);
         if (codec.is(TypeCodec.TABLE) && (isState() || purpose == Purpose.CALL) && !codecs.partsMayBeLocked()) {
-            Integer checksum = codecs.withoutCalls(() -> maybeChecksum(value));
-            if (checksum != null) {
-                out.i32(checksum);
+            TableChecksum.Sums sums = codecs.withoutCalls(() -> maybeSums(value));
+            if (sums != null) {
+                sums.write(out);
             }
         }
         setHeadLength(headAt);
@@ -451,11 +451,22 @@ final class GraphWriter implements WriteContext {
         return parts;
     }
 
-    private @Nullable Integer maybeChecksum(Object table) {
+    private TableChecksum.@Nullable Sums maybeSums(Object table) {
         // Each link of a linked map may be a map itself, and to list them all would take quadratic time.
         boolean isLink = top.codec().is(TypeCodec.TABLE) && top.value().getClass() == table.getClass();
         unrepeatableIf(isLink);
-        return isLink ? null : TableChecksum.maybeOfLive(table, this::maybeCopy);
+        return isLink ? null : TableChecksum.maybeOfLive(table, this::maybeCopy, this::mayChangePlace);
+    }
+
+    /** A call's table is not worth a deep copy, since no saved data is locked out if it is refused. */
+    private boolean mayChangePlace(@Nullable Object key) {
+        try {
+            return isState()
+                    && key != null
+                    && (mayChangeHash(key) || (key instanceof Comparable && codecs.isMutable(key)));
+        } catch (ValueException _) {
+            return false; // the walk refuses that key, and says where it is
+        }
     }
 
     /** Tables whose keys lead to each other would each copy the whole graph, so the copies have an allowance. */

@@ -29,7 +29,16 @@ final class Rebuilding {
     /** The steps for which those of other classes have been brought forward. */
     private final Set<Step> prepared = Collections.newSetFromMap(new IdentityHashMap<>());
 
-    private record Due(WalkNode node, List<Step> steps, BitSet begun) {}
+    private record Due(WalkNode node, List<Step> steps, BitSet begun) {
+        Due onlyChecks() {
+            return new Due(
+                    node,
+                    steps.stream()
+                            .filter(step -> step.kind() == Step.Kind.CHECK)
+                            .toList(),
+                    begun);
+        }
+    }
 
     private Rebuilding(Settling.Graph graph, Map<WalkNode, Due> due) {
         this.graph = graph;
@@ -56,9 +65,8 @@ final class Rebuilding {
         }
         // No part can reach the body then, so nothing that is saved can depend on the body's transient fields.
         if (due != null && !graph.isEntangled()) {
-            due.keySet()
-                    .removeIf(node -> IdleBody.is(node.value())
-                            && node.codec().addedFields().isEmpty());
+            due.replaceAll((node, all) ->
+                    IdleBody.is(node.value()) && node.codec().addedFields().isEmpty() ? all.onlyChecks() : all);
         }
         return due == null || due.isEmpty() ? null : new Rebuilding(graph, due);
     }

@@ -69,14 +69,14 @@ final class Settling {
             Set<WalkNode> again = rebuild(rebuilding, entangled);
             keepAll(addKeys(again, nodes, rebuilding.hasParts() || entangled));
         }
-        nodes.forEach(Settling::reorder);
+        nodes.forEach(this::reorder);
         resolve();
     }
 
     /** For after {@link #run}, if some keys have changed since. */
     void addKeysAgain() {
         keepAll(addKeys(nodes, nodes, true));
-        nodes.forEach(Settling::reorder);
+        nodes.forEach(this::reorder);
     }
 
     /** Returns the collections that must be settled once more. */
@@ -127,12 +127,11 @@ final class Settling {
      * Settles those that are due, and returns those among all that are not right. One round does for a tree. In a cycle a key
      * may hash a collection that comes later: then those that went wrong are settled again.
      */
-    private static Map<WalkNode, ValueException> addKeys(
-            Collection<WalkNode> first, List<WalkNode> all, boolean thorough) {
+    private Map<WalkNode, ValueException> addKeys(Collection<WalkNode> first, List<WalkNode> all, boolean thorough) {
         return KeyUse.SEARCH.during(() -> addKeysInRounds(first, all, thorough));
     }
 
-    private static Map<WalkNode, ValueException> addKeysInRounds(
+    private Map<WalkNode, ValueException> addKeysInRounds(
             Collection<WalkNode> first, List<WalkNode> all, boolean thorough) {
         Collection<WalkNode> due = first;
         for (int round = 1; ; round++) {
@@ -175,25 +174,28 @@ final class Settling {
         });
     }
 
-    private static void keepAll(WalkNode node) {
+    private void keepAll(WalkNode node) {
         askingKeys(node, () -> node.codec().keepAll(node, true));
     }
 
-    private static void askingKeys(WalkNode node, Runnable code) {
+    private void askingKeys(WalkNode node, Runnable code) {
         useOf(node).during(() -> {
             code.run();
             return 0;
         });
     }
 
-    /** What is left of a filled hash collection's head is its keys' hashes. With those it needs no answer from a deleted key. */
-    private static KeyUse useOf(WalkNode node) {
+    /** A call is refused if a key does not answer, so it asks deleted ones too. */
+    private KeyUse useOf(WalkNode node) {
         GraphNode collection = Objects.requireNonNullElse(node.superclass(), node);
-        return collection.head().remaining() > 0 ? KeyUse.EXISTING : KeyUse.SEARCH;
+        return graph.isState() && !collection.codec().needsEveryKey(collection) ? KeyUse.EXISTING : KeyUse.SEARCH;
     }
 
-    private static boolean reorder(WalkNode node) {
-        return node.codec().is(TypeCodec.ORDERED) && node.codec().reorder(node);
+    /** A save's trial copy has the live order, even if that is unchecked. Its scratch body could not be passed to a key. */
+    private boolean reorder(WalkNode node) {
+        return node.codec().is(TypeCodec.ORDERED)
+                && (!graph.isState() || graph.reading() == Reading.LOAD)
+                && node.codec().reorder(node);
     }
 
     /** As in Java's serialisation, a part that refers back to a replaced object keeps the unresolved one. */
@@ -239,6 +241,6 @@ final class Settling {
     private void refill(List<WalkNode> holders) {
         holders.forEach(holder -> holder.codec().fill(holder.rewound(), graph));
         keepAll(addKeys(holders, holders, holders.size() > 1));
-        holders.forEach(Settling::reorder);
+        holders.forEach(this::reorder);
     }
 }

@@ -162,13 +162,24 @@ public class CollectionCodec extends TypeCodec {
         }
     }
 
+    /** What is left of a filled hash collection's head is its keys' hashes. */
+    @Override
+    public boolean needsEveryKey(GraphNode node) {
+        return node.head().remaining() == 0;
+    }
+
     @Override
     public void keepAll(GraphNode node, boolean callsKeys) {
         @Nullable Object[] parts = node.parts().clone();
         In hashes =
                 new In(node.head().array(), node.head().position(), node.head().remaining());
         for (int i = offset(); i < parts.length; i += node.value() instanceof Map ? 2 : 1) {
-            parts[i] = new StandIn(parts[i], hashes.remaining() > 0 ? hashes.i32() : i, callsKeys);
+            boolean isSaved = hashes.remaining() > 0;
+            StandIn standIn = new StandIn(parts[i], isSaved ? hashes.i32() : i, callsKeys);
+            if (standIn.isUnanswered && !isSaved) {
+                SavedHashes.markUnknown(Objects.requireNonNull(parts[i]));
+            }
+            parts[i] = standIn;
         }
         GraphNode standingIn = new GraphNode(this);
         standingIn.reset(this, node.value(), parts);

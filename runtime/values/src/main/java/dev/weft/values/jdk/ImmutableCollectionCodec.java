@@ -87,6 +87,12 @@ public final class ImmutableCollectionCodec extends CollectionCodec {
         }
     }
 
+    /** One without a table finds its keys by {@code equals} alone. */
+    @Override
+    public boolean needsEveryKey(GraphNode node) {
+        return table != null;
+    }
+
     /** A look-up may find a key that was placed by a wrong hash, since it goes on to the next gap. */
     @Override
     public boolean isIntact(GraphNode node, boolean thorough) {

@@ -133,18 +133,23 @@ public class OrderedCodec extends CollectionCodec {
         @Nullable Object[] saved = node.parts();
         @Nullable Object[] parts = saved;
         Object collection = node.value();
-        boolean mayCall = !DeferredOrders.isDeferring();
+        boolean mayCall = DeferredOrders.mayCallKeys();
+        boolean isDoubtful = !hasTodaysOrder(node);
+        boolean checksLater =
+                isDoubtful && DeferredOrders.isBeforeHook() && beginsWithShared(saved) && saved.length > offset() + 1;
         try {
-            if (!hasTodaysOrder(node) && KeyUse.PROBE.during(() -> hasMisplacedKey(collection, saved, mayCall))) {
+            if (isDoubtful && KeyUse.PROBE.during(() -> hasMisplacedKey(collection, saved, mayCall))) {
                 parts = (mayCall ? KeyUse.ORDER : KeyUse.PROBE).during(() -> sorted(collection, saved));
+                checksLater = DeferredOrders.isBeforeHook();
             }
         } catch (RuntimeException e) {
             // Keys that cannot be compared stay where they were, as they do in one process.
-            if (!mayCall && (UnansweredKeys.isNeedingBody(e) || UnansweredKeys.isAbsent(e))) {
-                Object guard = new Object();
-                Object live = node.self();
-                DeferredOrders.defer(live, () -> checkLater(live, collection, guard));
-            }
+            checksLater |= !mayCall && (UnansweredKeys.isNeedingBody(e) || UnansweredKeys.isAbsent(e));
+        }
+        if (checksLater) {
+            Object guard = new Object();
+            Object live = node.self();
+            DeferredOrders.defer(live, () -> checkLater(live, collection, guard));
         }
         if (parts == node.parts() && !node.isReordered()) {
             return false;

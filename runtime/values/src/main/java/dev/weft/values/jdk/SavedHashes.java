@@ -5,13 +5,16 @@ import dev.weft.values.bytecode.HashUse;
 import dev.weft.values.reflect.Classes;
 import dev.weft.values.reflect.FieldSlot;
 import dev.weft.values.reflect.Fields;
+import dev.weft.values.reflect.WeakIdentityMap;
 import dev.weft.wire.Out;
+import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * nodes, since a save makes no call.
  */
 final class SavedHashes {
-    /** How far inside a key a shared object is looked for. */
+    /** How far inside a key a shared object is looked for. A key that has more than that is taken to have one. */
     private static final int DEPTH = 4;
 
     private static final int MOST_ELEMENTS = 4;
@@ -40,7 +43,7 @@ final class SavedHashes {
             new Node(Classes.jdkClass("java.util.concurrent.ConcurrentHashMap$Node")),
             new Node(LEGACY_NODE));
 
-    /** Whether a class's {@code hashCode} is a call, and else the fields that it may read. */
+    /** Whether a class's {@code hashCode} may be a call, and else the fields that it may read. */
     private record Plan(boolean isCall, List<FieldSlot> parts) {}
 
     private static final ClassValue<Plan> PLANS = new ClassValue<>() {
@@ -49,11 +52,14 @@ final class SavedHashes {
             if (type.isAnnotationPresent(Shared.class)) {
                 return new Plan(HashUse.declaresHashCode(type), List.of());
             }
+            if (Object[].class.isAssignableFrom(type) || Classes.isAny(type, List.class, Set.class, Map.class)) {
+                return new Plan(true, List.of());
+            }
             boolean hasParts = Classes.isJdk(type)
                     ? type == Optional.class || Map.Entry.class.isAssignableFrom(type)
                     : !type.isArray() && !type.isHidden() && !HashUse.of(type).byIdentity();
             return new Plan(
-                    false,
+                    hasParts && Fields.of(type).stream().anyMatch(SavedHashes::isTransientMap),
                     !hasParts
                             ? List.of()
                             : Fields.of(type).stream()
@@ -65,7 +71,19 @@ final class SavedHashes {
         }
     };
 
+    /** The keys that a load has placed without a hash. Their nodes have a made-up one, which must not be saved. */
+    private static final WeakIdentityMap<Boolean> UNKNOWN = new WeakIdentityMap<>();
+
     private SavedHashes() {}
+
+    /** A library's multimap or table keeps its data in one. */
+    private static boolean isTransientMap(Field field) {
+        return Modifier.isTransient(field.getModifiers()) && Map.class.isAssignableFrom(field.getType());
+    }
+
+    static void markUnknown(Object key) {
+        UNKNOWN.put(key, true);
+    }
 
     /** Whether hashing any of the keys, which are every {@code stride}th part from {@code first} on, may call a shared object. */
     static boolean areNeeded(@Nullable Object[] parts, int first, int stride) {
@@ -78,11 +96,15 @@ final class SavedHashes {
     }
 
     private static boolean mayCall(@Nullable Object key, int depth) {
-        if (key == null || key instanceof String || key instanceof Number || depth == 0) {
+        if (key == null || key instanceof String || key instanceof Number) {
             return false;
         }
+        if (depth == 0) {
+            return true;
+        }
         if (IMMUTABLE_LIST.isInstance(key) || key.getClass() == ArrayList.class) {
-            return ((List<?>) key).stream().limit(MOST_ELEMENTS).anyMatch(one -> mayCall(one, depth - 1));
+            List<?> list = (List<?>) key;
+            return list.size() > MOST_ELEMENTS || list.stream().anyMatch(one -> mayCall(one, depth - 1));
         }
         Plan plan = PLANS.get(key.getClass());
         for (FieldSlot slot : plan.parts) {
@@ -93,7 +115,7 @@ final class SavedHashes {
         return plan.isCall;
     }
 
-    /** Writes one for each key, or none if the collection keeps none, as {@code Set.of} does not. */
+    /** Writes one for each key, or none if any is unknown, as in a {@code Set.of}. */
     static void write(Object collection, List<@Nullable Object> keys, Out out) {
         IdentityHashMap<@Nullable Object, Integer> hashes = new IdentityHashMap<>();
         StandIn.forEachInside(collection, inside -> {
@@ -105,7 +127,8 @@ final class SavedHashes {
                 }
             }
         });
-        if (hashes.keySet().containsAll(keys)) {
+        if (hashes.keySet().containsAll(keys)
+                && (UNKNOWN.isEmpty() || keys.stream().allMatch(key -> key == null || UNKNOWN.get(key) == null))) {
             keys.forEach(key -> out.i32(hashes.getOrDefault(key, 0)));
         }
     }

@@ -36,11 +36,16 @@ final class StandIn implements Comparable<StandIn> {
     private final int hash;
     private final boolean callsKey;
 
+    /** Whether the key's own method has thrown. */
+    final boolean isUnanswered;
+
     /** Unless {@code callsKey}, or if the key's own method throws, its hash is {@code otherwise}. */
     StandIn(@Nullable Object key, int otherwise, boolean callsKey) {
         this.key = key;
         this.callsKey = callsKey;
-        this.hash = key == null ? 0 : callsKey ? hashOf(key, otherwise) : otherwise;
+        Integer own = callsKey && key != null ? maybeHash(key) : null;
+        this.isUnanswered = callsKey && key != null && own == null;
+        this.hash = key == null ? 0 : Objects.requireNonNullElse(own, otherwise);
     }
 
     private static List<FieldSlot> named(Class<?> type, Set<String> names) {
@@ -50,12 +55,12 @@ final class StandIn implements Comparable<StandIn> {
                 .toList();
     }
 
-    private static int hashOf(Object key, int otherwise) {
+    private static @Nullable Integer maybeHash(Object key) {
         try {
             return key.hashCode();
         } catch (RuntimeException | StackOverflowError e) {
             KeyFaults.requireOwn(e);
-            return otherwise;
+            return null;
         }
     }
 

@@ -3,6 +3,7 @@ package dev.weft.values.keys;
 import dev.weft.values.codec.KeyUse;
 import dev.weft.values.format.TypeLayout;
 import dev.weft.values.format.ValueException;
+import dev.weft.values.keys.TableChecksum.Sums;
 import dev.weft.values.object.KeyTable;
 import dev.weft.values.object.Reachable;
 import dev.weft.values.object.SavedData;
@@ -10,7 +11,6 @@ import dev.weft.values.object.StoredHashCheck;
 import dev.weft.values.reflect.Classes;
 import dev.weft.values.reflect.Fields;
 import dev.weft.values.registry.CodecRegistry;
-import dev.weft.wire.Bytes;
 import dev.weft.wire.In;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * A library's own set or map is copied as it lies, with the hashes and the order of the code that wrote it. These are the ones in
  * a graph that other code may have written, or that may have a constant in a key.
  *
- * <p>One whose {@link TableChecksum} is as it was saved opens as it is. Any other that misses a key is mended, or else refused.
+ * <p>One whose {@link TableChecksum} and misses are as they were saved opens as it is. Any other that misses a key is mended, or else refused.
  * But without a checksum, as before format 3, a key may have been lost under the same classes, which is no reason to refuse anything.
  */
 public final class StaleTables {
@@ -49,7 +50,7 @@ public final class StaleTables {
     private final Set<Class<?>> changed = new HashSet<>();
 
     /** The saved checksums, by the tables' numbers. */
-    private final Map<Integer, Integer> checksums = new HashMap<>();
+    private final Map<Integer, Sums> checksums = new HashMap<>();
 
     private boolean doubtsAll;
 
@@ -78,8 +79,11 @@ public final class StaleTables {
         for (TypeLayout.FieldEntry field : saved.fields()) {
             fields += field.primitive().width();
         }
-        if (head.remaining() == fields + Integer.BYTES) {
-            checksums.put(number, Bytes.i32(head.array(), head.position() + fields));
+        In rest = new In(head.array(), head.position(), head.remaining());
+        rest.skip(fields);
+        Sums sums = Sums.maybeRead(rest);
+        if (sums != null) {
+            checksums.put(number, sums);
         }
         int then = saved.code();
         all.set(number);
@@ -144,8 +148,8 @@ public final class StaleTables {
         List<Object> stale = new ArrayList<>();
         for (int number : numbers) {
             Object table = objects.get(number);
-            Integer then = checksums.get(number);
-            if (then != null && then.equals(codecs.withoutCalls(() -> TableChecksum.maybeOf(table)))) {
+            Sums then = checksums.get(number);
+            if (then != null && isAsSaved(table, then, ofOtherCode.get(number))) {
                 continue;
             }
             if (KeyUse.PROBE.during(() -> TableRepair.isStale(table, mostKeys))) {
@@ -157,6 +161,17 @@ public final class StaleTables {
         }
         before.restore((_, _) -> false);
         return !stale.isEmpty() && KeyUse.SEARCH.during(new TableRepair(stale, before, mostKeys)::run);
+    }
+
+    private boolean isAsSaved(Object table, Sums then, boolean isOfOtherCode) {
+        if (!Objects.equals(codecs.withoutCalls(() -> TableChecksum.maybeOf(table)), then.checksum())) {
+            return false;
+        }
+        if (!isOfOtherCode || TableChecksum.isTimed(table)) {
+            return true;
+        }
+        int misses = KeyUse.PROBE.during(() -> TableChecksum.missesOf(table));
+        return misses == 0 || misses == then.misses();
     }
 
     /** Null unless an edit is to blame for a key that it misses. */
@@ -206,7 +221,7 @@ public final class StaleTables {
                 .filter(field -> !field.getType().isPrimitive() && !Classes.isJdk(field.getDeclaringClass()))
                 .map(field -> Fields.read(field, table))
                 .anyMatch(part -> part != null
-                        && (part instanceof Object[] || part instanceof List || !Classes.isJdk(part.getClass())));
+                        && (part.getClass().isArray() || part instanceof List || !Classes.isJdk(part.getClass())));
     }
 
     private static boolean dependsOn(@Nullable Object key, Predicate<Class<?>> classes, int depth) {

@@ -3,6 +3,7 @@ package dev.weft.values.keys;
 import dev.weft.RefusedError;
 import dev.weft.values.bytecode.ClassFiles;
 import dev.weft.values.bytecode.Fingerprints;
+import dev.weft.values.bytecode.TimedLookups;
 import dev.weft.values.object.KeyTable;
 import dev.weft.values.object.Reachable;
 import dev.weft.values.object.SerialHooks;
@@ -10,23 +11,26 @@ import dev.weft.values.reflect.Classes;
 import dev.weft.values.reflect.FieldSlot;
 import dev.weft.values.reflect.Fields;
 import dev.weft.values.reflect.RawMemory;
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
 import java.lang.reflect.Array;
-import java.lang.reflect.Method;
-import java.lang.reflect.Modifier;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A checksum of all that decides where a library's set or map has its keys: their hash codes, or how each compares with the one
- * before, and the table's own code. While it is the same, a key that the table misses has expired or was changed in place, and no
- * edit is the cause. Part of the stored format.
+ * What a library's or an application's set or map records of its keys. Part of the stored format.
+ *
+ * <p>The <em>checksum</em> covers their hash codes, or how each compares with the one before, and the table's own code. A table may
+ * place its keys by any other code too, so its <em>misses</em> are recorded: a hash of the keys that it has and does not find,
+ * such as those that were changed in place. While both are the same, no edit has lost a key.
  */
 public final class TableChecksum {
     private static final int MOST_KEYS = 1 << 22;
@@ -34,12 +38,29 @@ public final class TableChecksum {
     /** A set of more keys than this may be a range that works them out. */
     private static final int SURELY_STORED = 1 << 10;
 
+    /** A table may search by going through all its keys, so a save does not look up those of a larger one. */
+    private static final int MOST_LOOKED_UP = 1 << 10;
+
     /**
-     * @param code a hash of the class's methods
-     * @param strategies the fields that may hold a function which hashes or compares in the keys' place
+     * @param code a hash of the class's methods, and of its {@link TimedLookups}
      * @param listsPlainly whether it is a library's collection, which changes at most its own fields when it is listed
      */
-    private record Plan(int code, List<FieldSlot> strategies, boolean listsPlainly, List<FieldSlot> fields) {}
+    private record Plan(int code, boolean isTimed, boolean listsPlainly, List<FieldSlot> fields) {}
+
+    /** @param misses zero for none, and if the save has not looked */
+    public record Sums(int checksum, int misses) {
+        public void write(Out head) {
+            head.i32(checksum);
+            if (misses != 0) {
+                head.i32(misses);
+            }
+        }
+
+        /** Takes what follows the table's fields in its head. */
+        static @Nullable Sums maybeRead(In rest) {
+            return rest.remaining() == 0 ? null : new Sums(rest.i32(), rest.remaining() == 0 ? 0 : rest.i32());
+        }
+    }
 
     private static final ClassValue<Plan> PLANS = new ClassValue<>() {
         @Override
@@ -49,11 +70,10 @@ public final class TableChecksum {
                             .mapToLong(method -> Fingerprints.of(ClassFiles.code(method), model)))
                     .mapToInt(Long::hashCode)
                     .sum();
+            OptionalInt timed = SerialHooks.writesItself(type) ? OptionalInt.empty() : TimedLookups.hashOf(type);
             return new Plan(
-                    code,
-                    Objects.requireNonNull(KeyTable.maybeOf(type)).references().stream()
-                            .filter(slot -> isFunction(slot.field().getType()))
-                            .toList(),
+                    code + timed.orElse(0),
+                    timed.isPresent(),
                     SerialHooks.writesItself(type),
                     Fields.of(type).stream().map(FieldSlot::new).toList());
         }
@@ -63,22 +83,53 @@ public final class TableChecksum {
 
     /**
      * For a table that is in use. Listing one may leave a view in its fields, or sweep out keys, so a copy is listed instead.
+     * A lookup may move the keys, so it needs a deep copy. A library's table is spared that unless its keys can change.
      *
      * @param copier gives a deep copy, or null
      */
-    public static @Nullable Integer maybeOfLive(Object table, Function<Object, @Nullable Object> copier) {
+    public static @Nullable Sums maybeOfLive(
+            Object table, Function<Object, @Nullable Object> copier, Predicate<@Nullable Object> mayChange) {
         if (KeyTable.of(table).isView(table)) {
             return null;
         }
         Plan plan = PLANS.get(table.getClass());
-        if (!plan.listsPlainly
-                || plan.fields.stream().anyMatch(slot -> slot.isReference() && isDelegate(slot.get(table), table))) {
-            Object copy = copier.apply(table);
-            return copy == null || copy == table ? null : maybeOf(copy); // a constant is read as itself
+        boolean isDeep = !plan.listsPlainly
+                || plan.fields.stream().anyMatch(slot -> slot.isReference() && isDelegate(slot.get(table), table));
+        Object copy = isDeep ? copier.apply(table) : twinOf(table, plan);
+        List<@Nullable Object> keys = new ArrayList<>();
+        Integer checksum = copy == null || copy == table ? null : maybeOf(copy, keys); // a constant is read as itself
+        if (checksum == null) {
+            return null;
         }
+        if (plan.isTimed
+                || keys.size() > MOST_LOOKED_UP
+                || !(isDeep || keys.stream().anyMatch(mayChange))) {
+            return new Sums(checksum, 0);
+        }
+        Object searched = isDeep ? copy : copier.apply(table);
+        return new Sums(checksum, searched == null || searched == table ? 0 : missesOf(searched));
+    }
+
+    private static Object twinOf(Object table, Plan plan) {
         Object twin = RawMemory.blank(table.getClass());
         plan.fields.forEach(slot -> slot.copy(table, twin));
-        return maybeOf(twin);
+        return twin;
+    }
+
+    /** Whether its keys may expire, and its checksum covers all the code by which it finds them. */
+    static boolean isTimed(Object table) {
+        return PLANS.get(table.getClass()).isTimed;
+    }
+
+    /** Zero if it finds all its keys. */
+    static int missesOf(Object table) {
+        List<@Nullable Object> missed = List.of();
+        try {
+            missed = KeyTable.of(table).missed(table, MOST_KEYS);
+            return missed.isEmpty() ? 0 : ofHashes(missed.size(), missed) | 1;
+        } catch (RuntimeException | StackOverflowError | RefusedError _) {
+            return missed.size(); // the keys of a sorted table need no hash
+        }
     }
 
     /** Whether a part of the table is another collection, and no view of the table itself. */
@@ -91,8 +142,13 @@ public final class TableChecksum {
                         .noneMatch(field -> field.getType().isInstance(table) && Fields.read(field, part) == table);
     }
 
-    /** Null for a view, and for a table whose keys cannot be listed or asked, or do not decide their own places. */
-    public static @Nullable Integer maybeOf(Object table) {
+    /** Null for a view, and for a table whose keys cannot be listed or asked. */
+    static @Nullable Integer maybeOf(Object table) {
+        return maybeOf(table, new ArrayList<>());
+    }
+
+    /** Adds the keys, and a bimap's values, to {@code listed}. */
+    private static @Nullable Integer maybeOf(Object table, List<@Nullable Object> listed) {
         KeyTable kind = KeyTable.of(table);
         try {
             if (kind.isView(table) || !storesItsKeys(table)) {
@@ -100,14 +156,10 @@ public final class TableChecksum {
             }
             Plan plan = PLANS.get(table.getClass());
             Object order = kind.maybeOrder(table);
-            for (FieldSlot slot : plan.strategies) {
-                Object function = slot.get(table);
-                if (function != null && !(kind.isSorted() && function instanceof Comparator)) {
-                    return null;
-                }
-            }
             List<@Nullable Object> values = new ArrayList<>();
             List<@Nullable Object> keys = list(table, kind, values);
+            listed.addAll(keys);
+            listed.addAll(values);
             int sum = kind.isSorted() ? ofOrder(plan.code, keys, order) : ofHashes(plan.code, keys);
             if (!kind.isSorted()) {
                 sum = ofNaturalOrder(sum, keys); // a table that sorts need not show a comparator
@@ -166,22 +218,6 @@ public final class TableChecksum {
 
     private static int mix(int sum, int next) {
         return Integer.rotateLeft((sum ^ next) * 0x9E3779B9, 15);
-    }
-
-    /** An interface with one method to implement, or with one that makes a number of an object. */
-    private static boolean isFunction(Class<?> type) {
-        if (!type.isInterface() || Iterable.class.isAssignableFrom(type) || KeyTable.maybeOf(type) != null) {
-            return false;
-        }
-        List<Method> open = Arrays.stream(type.getMethods())
-                .filter(method -> Modifier.isAbstract(method.getModifiers()))
-                .toList();
-        return open.stream()
-                .anyMatch(method -> method.getParameterCount() > 0
-                        && !method.getParameterTypes()[0].isPrimitive()
-                        && (open.size() == 1
-                                || method.getReturnType() == int.class
-                                || method.getReturnType() == long.class));
     }
 
     /** Whether it has a place for each of its keys, so that listing them costs no more than writing it does. */

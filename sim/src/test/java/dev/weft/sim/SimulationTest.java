@@ -100,6 +100,21 @@ class SimulationTest {
         assertPasses(20, Scenario.EVICTION_MISSES_AN_ISLAND);
     }
 
+    @Test
+    void norIfAFrameInTheMiddleOfItsChainTellsOfTheError() throws InterruptedException {
+        assertPasses(20, Scenario.ERROR_LEAVES_A_MIDDLE);
+    }
+
+    @Test
+    void norIfItsNodeAndABackupAreEvictedWithTheirLeases() throws InterruptedException {
+        assertPasses(20, Scenario.EVICTED_PAIR_SAVES_ON);
+    }
+
+    @Test
+    void anOriginThatHasJoinedAgainWaitsForNoVoucher() throws InterruptedException {
+        assertPasses(10, Scenario.ORIGIN_JOINS_AGAIN);
+    }
+
     /** history/12 */
     @Test
     void aThreadThatWasSaidNotToBeAliveDoesNotSucceed() throws InterruptedException {

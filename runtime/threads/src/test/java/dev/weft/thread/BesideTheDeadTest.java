@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weft.ThreadFailedError;
 import dev.weft.model.Ref;
 import dev.weft.thread.LoneNode.Counter;
+import dev.weft.model.ThreadId;
+import dev.weft.thread.message.Message;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.Outcome;
@@ -85,6 +87,29 @@ class BesideTheDeadTest {
 
         assertThat(ended(node.call()).thrown()).isInstanceOf(ThreadFailedError.class);
         leave.complete(true);
+        fence();
+        assertKept(0);
+    }
+
+    /** The holder is not fenced until its origin has answered. */
+    @Test
+    void alsoOnceThatHolderHasLeft() throws Exception {
+        ended(node.call());
+        ThreadId holder = new ThreadId(LoneNode.PEER, 1);
+        node.method = frame -> {
+            node.threads.enter(COUNTER);
+            change(frame, 3);
+            node.kill(holder);
+            node.threads.exit(COUNTER);
+            return 0;
+        };
+        node.hearCall(holder, 0);
+        node.next(Message.Dead.class);
+        assertThat(((Message.Dead) node.next(Message.Dead.class)).answer()).isEqualTo(Message.Dead.Answer.WHEN_STOPPED);
+        node.method = frame -> change(frame, 4);
+
+        assertThat(ended(node.call()).thrown()).isInstanceOf(ThreadFailedError.class);
+        node.hear(new Message.Stopped(holder, false));
         fence();
         assertKept(0);
     }

@@ -109,9 +109,13 @@ class ToldDeadTest {
     }
 
     /** The call comes on a clock that the node does not know, so it must ask. */
-    private static void callWithVoucher(LoneNode node, long millis) throws InterruptedException {
+    private static void callWithoutVoucher(LoneNode node) {
         Baggage baggage = LoneNode.baggage(0, Deps.NONE, 0);
         node.hear(new Call(VISITOR, 1, 0, LoneNode.fromPeer(), baggage, Op.INVOKE, LoneNode.COUNTER, Reply.EMPTY));
+    }
+
+    private static void callWithVoucher(LoneNode node, long millis) throws InterruptedException {
+        callWithoutVoucher(node);
         vouch(node, millis);
     }
 
@@ -119,6 +123,23 @@ class ToldDeadTest {
         AskVouchers question = (AskVouchers) node.next(AskVouchers.class);
         assertThat(question.threads()).containsExactly(VISITOR.number());
         node.hear(new Vouched(question.askedNanos(), new long[] {VISITOR.number(), millis, 0}));
+    }
+
+    @Test
+    void aCallThatArrivesAfterItsTimeRunsNothingUntilItIsVouchedFor() throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            CompletableFuture<Boolean> ran = new CompletableFuture<>();
+            node.method = _ -> {
+                ran.complete(true);
+                return 0;
+            };
+            callWithoutVoucher(node);
+            node.awaitTicks(3);
+            assertThat(ran).isNotDone();
+
+            vouch(node, 60_000);
+            assertThat(ran.get()).isTrue();
+        }
     }
 
     /** cut-off-together. The head is in library code, with no poll before its store. */
@@ -193,6 +214,33 @@ class ToldDeadTest {
             ThreadId living = new ThreadId(PEER, 2);
             node.hearCall(living, 0);
             assertThat(((Return) node.next(Return.class)).thread()).isEqualTo(living);
+        }
+    }
+
+    /** A node serves on for a moment while it leaves. */
+    @Test
+    void aHolderThatGetsTheErrorOfALeavingProcessSavesNothing() throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            ended(node.call());
+            CompletableFuture<Boolean> left = new CompletableFuture<>();
+            node.method = frame -> {
+                node.threads.enter(LoneNode.COUNTER);
+                try {
+                    frame.assigning(1L);
+                    ((LoneNode.Counter) frame.body()).value = 5;
+                    node.call();
+                    return 0;
+                } finally {
+                    left.complete(true);
+                    node.threads.exit(LoneNode.COUNTER);
+                }
+            };
+            node.threads.closing().failCalls();
+            node.hearCall(VISITOR, 0);
+            left.get();
+            node.awaitTicks(3);
+
+            assertThat(node.written()).isZero();
         }
     }
 

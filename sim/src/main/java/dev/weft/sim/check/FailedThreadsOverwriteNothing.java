@@ -34,7 +34,7 @@ public final class FailedThreadsOverwriteNothing implements Observer {
     public void read(Step step, Place place, Write value) {
         Plan failed = value.plan;
         Long told = toldAt.get(failed);
-        if (failed == null || told == null || failed == step.plan || !place.isLive()) {
+        if (failed == null || failed == step.plan || !place.isLive()) {
             return;
         }
         Write replaced = Objects.requireNonNull(value.parent);
@@ -43,8 +43,8 @@ public final class FailedThreadsOverwriteNothing implements Observer {
         }
         Plan later = replaced.plan;
         if (later != null
-                && later.startedAt > told
-                && (later.toldOf == failed || Objects.equals(later.origin, failed.origin))) {
+                && (later.toldOf == failed
+                        || (told != null && later.startedAt > told && Objects.equals(later.origin, failed.origin)))) {
             timeline.fail("Dead", value + " has overwritten " + replaced + ", which followed its error");
         }
     }

@@ -35,7 +35,7 @@ public final class Faults {
     private final Timeline timeline;
     private final Weather weather;
     private final Workload workload;
-    private final Operator operator;
+    final Operator operator;
     private final Map<MemberHost, MemoryDisk> oldDisks = new HashMap<>();
     private final Map<ControllerHost, Runnable> oldControllerDisks = new HashMap<>();
     private boolean nodeDiskLost;

@@ -9,6 +9,7 @@ import dev.weft.sim.world.SimProcess;
 import dev.weft.sim.world.Timeline;
 import dev.weft.wire.In;
 import java.util.ArrayDeque;
+import java.util.Objects;
 
 /** Gives the controllers an operator's commands, one at a time, each until it is answered. */
 final class Operator {
@@ -29,6 +30,17 @@ final class Operator {
     Runnable drain(MemberHost node) {
         give(new ToController.Ask(ToController.Ask.Verb.DRAIN, node.name, ""));
         return () -> give(new ToController.Ask(ToController.Ask.Verb.UNDRAIN, node.name, ""));
+    }
+
+    /** Asks the leader once, from that host, and does not wait for earlier commands. */
+    void evict(MemberHost member, MemberHost from) {
+        long incarnation = Objects.requireNonNull(member.stack()).membership.self();
+        ToController.Ask command =
+                new ToController.Ask(ToController.Ask.Verb.EVICT, Long.toString(incarnation), "an operator evicted it");
+        Objects.requireNonNull(from.process())
+                .network
+                .connect(Objects.requireNonNull(cluster.leader()).address, new Answers(command))
+                .send(command);
     }
 
     private void give(ToController.Ask command) {

@@ -49,6 +49,10 @@ public final class Scripts {
         return new InterruptScripts(cluster, faults, workload, this::owner);
     }
 
+    public ErrorScripts errors() {
+        return new ErrorScripts(cluster, faults, workload, this);
+    }
+
     public void random() {
         faults.planRandom();
     }
@@ -181,161 +185,6 @@ public final class Scripts {
             } else {
                 pause(owner(objects.get(lost)), 9 * SECOND);
             }
-        });
-    }
-
-    /**
-     * The time limit fails a call whose head is alive behind a cut link, since the controllers cannot evict. The caller then writes
-     * to an object, and so does the head.
-     */
-    public void headOutlivesItsError() {
-        List<Ref> objects = objectsApart(2);
-        MemberHost origin = cluster.clients.getFirst();
-        MemberHost head = owner(objects.getFirst());
-        workload.stop();
-        faults.after(
-                20 * SECOND, () -> workload.writeFromEndOf(objects.subList(0, 1), 7 * SECOND, objects.get(1), origin));
-        faults.after(timeline.between(21 * SECOND, 22 * SECOND), () -> {
-            for (ControllerHost controller : cluster.controllers) {
-                faults.strike(Fault.CONTROLLER_DISK, List.of(controller), 8 * SECOND, controller::stallDisk);
-            }
-            faults.strike(
-                    Fault.LINK,
-                    List.of(origin, head),
-                    8 * SECOND,
-                    () -> cluster.wires.cut(
-                            (from, to) -> (from == origin && to == head) || (from == head && to == origin)));
-            faults.after(4_800 * MILLI, () -> workload.writeFromEndOf(List.of(), 0, objects.get(1), origin));
-        });
-    }
-
-    /** A client loses its link to its call's head, and tells another client of the error. Both write on the head's node. */
-    public void errorGoesByTheOutside() {
-        tellAnotherClient(false);
-    }
-
-    /** The same, but the client reaches no node at all. */
-    public void errorLeavesALoneOrigin() {
-        tellAnotherClient(true);
-    }
-
-    /** The same, and shortly before the call's time limit the client loses the controllers too. */
-    public void errorLeavesAnUnheardOrigin() {
-        MemberHost origin = cluster.clients.getFirst();
-        tellAnotherClient(true);
-        faults.after(
-                23_500 * MILLI,
-                () -> faults.strike(
-                        Fault.ISOLATE,
-                        List.of(origin),
-                        5 * SECOND,
-                        () -> cluster.wires.cut((from, to) -> from != to && (from == origin || to == origin))));
-    }
-
-    /** A client loses its link to its call's head. Near the time limit so do the other nodes, too briefly for an eviction. */
-    public void errorMissesALoneHead() {
-        cutHeadOff(List.of(), cluster.nodes);
-    }
-
-    /** The same, but the head's node loses the controllers too. */
-    public void errorMissesAnUnheardHead() {
-        cutHeadOff(
-                List.of(),
-                Stream.<Host>concat(cluster.nodes.stream(), cluster.controllers.stream())
-                        .toList());
-    }
-
-    /** The client that is told of the error loses the other nodes together with the head. */
-    public void errorReachesAnIsland() {
-        cutHeadOff(List.of(cluster.clients.getLast()), cluster.nodes);
-    }
-
-    private void cutHeadOff(List<Host> companions, List<? extends Host> lost) {
-        tellAnotherClient(false);
-        faults.after(timeline.between(23_500 * MILLI, 24_500 * MILLI), () -> {
-            List<Host> island = new ArrayList<>(companions);
-            island.add(owner(workload.hotObject()));
-            List<Host> struck =
-                    Stream.concat(island.stream(), lost.stream()).distinct().toList();
-            faults.strike(
-                    Fault.LINK,
-                    struck,
-                    2 * SECOND,
-                    () -> cluster.wires.cut((from, to) -> island.contains(from) != island.contains(to)
-                            && struck.contains(from)
-                            && struck.contains(to)));
-        });
-    }
-
-    /** The middle of a chain is killed. Only the origin hears of the eviction at once, and it tells another client. */
-    public void evictionMissesAnIsland() {
-        MemberHost origin = cluster.clients.getFirst();
-        behindAMiddle(timeline.between(SECOND, 2 * SECOND), (middle, _) -> {
-            List<Host> island = new ArrayList<>(cluster.members);
-            island.removeAll(List.of(origin, middle));
-            faults.strike(
-                    Fault.LINK,
-                    Stream.<Host>concat(cluster.members.stream(), cluster.controllers.stream())
-                            .toList(),
-                    2 * SECOND,
-                    () -> cluster.wires.cut((from, to) -> island.contains(from) != island.contains(to)));
-            kill(middle, 8 * SECOND);
-        });
-    }
-
-    /** A thread sleeps that long on the second node of its chain, and then writes there. The fault gets both nodes. */
-    private void behindAMiddle(long nanos, BiConsumer<MemberHost, MemberHost> fault) {
-        workload.stop();
-        faults.after(20 * SECOND, () -> {
-            Ref target = workload.hotObject();
-            Ref middle = objectsApart(2).stream()
-                    .filter(ref -> owner(ref) != owner(target))
-                    .findFirst()
-                    .orElseThrow();
-            writeAfterErrorOf(
-                    workload.writeFromEndOf(List.of(middle, target), nanos, target, cluster.clients.getFirst()),
-                    target);
-            faults.after(500 * MILLI, () -> fault.accept(owner(middle), owner(target)));
-        });
-    }
-
-    /** The last client hears of the plan's error from outside the cluster. */
-    private void writeAfterErrorOf(Plan plan, Ref target) {
-        workload.observe(new Observer() {
-            @Override
-            public void ended(Plan ended, @Nullable Throwable failure) {
-                if (ended == plan && failure != null) {
-                    faults.after(
-                            10 * MILLI,
-                            () -> workload.writeFromEndOf(List.of(), 0, target, cluster.clients.getLast()).toldOf =
-                                    plan);
-                }
-            }
-        });
-    }
-
-    private void tellAnotherClient(boolean reachesNoNode) {
-        Ref target = workload.hotObject();
-        MemberHost origin = cluster.clients.getFirst();
-        List<Host> cutOff = new ArrayList<>(reachesNoNode ? cluster.nodes : List.of(owner(target)));
-        List<Host> struck = Stream.concat(cutOff.stream(), Stream.of(origin)).toList();
-        workload.stop();
-        faults.after(20 * SECOND, () -> {
-            Plan plan =
-                    workload.writeFromEndOf(List.of(target), timeline.between(4 * SECOND, 6 * SECOND), target, origin);
-            writeAfterErrorOf(plan, target);
-            long untilCut = timeline.between(100 * MILLI, 2 * SECOND);
-            if (reachesNoNode) {
-                faults.after(untilCut, () -> workload.timeAsProbe(plan));
-            }
-            faults.after(
-                    untilCut,
-                    () -> faults.strike(
-                            Fault.LINK,
-                            struck,
-                            8 * SECOND,
-                            () -> cluster.wires.cut((from, to) -> (from == origin && cutOff.contains(to))
-                                    || (to == origin && cutOff.contains(from)))));
         });
     }
 
@@ -549,7 +398,7 @@ public final class Scripts {
         });
     }
 
-    private List<MemberHost> twoCopiesOf(Ref ref) {
+    List<MemberHost> twoCopiesOf(Ref ref) {
         return copiesOf(ref).subList(0, 2);
     }
 
@@ -634,11 +483,11 @@ public final class Scripts {
                 .count();
     }
 
-    private void pause(Host host, long nanos) {
+    void pause(Host host, long nanos) {
         faults.strike(Fault.PAUSE, List.of(host), nanos, () -> Faults.pause(host));
     }
 
-    private void kill(Host host, long nanos) {
+    void kill(Host host, long nanos) {
         faults.strike(Fault.KILL, List.of(host), nanos, () -> Faults.kill(List.of(host), () -> {}));
     }
 
@@ -655,14 +504,14 @@ public final class Scripts {
         faults.after(5 * SECOND, () -> expect(plan.isDone(), "P6", plan + " has no error after 5 s"));
     }
 
-    private void expect(boolean holds, String invariant, String otherwise) {
+    void expect(boolean holds, String invariant, String otherwise) {
         if (!holds) {
             timeline.fail(invariant, otherwise);
         }
     }
 
     /** Objects that different nodes serve. */
-    private List<Ref> objectsApart(int count) {
+    List<Ref> objectsApart(int count) {
         Set<MemberHost> owners = new HashSet<>();
         return workload.objects().stream()
                 .filter(ref -> owners.add(owner(ref)))
@@ -670,7 +519,7 @@ public final class Scripts {
                 .toList();
     }
 
-    private MemberHost owner(Ref ref) {
+    MemberHost owner(Ref ref) {
         return node(view().shards().primary(ref.shard(view().shards().count())));
     }
 

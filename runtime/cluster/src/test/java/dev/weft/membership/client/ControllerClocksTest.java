@@ -42,6 +42,17 @@ class ControllerClocksTest {
         }
     }
 
+    /** Linux stops the clock of a suspended machine. */
+    @Test
+    void norAfterTheControllersClockHasStoodStill() {
+        ControllerClocks clocks = new ControllerClocks(1);
+        clocks.granted(0, ClusterTime.of(7, 0), 0, MILLI);
+        clocks.granted(0, ClusterTime.of(7, 500), 60_000 * MILLI, 60_001 * MILLI);
+
+        long deadline = 64_500 * MILLI;
+        assertThat(clocks.nanosUntil(clocks.toClusterTime(deadline), deadline)).isNotPositive();
+    }
+
     @Test
     void aFreshReadingCostsOnlyTheDriftAndARestartedControllerHasAnotherClock() {
         ControllerClocks clocks = new ControllerClocks(1);

@@ -111,8 +111,9 @@ class SimulationTest {
     }
 
     @Test
-    void anOriginThatHasJoinedAgainWaitsForNoVoucher() throws InterruptedException {
+    void anEvictedOriginWaitsForNoVoucherOnceEveryNodeHasNoticed() throws InterruptedException {
         assertPasses(10, Scenario.ORIGIN_JOINS_AGAIN);
+        assertPasses(10, Scenario.ORIGIN_IS_KEPT_OUT);
     }
 
     /** history/12 */

@@ -184,6 +184,20 @@ public final class ErrorScripts {
         });
     }
 
+    /** The same, but it is evicted for a broken link to a node that the thread does not use, and so cannot join again. */
+    public void originIsKeptOut() {
+        MemberHost origin = cluster.clients.getFirst();
+        List<Ref> objects = scripts.objectsApart(2);
+        List<Host> ends = List.of(origin, scripts.owner(objects.get(1)));
+        Plan plan = workload.sleepAtEndOf(objects.subList(0, 1), origin, 40 * SECOND);
+        faults.after(timeline.between(SECOND, 5 * SECOND), () -> {
+            faults.strike(Fault.LINK, ends, 12 * SECOND,
+                    () -> cluster.wires.cut((from, to) -> from != to && ends.contains(from) && ends.contains(to)));
+            workload.call(objects.get(1), false, origin);
+            scripts.expectErrorInTime(plan);
+        });
+    }
+
     /** The last client, and the two nodes that can save its write to the object. */
     private List<Host> savingIsland(Ref target) {
         List<Host> island = new ArrayList<>(scripts.twoCopiesOf(target));

@@ -500,7 +500,7 @@ public final class Scripts {
         });
     }
 
-    private void expectErrorInTime(Plan plan) {
+    void expectErrorInTime(Plan plan) {
         faults.after(5 * SECOND, () -> expect(plan.isDone(), "P6", plan + " has no error after 5 s"));
     }
 

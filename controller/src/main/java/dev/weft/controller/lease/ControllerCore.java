@@ -79,7 +79,12 @@ public final class ControllerCore {
                 random,
                 new StateListener());
         watch = new Watch(loop);
-        grants = new Grants(loop, random.nextInt(1, Integer.MAX_VALUE), lifecycle, watch);
+        grants = new Grants(
+                loop,
+                random.nextInt(1, Integer.MAX_VALUE),
+                lifecycle,
+                watch,
+                new NoticedFences(watch, this::suspicions));
         proofs = new CrashProofs(loop, settings.process(), processes, lifecycle, watch, this::submit);
         admission = new Admission(watch, proofs, this::submit);
         desk = new AdminDesk(peers, watch, grants, proofs, random, this::submit);
@@ -103,6 +108,7 @@ public final class ControllerCore {
         ClusterState state = lifecycle.state();
         if (state != null) {
             proofs.tick(state);
+            grants.advanceNoticed(state);
         }
         sendBeat(watch.now() % BEAT_TICKS == 0);
         wakeLeader();
@@ -206,6 +212,7 @@ public final class ControllerCore {
             case ToController.Join join -> {
                 proofs.addWitness(session, join.profile().process());
                 admission.join(state, session, join);
+                grants.joining(state, session, join);
             }
             case ToController.Renew renew -> {
                 admission.forget(session);

@@ -23,7 +23,7 @@ final class Grants {
 
     private final Loop loop;
     private final int clockName;
-    private final NoticedFences noticed = new NoticedFences();
+    private final NoticedFences noticed;
     private final InstanceLifecycle lifecycle;
     private final Watch watch;
     private final Map<Long, Session> sessions = new LinkedHashMap<>();
@@ -38,7 +38,8 @@ final class Grants {
     private byte @Nullable [] whole;
 
     /** @param clockName see {@link ClusterTime} */
-    Grants(Loop loop, int clockName, InstanceLifecycle lifecycle, Watch watch) {
+    Grants(Loop loop, int clockName, InstanceLifecycle lifecycle, Watch watch, NoticedFences noticed) {
+        this.noticed = noticed;
         this.loop = loop;
         this.clockName = clockName;
         this.lifecycle = lifecycle;
@@ -90,9 +91,17 @@ final class Grants {
         }
     }
 
-    private void advanceNoticed(ClusterState state) {
+    /** Call at each tick, since leases end with no message. */
+    void advanceNoticed(ClusterState state) {
         if (noticed.advance(state)) {
             sessions.values().forEach(this::pushNoticed);
+        }
+    }
+
+    /** An evicted process may be kept out for long, and its callers' errors wait for this news. */
+    void joining(ClusterState state, Session session, ToController.Join join) {
+        if (state.incumbent(join) == null && noticed.byAll() == state.view().fenceEpoch()) {
+            session.send(new FromController.Noticed(noticed.byAll()));
         }
     }
 

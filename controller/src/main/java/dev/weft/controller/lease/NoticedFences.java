@@ -4,14 +4,26 @@ import dev.weft.controller.state.ClusterState;
 import dev.weft.controller.state.Registration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * Finds the newest fence that every node has noticed, from their renewals. Nothing can make that untrue again, so one
  * controller's word is enough, and it needs no log.
+ *
+ * <p>An evicted node that has not heard of its eviction runs on until its lease is over. One alone can save nothing, since
+ * the other copies have noticed. Two can, so no fence is noticed while two evicted members may still run.
  */
 final class NoticedFences {
     private final Map<Long, Long> byNode = new HashMap<>();
+    private final Watch watch;
+    private final Supplier<SuspicionQuorum> quorum;
     private long byAll;
+
+    NoticedFences(Watch watch, Supplier<SuspicionQuorum> quorum) {
+        this.watch = watch;
+        this.quorum = quorum;
+    }
 
     long byAll() {
         return byAll;
@@ -37,9 +49,30 @@ final class NoticedFences {
                 return false;
             }
         }
+        if (least <= byAll || mayEvictedSave(state)) {
+            return false;
+        }
         byAll = least;
         byNode.keySet().removeIf(node -> state.member(node) == null);
         return true;
+    }
+
+    private boolean mayEvictedSave(ClusterState state) {
+        Map<Long, Long> evicted = state.leaseWaits();
+        if (evicted.isEmpty()) {
+            return false;
+        }
+        SuspicionQuorum present = quorum.get();
+        Set<Long> givenUp = watch.givenUp();
+        int running = 0;
+        for (Map.Entry<Long, Long> eviction : evicted.entrySet()) {
+            long member = eviction.getKey();
+            boolean mayRun = !givenUp.contains(member) && !present.isLeaseOver(member, eviction.getValue());
+            if (mayRun && (member == ClusterState.EARLIER_ERAS || ++running > 1)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** An incarnation is the epoch of its join, and it has no thread from before that. */

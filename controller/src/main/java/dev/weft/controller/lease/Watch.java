@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,7 +81,7 @@ final class Watch {
      */
     boolean grant(Registration to, long acknowledgedTick) {
         lastGrantAt = loop.nanoTime();
-        granted.put(to.ticket(), new Granted(to.incarnation(), lastGrantAt + Timing.LEASE_WAIT));
+        granted.put(to.ticket(), new Granted(to.incarnation(), lastGrantAt + Timing.LEASE_WAIT, false));
         Heard member = members.get(to.incarnation());
         if (member == null) {
             return false;
@@ -106,7 +107,16 @@ final class Watch {
         long noticedAt = loop.nanoTime() + Timing.LEASE_WAIT - Timing.LEASE;
         granted.computeIfPresent(
                 new Ticket(ticket.session(), ticket.attempt() - 1),
-                (_, last) -> noticedAt - last.overAt < 0 ? new Granted(last.incarnation, noticedAt) : last);
+                (_, last) ->
+                        new Granted(last.incarnation, noticedAt - last.overAt < 0 ? noticedAt : last.overAt, true));
+    }
+
+    /** The recent incarnations whose processes are joining again, and so have declared their threads dead. */
+    Set<Long> givenUp() {
+        return granted.values().stream()
+                .filter(Granted::givenUp)
+                .map(Granted::incarnation)
+                .collect(Collectors.toSet());
     }
 
     void tick() {
@@ -191,7 +201,7 @@ final class Watch {
     }
 
     /** The last grant to an incarnation. */
-    private record Granted(long incarnation, long overAt) {}
+    private record Granted(long incarnation, long overAt, boolean givenUp) {}
 
     private static final class Heard {
         long silence;

@@ -53,6 +53,11 @@ public interface Membership {
     /** Every node has {@linkplain #notice noticed} this epoch. Unlike the barrier, that waits for no thread, lease or log. */
     long noticedEpoch();
 
+    /** Whether every node is known to have noticed that this process's earlier incarnation is gone. */
+    default boolean isExpulsionNoticed(long incarnation) {
+        return false;
+    }
+
     /** A time of the loop's clock, as a <em>cluster time</em> that other members can read. It errs early. */
     long toClusterTime(long nanos);
 

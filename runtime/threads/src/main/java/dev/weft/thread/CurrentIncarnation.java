@@ -128,6 +128,7 @@ final class CurrentIncarnation {
                         return action.apply(parts.apply(wiring));
                     }
                     if (closed || loop.nanoTime() - deadline >= 0) {
+                        killIfAlive(thread);
                         throw new ThreadFailedError("the cluster cannot be reached: " + lastExpulsion);
                     }
                 }
@@ -141,6 +142,14 @@ final class CurrentIncarnation {
             if (interrupted) {
                 thread.interrupt();
             }
+        }
+    }
+
+    /** A process that is leaving still serves for a moment. A thread that lived on with the error would save half a hold. */
+    private void killIfAlive(Thread thread) {
+        ThreadSegment segment = ThreadSegments.of(thread);
+        if (segment != null && segment.loop() == loop) {
+            segment.kill(lastExpulsion);
         }
     }
 }

@@ -6,9 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.ThreadFailedError;
 import dev.weft.model.Ref;
-import dev.weft.thread.LoneNode.Counter;
 import dev.weft.model.ThreadId;
-import dev.weft.thread.message.Message;
+import dev.weft.thread.LoneNode.Counter;
+import dev.weft.thread.fencing.FencingMessages.Dead;
+import dev.weft.thread.fencing.FencingMessages.Stopped;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.Outcome;
@@ -104,12 +105,12 @@ class BesideTheDeadTest {
             return 0;
         };
         node.hearCall(holder, 0);
-        node.next(Message.Dead.class);
-        assertThat(((Message.Dead) node.next(Message.Dead.class)).answer()).isEqualTo(Message.Dead.Answer.WHEN_STOPPED);
+        node.next(Dead.class);
+        assertThat(((Dead) node.next(Dead.class)).answer()).isEqualTo(Dead.Answer.WHEN_STOPPED);
         node.method = frame -> change(frame, 4);
 
         assertThat(ended(node.call()).thrown()).isInstanceOf(ThreadFailedError.class);
-        node.hear(new Message.Stopped(holder, false));
+        node.hear(new Stopped(holder, false));
         fence();
         assertKept(0);
     }

@@ -130,6 +130,7 @@ final class LoneNode implements AutoCloseable {
             case "leased", "leasedAt", "evictsInTime" -> leased;
             case "listen" -> listeners.add((Membership.Listener) arguments[0]);
             case "noticedEpoch" -> noticed ? epoch : 0L;
+            case "isExpulsionNoticed" -> false;
             case "renewalOverdueNanos" -> 0L;
             case "toClusterTime" -> FOR_EVER;
             case "nanosUntil" -> arguments[0].equals(FOR_EVER) ? TimeUnit.HOURS.toNanos(1) : 0L;

@@ -137,10 +137,15 @@ public final class ErrorScripts {
         faults.after(20 * SECOND, () -> {
             Ref target = workload.hotObject();
             List<Host> island = savingIsland(target);
-            List<Ref> middles = scripts.objectsApart(5).stream().filter(ref -> !island.contains(scripts.owner(ref))).toList();
+            List<Ref> middles = scripts.objectsApart(5).stream()
+                    .filter(ref -> !island.contains(scripts.owner(ref)))
+                    .toList();
             MemberHost caller = scripts.owner(middles.get(0));
             Plan plan = workload.writeFromEndOf(
-                    List.of(middles.get(0), middles.get(1), target), timeline.between(SECOND, 2 * SECOND), target, origin);
+                    List.of(middles.get(0), middles.get(1), target),
+                    timeline.between(SECOND, 2 * SECOND),
+                    target,
+                    origin);
             workload.observe(new Observer() {
                 @Override
                 public void finished(Step step, Place place) {
@@ -163,7 +168,8 @@ public final class ErrorScripts {
         faults.after(20 * SECOND, () -> {
             Ref target = workload.hotObject();
             writeAfterErrorOf(
-                    workload.writeFromEndOf(List.of(target), timeline.between(SECOND, 2 * SECOND), target, origin), target);
+                    workload.writeFromEndOf(List.of(target), timeline.between(SECOND, 2 * SECOND), target, origin),
+                    target);
             faults.after(500 * MILLI, () -> {
                 cutOff(savingIsland(target));
                 scripts.twoCopiesOf(target).forEach(node -> faults.operator.evict(node, origin));
@@ -180,7 +186,9 @@ public final class ErrorScripts {
                 faults.operator.evict(origin, origin);
                 return () -> {};
             });
-            faults.after(2 * SECOND, () -> scripts.expect(plan.isDone(), "P6", plan + " has no error 2 s after its origin's eviction"));
+            faults.after(
+                    2 * SECOND,
+                    () -> scripts.expect(plan.isDone(), "P6", plan + " has no error 2 s after its origin's eviction"));
         });
     }
 
@@ -191,7 +199,10 @@ public final class ErrorScripts {
         List<Host> ends = List.of(origin, scripts.owner(objects.get(1)));
         Plan plan = workload.sleepAtEndOf(objects.subList(0, 1), origin, 40 * SECOND);
         faults.after(timeline.between(SECOND, 5 * SECOND), () -> {
-            faults.strike(Fault.LINK, ends, 12 * SECOND,
+            faults.strike(
+                    Fault.LINK,
+                    ends,
+                    12 * SECOND,
                     () -> cluster.wires.cut((from, to) -> from != to && ends.contains(from) && ends.contains(to)));
             workload.call(objects.get(1), false, origin);
             scripts.expectErrorInTime(plan);
@@ -209,7 +220,8 @@ public final class ErrorScripts {
     private void cutOff(List<Host> island) {
         faults.strike(
                 Fault.LINK,
-                Stream.<Host>concat(cluster.members.stream(), cluster.controllers.stream()).toList(),
+                Stream.<Host>concat(cluster.members.stream(), cluster.controllers.stream())
+                        .toList(),
                 2 * SECOND,
                 () -> cluster.wires.cut((from, to) -> island.contains(from) != island.contains(to)));
     }
@@ -243,7 +255,9 @@ public final class ErrorScripts {
     }
 
     private void writeAsToldOf(Plan failed, Ref target) {
-        faults.after(10 * MILLI, () -> workload.writeFromEndOf(List.of(), 0, target, cluster.clients.getLast()).toldOf = failed);
+        faults.after(
+                10 * MILLI,
+                () -> workload.writeFromEndOf(List.of(), 0, target, cluster.clients.getLast()).toldOf = failed);
     }
 
     private void tellAnotherClient(boolean reachesNoNode) {

@@ -12,7 +12,6 @@ import dev.weft.sim.cluster.Cluster;
 import dev.weft.sim.cluster.ControllerHost;
 import dev.weft.sim.cluster.MemberHost;
 import dev.weft.sim.cluster.Stack;
-import dev.weft.sim.load.Observer;
 import dev.weft.sim.load.Plan;
 import dev.weft.sim.load.Workload;
 import dev.weft.sim.world.Host;
@@ -23,11 +22,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Faults in a set order, each with what must come of it besides the invariants. */
 public final class Scripts {

@@ -42,9 +42,14 @@ final class ControllerClocks {
             return unpassedAt + Timing.atLeast(ClusterTime.millisBetween(unpassed, time) * Timing.MILLI);
         }
 
+        /** Whether a newer reading is behind what these bounds allow, as after its machine was suspended. */
+        boolean hasStoodStill(Clock newer) {
+            return ClusterTime.millisBetween(toClusterTime(newer.unpassedAt), newer.unpassed) < 0;
+        }
+
         void tighten(Clock newer) {
             heardAt = newer.heardAt;
-            if (ClusterTime.millisBetween(toClusterTime(newer.reachedAt), newer.reached) >= 0) {
+            if (hasStoodStill(newer) || ClusterTime.millisBetween(toClusterTime(newer.reachedAt), newer.reached) >= 0) {
                 reached = newer.reached;
                 reachedAt = newer.reachedAt;
             }

@@ -83,6 +83,9 @@ public final class MembershipClient implements Membership {
     /** The view that listeners know. It outlasts an incarnation. */
     private ClusterView view = ClusterView.EMPTY;
 
+    /** The newest epoch that every node had noticed while this process was no member. */
+    private long noticedWhileOut;
+
     /** Read without the lock. */
     private volatile long leaseEnd = Lease.NEVER;
 
@@ -219,6 +222,12 @@ public final class MembershipClient implements Membership {
     }
 
     @Override
+    public boolean isExpulsionNoticed(long incarnation) {
+        return incarnation < noticedWhileOut
+                || (view.member(incarnation) == null && noticedEpoch() >= view.fenceEpoch());
+    }
+
+    @Override
     public long toClusterTime(long nanos) {
         return held == null ? ClusterTime.UNKNOWN : held.clocks.toClusterTime(nanos - origin);
     }
@@ -324,6 +333,7 @@ public final class MembershipClient implements Membership {
                 waitingFor = wait.reason();
                 accusers.reach(wait.accusers());
             }
+            case FromController.Noticed(long epoch) -> noticedWhileOut = Math.max(noticedWhileOut, epoch);
             case Refuse refusal -> {
                 waitingFor = refusal.reason();
                 stop();

@@ -79,7 +79,7 @@ public sealed interface FromController extends Writable {
         }
     }
 
-    /** Every node has noticed the epoch; see {@code Membership.noticedEpoch}. */
+    /** Every node has noticed the epoch; see {@code Membership.noticedEpoch}. A joiner gets it only if that epoch has none of its incarnations. */
     record Noticed(long epoch) implements FromController {
         @Override
         public void write(Out out) {

@@ -92,7 +92,7 @@ final class DeadThread {
         echo = new TerminationEcho(cluster, segment.id, death.reason);
         echo.begin(segment.callChain(), callees);
         notices = new NoticeEcho(cluster, segment.id, echo.awaited());
-        death.setUntold(segment.lifetime() != null && call != null && (call.reply() == null || call.outer != null));
+        death.setUntold(call != null && (call.reply() == null || call.outer != null));
         boolean hasHead = segment.hasHead() && !entering;
         lostMonitors = new LostMonitors(cluster, segment.id, death.reason, segment.callChain(), callees, hasHead);
         segment.locks().anchorMembers().forEach(lostMonitors::alsoUses);

@@ -240,14 +240,28 @@ final class DeadThreads {
         }
     }
 
-    /** The origin gives the error once every segment knows of the death, or can tell that its voucher has lapsed. */
+    /** A frame that is in a call gets the error once the later segments know of the death, or their vouchers have lapsed. */
     private void tellIfDue(DeadThread thread) {
-        if (thread.death.isUntold()
-                && (thread.segment.voucher.nanosLeft(local.loop.nanoTime()) <= 0
-                        || (local.areFencesNoticed() && thread.notices.advance()))) {
+        if (thread.death.isUntold() && (isWaitOver(thread) || haveAllHeard(thread))) {
             thread.death.setUntold(false);
             thread.segment.wake();
         }
+    }
+
+    /** Only the origin knows the last voucher, so the others wait for the longest. An expelled one skips its handlers. */
+    private boolean isWaitOver(DeadThread thread) {
+        long now = local.loop.nanoTime();
+        if (thread.segment.lifetime() != null) {
+            return thread.segment.voucher.nanosLeft(now) <= 0;
+        }
+        return local.expelled() != null
+                || now - thread.death.atNanos > Limits.FAULT_TIMEOUT_NANOS + Limits.VOUCHER_SLACK_NANOS;
+    }
+
+    /** An expelled member gets no answers, but its own eviction kills the thread wherever that is noticed. */
+    private boolean haveAllHeard(DeadThread thread) {
+        return (local.areFencesNoticed() && thread.notices.advance())
+                || (local.expelled() != null && local.membership.isExpulsionNoticed(local.self));
     }
 
     private void updateState(DeadThread thread) {

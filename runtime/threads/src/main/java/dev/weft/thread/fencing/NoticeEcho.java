@@ -6,7 +6,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 
 /**
- * Tells a dead thread's origin when all its segments know of the death, so that the error need not wait for the voucher to
+ * Tells a dead thread's segment when all the later ones know of the death, so that the error need not wait for the voucher to
  * run out. It follows the notices of the {@link TerminationEcho}, but a member answers without waiting for its own part to
  * stop. An evicted member's answer is not awaited: those behind it hear from the view, which the origin waits for.
  */

@@ -39,7 +39,7 @@ public final class Death {
     /** The Java thread was interrupted only to wake it. */
     boolean interruptedToWake;
 
-    /** On the origin: segments elsewhere may still take the thread for alive, so nobody may have its error yet. */
+    /** Later segments may still take the thread for alive, so no caller here may have its error yet. */
     private boolean untold;
 
     Death(String reason, long atNanos) {

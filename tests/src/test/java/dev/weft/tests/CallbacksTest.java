@@ -16,8 +16,10 @@ import dev.weft.tests.harness.Faults;
 import dev.weft.tests.harness.OnCluster;
 import java.net.Socket;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -27,6 +29,24 @@ import org.junit.jupiter.api.Test;
 @OnCluster
 class CallbacksTest {
     private static final int FIRST_ITEMS = 2000;
+
+    /** A callback counts in one place of it, and another thread in the next. */
+    static final class Counts {
+        int first;
+        int second;
+
+        @SuppressWarnings("unchecked")
+        static int add(Object counts, int place, int more) {
+            return switch (counts) {
+                case Counts fields -> place == 0 ? (fields.first += more) : (fields.second += more);
+                case int[] array -> array[place] += more;
+                default -> {
+                    List<Integer> list = (List<Integer>) counts;
+                    yield list.set(place, list.get(place) + more) + more;
+                }
+            };
+        }
+    }
 
     @Shared
     static class Dock {
@@ -79,6 +99,10 @@ class CallbacksTest {
         synchronized void offerAndSpoil(Consumer<List<Integer>> action) {
             action.accept(items);
             unsaveable = new Socket();
+        }
+
+        Consumer<Object> adder() {
+            return counts -> Counts.add(counts, 0, items.size() + 1);
         }
 
         /** A callback that runs in this dock, and adds to a list the size that it has seen. */
@@ -149,6 +173,37 @@ class CallbacksTest {
         assertThat(List.of(byStream, byThreads)).allMatch(kept -> kept > 0);
         Faults.kill(scene.lender.node());
         assertThat(retrying(scene.lender::items)).isEqualTo(upTo(FIRST_ITEMS + byStream + byThreads));
+    }
+
+    @Test
+    void anotherThreadsWriteToAnotherPlaceOfTheOriginalIsNeverLost() throws Exception {
+        Consumer<Object> adder = Weft.get(Dock.class, "adder").adder();
+        for (Object counts : List.of(new int[4000], new Counts(), new ArrayList<>(Collections.nCopies(100, 0)))) {
+            FutureTask<Void> writer = new FutureTask<>(() -> {
+                for (int i = 0; i < 1000; i++) {
+                    Counts.add(counts, 1, 1);
+                    Thread.sleep(1);
+                }
+                return null;
+            });
+            Thread.ofPlatform().start(writer);
+            int kept = 0;
+            while (!writer.isDone() || kept == 0) {
+                try {
+                    retrying(() -> {
+                        adder.accept(counts);
+                        return null;
+                    });
+                    kept++;
+                } catch (IllegalStateException e) {
+                    assertThat(e).hasMessageContaining("changed the original meanwhile");
+                }
+            }
+            writer.get();
+            assertThat(List.of(Counts.add(counts, 0, 0), Counts.add(counts, 1, 0)))
+                    .as("%s", counts.getClass())
+                    .containsExactly(kept, 1000);
+        }
     }
 
     @Test

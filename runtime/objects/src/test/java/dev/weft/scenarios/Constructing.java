@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /** Constructors that use transient fields. An object is refused if a load would not repeat what its constructor did to one. */
@@ -97,6 +98,14 @@ public final class Constructing {
 
         FillsInALambda(List<String> stops) {
             stops.forEach(stop -> index.put(stop, 0));
+        }
+    }
+
+    static final class FillsByATask {
+        final transient Map<String, Integer> index = new HashMap<>();
+
+        FillsByATask() {
+            CompletableFuture.runAsync(() -> index.put("Hull", 0), Thread::startVirtualThread).join();
         }
     }
 
@@ -374,6 +383,7 @@ public final class Constructing {
         assertRefused(new HandsItOver(), "HandsItOver.stops");
         assertRefused(new FillsInALambda(List.of("Hull")), "FillsInALambda.index");
         assertRefused(new FillsByReference(Stream.of("Hull")), "FillsByReference.index");
+        assertRefused(new FillsByATask(), "FillsByATask.index");
         assertRefused(new FillsIfAbsent(), "FillsIfAbsent.rules");
         assertRefused(new ChecksAndFills(), "ChecksAndFills.fees");
         assertRefused(new FillsByDetours(), "FillsByDetours.stops");

@@ -177,7 +177,7 @@ class CallbacksTest {
 
     @Test
     void anotherThreadsWriteToAnotherPlaceOfTheOriginalIsNeverLost() throws Exception {
-        Consumer<Object> adder = Weft.get(Dock.class, "adder").adder();
+        Consumer<Object> adder = retrying(Weft.get(Dock.class, "adder")::adder);
         for (Object counts : List.of(new int[4000], new Counts(), new ArrayList<>(Collections.nCopies(100, 0)))) {
             FutureTask<Void> writer = new FutureTask<>(() -> {
                 for (int i = 0; i < 1000; i++) {
@@ -190,10 +190,7 @@ class CallbacksTest {
             int kept = 0;
             while (!writer.isDone() || kept == 0) {
                 try {
-                    retrying(() -> {
-                        adder.accept(counts);
-                        return null;
-                    });
+                    adder.accept(counts);
                     kept++;
                 } catch (IllegalStateException e) {
                     assertThat(e).hasMessageContaining("changed the original meanwhile");

@@ -7,6 +7,7 @@ import dev.weft.values.reflect.Fields;
 import dev.weft.values.reflect.JdkValues;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Tells the classes of <em>callbacks</em>: the lambdas, method references and inner objects that a shared class's code makes. */
@@ -27,6 +28,15 @@ final class CallbackTypes {
         }
     };
 
+    /** For a class of callbacks, the shared class or interface around it. */
+    private static final ClassValue<Class<?>> MAKERS = new ClassValue<>() {
+        @Override
+        protected Class<?> computeValue(Class<?> type) {
+            Class<?> host = Objects.requireNonNull(type.isHidden() ? AppLambdas.maybeHost(type) : type.getEnclosingClass());
+            return isCallback(host) ? get(host) : host;
+        }
+    };
+
     private CallbackTypes() {}
 
     /** Whether objects of this class are callbacks, and may hold something that can change. */
@@ -34,9 +44,15 @@ final class CallbackTypes {
         return HAS_DATA.get(type);
     }
 
-    /** Whether a lambda of this class that has first captured that shared object is a reference such as {@code this::method}. */
-    static boolean isOwnMethodReference(Class<?> lambda, Object receiver) {
-        return HOSTS_OF_REFERENCES.get(lambda).isInstance(receiver);
+    /** Whether a lambda of this class that has captured that shared object is a callback such as {@code this::method}. */
+    static boolean isMethodReference(Class<?> lambda, Object receiver) {
+        Class<?> host = HOSTS_OF_REFERENCES.get(lambda);
+        return host != Void.class && (host.isInstance(receiver) || isSharedCode(host));
+    }
+
+    /** Whether it is a class of callbacks with data that was written in the class of that shared object. */
+    static boolean mayBeMadeBy(Class<?> type, Object shared) {
+        return hasData(type) && MAKERS.get(type).isInstance(shared);
     }
 
     /** The compiler leaves out the outer object of a member class that never uses it. Such a class is plain data. */

@@ -124,12 +124,15 @@ final class Catalog implements Values.References {
     }
 
     @Override
-    public void capturedFirst(Object lambda, Object value) {
+    public void captured(Object inner, Object value) {
         Identity identity = Identity.of(value);
-        if (identity != null
-                && identity.body() == null
-                && CallbackTypes.isOwnMethodReference(lambda.getClass(), value)) {
+        if (identity == null || identity.body() != null) {
+            return;
+        }
+        if (CallbackTypes.isMethodReference(inner.getClass(), value)) {
             identity.markBoundToOwnMethod();
+        } else if (CallbackTypes.mayBeMadeBy(inner.getClass(), value)) {
+            identity.setKeptCallback(inner);
         }
     }
 

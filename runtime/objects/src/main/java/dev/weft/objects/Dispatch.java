@@ -89,8 +89,8 @@ public final class Dispatch {
         if (lent == null) {
             return result(ref, operation, threads.call(ref, request.bytes()), null);
         }
-        LendingCall call = new LendingCall(threads, operation, lent);
-        return result(ref, operation, call.perform(ref, request.bytes()), call);
+        LendingCall call = new LendingCall(threads, target, operation, lent);
+        return result(ref, operation, call.perform(request.bytes()), call);
     }
 
     /** Whether the calling thread has only a handle to the object, and is not in it. */

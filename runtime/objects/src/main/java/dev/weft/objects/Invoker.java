@@ -19,6 +19,7 @@ import dev.weft.thread.state.Frame;
 import dev.weft.values.Values;
 import dev.weft.values.codec.DeferredOrders;
 import dev.weft.values.lending.BorrowedValues;
+import dev.weft.values.lending.LockedCopies;
 import dev.weft.wire.In;
 import java.lang.reflect.Field;
 import java.util.List;
@@ -59,12 +60,9 @@ final class Invoker implements Invoking {
             frame.setMethod(operation.method);
             awaitRoomForResult(frame, operation);
             BorrowedValues borrowed = identity.type.lendsValues(operation, id) ? messages.borrow(in) : null;
-            return run(
-                    frame,
-                    identity,
-                    operation,
-                    borrowed != null ? borrowed.values() : messages.arguments(in),
-                    borrowed);
+            return borrowed == null
+                    ? run(frame, identity, operation, messages.arguments(in), null)
+                    : runBorrowing(frame, identity, operation, borrowed);
         } catch (Throwable thrown) {
             return failureIn(frame, thrown);
         } finally {
@@ -98,7 +96,21 @@ final class Invoker implements Invoking {
             return Messages.noSuchOperation();
         }
         frame.setMethod(operation.method);
-        return run(frame, identity, operation, arguments, borrowed);
+        return borrowed == null
+                ? run(frame, identity, operation, arguments, null)
+                : runBorrowing(frame, identity, operation, borrowed);
+    }
+
+    private byte[] runBorrowing(Frame frame, Identity identity, Operation operation, BorrowedValues borrowed)
+            throws Throwable {
+        Runnable endOfLoan = KeptCallbacks.borrow(borrowed.innerObjects());
+        LockedCopies.beginWatching();
+        try {
+            return run(frame, identity, operation, borrowed.values(), borrowed);
+        } finally {
+            LockedCopies.endWatching();
+            endOfLoan.run();
+        }
     }
 
     private byte[] run(

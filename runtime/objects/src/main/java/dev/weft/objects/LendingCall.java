@@ -8,10 +8,13 @@ import dev.weft.thread.api.Threads;
 import dev.weft.thread.state.Frame;
 import dev.weft.values.lending.LentValues;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +27,7 @@ final class LendingCall implements LentValues.Lender {
 
     final LentValues lent;
     private final Threads threads;
+    private final Identity target;
     private final Operation operation;
     private final @Nullable Frame frame;
 
@@ -33,9 +37,13 @@ final class LendingCall implements LentValues.Lender {
     private @Nullable LendingCall outer;
 
     /** The lent objects that are parts of the lender. Listed when the thread first comes back, before it can remove any. */
-    private @Nullable Set<Object> partsAtReentry;
+    private @Nullable Predicate<Object> partsAtReentry;
 
-    LendingCall(Threads threads, Operation operation, LentValues lent) {
+    /** What kept callbacks have captured. Listed when a change first comes back. */
+    private @Nullable Set<Object> keptValues;
+
+    LendingCall(Threads threads, Identity target, Operation operation, LentValues lent) {
+        this.target = target;
         this.lent = lent;
         this.threads = threads;
         this.operation = operation;
@@ -47,21 +55,21 @@ final class LendingCall implements LentValues.Lender {
     static void entering(Identity body) {
         for (LendingCall call = INNERMOST.get(); call != null; call = call.outer) {
             if (call.lender == body && call.partsAtReentry == null) {
-                call.partsAtReentry = PartPaths.partsAmong(Objects.requireNonNull(body.body()), call.lent.changeable());
+                call.partsAtReentry = PartPaths.partsAmong(body, call.lent.changeable());
             }
         }
     }
 
     /** Returns the reply. */
-    byte[] perform(Ref target, byte[] request) throws Throwable {
+    byte[] perform(byte[] request) throws Throwable {
         if (lender == null || !lender.type.hasParts || !lent.canChange()) {
-            return threads.call(target, request);
+            return threads.call(target.ref, request);
         }
         lender.markHasLent();
         outer = INNERMOST.get();
         INNERMOST.set(this);
         try {
-            return threads.call(target, request);
+            return threads.call(target.ref, request);
         } finally {
             INNERMOST.set(outer);
         }
@@ -74,7 +82,31 @@ final class LendingCall implements LentValues.Lender {
 
     @Override
     public @Nullable Ref maybeReenteredOwner(Object original) {
-        return lender != null && partsAtReentry != null && partsAtReentry.contains(original) ? lender.ref : null;
+        return lender != null && partsAtReentry != null && partsAtReentry.test(original) ? lender.ref : null;
+    }
+
+    /** An iterator is there to be used up. */
+    @Override
+    public boolean isCapturedByKeptCallback(Object original) {
+        if (keptValues == null) {
+            keptValues = Collections.newSetFromMap(new IdentityHashMap<>());
+            Object calling = target.maybeKeptCallback();
+            for (Object callback : lent.innerObjects()) {
+                calling = callback == calling ? null : calling;
+                if (isAnotherObject(KeptCallbacks.maybeMaker(callback))) {
+                    KeptCallbacks.addCaptured(callback, false, keptValues);
+                }
+            }
+            if (calling != null && isAnotherObject(target)) {
+                KeptCallbacks.addCaptured(calling, true, keptValues); // it stays here, and hands its maker some values
+            }
+        }
+        return keptValues.contains(original) && !(original instanceof Iterator);
+    }
+
+    /** A callback that its own maker keeps was saved with the values that it has captured. */
+    private boolean isAnotherObject(@Nullable Identity maker) {
+        return maker != null && !maker.equals(lender);
     }
 
     /** Does what woven code does around a change. A collection calls its keys while it is half filled, and no save may see that. */

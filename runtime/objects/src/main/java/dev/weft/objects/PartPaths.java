@@ -1,5 +1,6 @@
 package dev.weft.objects;
 
+import dev.weft.objects.barrier.Parts;
 import dev.weft.objects.shared.Identity;
 import dev.weft.objects.shared.Immutables;
 import dev.weft.values.object.Reachable;
@@ -9,7 +10,9 @@ import java.lang.ref.WeakReference;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,20 +46,51 @@ final class PartPaths {
         }
     }
 
-    /** Those of the candidates that the body's saved fields lead to now. */
-    static Set<Object> partsAmong(Object body, List<Object> candidates) {
-        WeakReference<PartPaths> last = LAST.get();
-        PartPaths paths = last == null ? null : last.get();
-        if (paths == null || !paths.stillLeadToAll(body, candidates)) {
-            paths = new PartPaths(body);
-            LAST.set(new WeakReference<>(paths));
+    /**
+     * Tells which of the candidates the body's saved fields lead to now. One that is new since the last walk, and that the barrier has
+     * not claimed, is most likely scratch. It is looked for only if the result is asked about it, in the state as it is then.
+     */
+    static Predicate<Object> partsAmong(Identity identity, List<Object> candidates) {
+        Object body = Objects.requireNonNull(identity.body());
+        WeakReference<PartPaths> reference = LAST.get();
+        PartPaths last = reference == null ? null : reference.get();
+        if (last == null) {
+            return walk(body, candidates)::contains;
         }
-        Set<Object> parts = Collections.newSetFromMap(new IdentityHashMap<>());
-        for (Object candidate : candidates) {
-            if (paths.objects.find(candidate) >= 0) {
-                parts.add(candidate);
+        List<Object> likely = candidates.stream()
+                .filter(one -> identity.owner() == null || last.includes(one) || Parts.isClaimed(one))
+                .toList();
+        if (!last.stillLeadToAll(body, likely)) {
+            return walk(body, candidates)::contains;
+        }
+        Set<Object> parts = last.among(likely);
+        return new Predicate<>() {
+            private boolean hasWalked;
+
+            @Override
+            public boolean test(Object candidate) {
+                if (!hasWalked && !parts.contains(candidate)) {
+                    hasWalked = true;
+                    parts.addAll(walk(body, candidates));
+                }
+                return parts.contains(candidate);
             }
-        }
+        };
+    }
+
+    private static Set<Object> walk(Object body, List<Object> candidates) {
+        PartPaths paths = new PartPaths(body);
+        LAST.set(new WeakReference<>(paths));
+        return paths.among(candidates);
+    }
+
+    private boolean includes(Object candidate) {
+        return objects.find(candidate) >= 0;
+    }
+
+    private Set<Object> among(List<Object> candidates) {
+        Set<Object> parts = Collections.newSetFromMap(new IdentityHashMap<>());
+        candidates.stream().filter(this::includes).forEach(parts::add);
         return parts;
     }
 

@@ -634,11 +634,11 @@ public final class Parts {
         return claim.owner != last;
     }
 
-    /** Saving and restoring run a key's {@code hashCode}, which may keep its result in a field. */
+    /** Saving and restoring run a key's {@code hashCode}, which may keep its result in a field. A callback's change is no such store. */
     private static boolean isInCodec() {
         String codec = Values.class.getPackageName() + ".";
         return StackWalker.getInstance()
-                .walk(frames -> frames.anyMatch(frame -> frame.getClassName().startsWith(codec)));
+                .walk(frames -> frames.anyMatch(frame -> frame.getClassName().startsWith(codec) && !frame.getClassName().startsWith(codec + "lending.")));
     }
 
     private static String refusal(

@@ -8,6 +8,7 @@ import dev.weft.thread.api.Threads;
 import dev.weft.thread.jvm.ClassInits;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.ThreadSegments;
+import dev.weft.values.lending.LockedCopies;
 import java.lang.reflect.Proxy;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,7 @@ public final class MonitorHooks {
             if (lock instanceof SharedObject || lock instanceof Proxy) {
                 Proxies.refuseAsLock(lock);
             }
+            LockedCopies.locking(lock);
             locking();
             ThreadSegments.entering(lock);
             LockHooks.countPlainMonitors(1);

@@ -343,8 +343,8 @@ final class GraphReader implements Settling.Graph {
                 DeferredOrders.meetBody();
                 parent.lowest = 0;
             }
-            if (part == 0 && parent.value().getClass().isHidden()) {
-                codecs.capturedFirst(parent.value(), plain);
+            if (parent.codec().is(TypeCodec.INNER) || parent.value().getClass().isHidden()) {
+                codecs.captured(parent.value(), plain);
             }
             parent.parts()[part] = plain;
             return parent;
@@ -423,8 +423,8 @@ final class GraphReader implements Settling.Graph {
         }
         node.end = objects.size();
         parent.lowest = Math.min(parent.lowest, node.lowest);
-        if (!node.leftAlone) {
-            node.filledFrom = node.head().position();
+        node.filledFrom = node.leftAlone ? -1 : node.head().position();
+        if (!node.leftAlone && (reuse == null || !reuse.patches(node, this))) {
             node.codec().fill(node, this);
             // A lent original keeps the fields that the borrower's version of its class lacks.
             int rebuilds = reuse != null && live == null && reuse.refills(node.number) ? 0 : TypeCodec.REBUILDS;

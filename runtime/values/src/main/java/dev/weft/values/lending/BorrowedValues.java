@@ -13,6 +13,7 @@ import dev.weft.wire.Out;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -45,9 +46,15 @@ public final class BorrowedValues {
         return values;
     }
 
+    /** The lambdas and inner objects among the borrowed values. */
+    public List<Object> innerObjects() {
+        return shadow.innerObjects();
+    }
+
     /** Comes once, when the call has ended. Returns whether it has changed any, and refuses a change that cannot go back. */
     public boolean findChanges(String callName) {
         IdentityIndex numbered = null;
+        Map<Object, String> guarded = Map.of();
         for (Entry entry : shadow.entries()) {
             if (!shadow.hasChanged(entry)) {
                 continue;
@@ -55,14 +62,15 @@ public final class BorrowedValues {
             if (numbered == null) {
                 numbered = new IdentityIndex();
                 received.forEach(numbered::numberOrAdd);
+                guarded = Guards.reasons(shadow);
             }
             boolean hasOriginal = numbered.find(entry.object()) >= 0;
-            String obstacle = hasOriginal ? maybeObstacle(entry) : maybeObstacleInside(entry, numbered);
+            String obstacle = hasOriginal ? maybeObstacle(entry, guarded) : maybeObstacleInside(entry, numbered);
             if (obstacle != null) {
                 throw new RefusedError("A callback in " + callName + " changed "
                         + shadow.describe(entry, entry.object())
-                        + ", and that change cannot reach the original: " + obstacle + ". Return the new value, or"
-                        + " keep it in a shared object and change it in a method of that.");
+                        + ", and that change cannot reach the original: " + obstacle + ". Leave it as it is and"
+                        + " return a new value, or keep it in a shared object and change it in a method of that.");
             }
             if (hasOriginal) {
                 changed.numberOrAdd(entry.object());
@@ -71,7 +79,7 @@ public final class BorrowedValues {
         return changed.size() > 0;
     }
 
-    private @Nullable String maybeObstacle(Entry entry) {
+    private @Nullable String maybeObstacle(Entry entry, Map<Object, String> guarded) {
         Class<?> type = entry.object().getClass();
         // A synchronized wrapper or an atomic array guards the plain collection or array inside it.
         Entry holder = entry.holder();
@@ -84,13 +92,14 @@ public final class BorrowedValues {
         if (JdkTypes.isConcurrent(guard) && !(entry.object() instanceof Iterator)) {
             return "other threads may be using a " + guard.getTypeName() + " at the same time";
         }
+        if (guarded.containsKey(entry.object())) {
+            return guarded.get(entry.object());
+        }
         // The entry has another codec than its class if it carries the fields of another version.
         if (entry.codec().is(TypeCodec.REFILLABLE) || codecs.of(type).is(TypeCodec.REFILLABLE)) {
             return null;
         }
-        return entry.codec() instanceof ObjectCodec codec && codec.dropsFields()
-                ? type.getTypeName() + " has transient fields, which would not follow it"
-                : "a " + type.getTypeName() + " cannot be filled again in place";
+        return "a " + type.getTypeName() + " cannot be filled again in place";
     }
 
     /** For an object that was not in the request. One inside a constant is this process's own, as any static is. */

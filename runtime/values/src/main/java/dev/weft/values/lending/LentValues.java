@@ -4,13 +4,18 @@ import dev.weft.values.codec.GraphNode;
 import dev.weft.values.codec.TypeCodec;
 import dev.weft.values.graph.GraphCodec;
 import dev.weft.values.graph.Reuse;
+import dev.weft.values.jdk.JdkTypes;
 import dev.weft.values.lending.Shadow.Entry;
 import dev.weft.values.registry.CodecRegistry;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.ConcurrentModificationException;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,17 +35,25 @@ public final class LentValues {
         @Nullable
         Object maybeReenteredOwner(Object original);
 
+        /** Whether the original is itself a copy, which a callback has captured whose loan is over. */
+        boolean isCapturedByKeptCallback(Object original);
+
         /** Runs the action, which changes those objects, so that they are saved and undone as after any other write. */
         void change(List<Object> originals, Runnable action);
     }
 
+    private static final String CHANGED_MEANWHILE = "other code changed the original meanwhile. Give each thread a value"
+            + " of its own, or keep it in a shared object and change it in a method of that";
+
     private final GraphCodec graphs;
+    private final CodecRegistry codecs;
     private final Shadow shadow;
 
     /** All objects of the request, lent or not, by their numbers. */
     private final List<Object> sent;
 
-    private LentValues(GraphCodec graphs, Shadow shadow, List<Object> sent) {
+    private LentValues(GraphCodec graphs, CodecRegistry codecs, Shadow shadow, List<Object> sent) {
+        this.codecs = codecs;
         this.graphs = graphs;
         this.shadow = shadow;
         this.sent = sent;
@@ -72,7 +85,7 @@ public final class LentValues {
                             out.varint(i);
                         }
                     }
-                    return new LentValues(graphs, shadow, sent);
+                    return new LentValues(graphs, codecs, shadow, sent);
                 }
             } catch (ConcurrentModificationException e) {
                 if (!before.overlaps(null)) {
@@ -87,6 +100,11 @@ public final class LentValues {
         return shadow.canChange();
     }
 
+    /** The lambdas and inner objects among the lent values. */
+    public List<Object> innerObjects() {
+        return shadow.innerObjects();
+    }
+
     /** The lent objects that can change. */
     public List<Object> changeable() {
         return shadow.entries().stream()
@@ -98,10 +116,11 @@ public final class LentValues {
     /**
      * Reads the reply, fills the changed originals again, and returns the outcome.
      *
-     * @throws IllegalStateException if other code may have used one of those meanwhile. None of them has then been touched.
+     * @throws IllegalStateException if other code may have used one of those meanwhile. Its message says what has been stored.
      */
     public @Nullable Object takeBack(In in, Lender lender) {
-        Reuse reuse = new Reuse(in.count());
+        IdentityHashMap<Object, Patch> patches = new IdentityHashMap<>();
+        Reuse reuse = new Reuse(in.count(), (node, reader) -> Objects.requireNonNull(patches.get(node.value())).apply(node, reader));
         List<Object> changed = new ArrayList<>();
         for (int left = in.count(); left > 0; left--) {
             changed.add(sent.get(in.count()));
@@ -116,12 +135,33 @@ public final class LentValues {
         in.rewind(start);
         try (Refill refill = new Refill(changed)) {
             for (int i = 0; i < changed.size(); i++) {
+                Entry entry = shadow.maybeEntry(changed.get(i));
+                if (entry != null) {
+                    patches.put(entry.object(), new Patch(shadow, entry, codecs.of(entry.object().getClass())));
+                }
                 requireUnused(changed.get(i), roots[i + 1], refill, lender);
             }
             lender.change(changed, () -> roots[0] = graphs.readAfter(sent, reuse, in)[0]);
         }
-        shadow.entries().forEach(entry -> rehashIfNeeded(entry, lender));
+        finish(patches, lender);
         return roots[0];
+    }
+
+    /** Mends the tables whose keys have changed, and then reports what could be seen only while storing. */
+    private void finish(IdentityHashMap<Object, Patch> patches, Lender lender) {
+        String problem = null;
+        for (Entry entry : shadow.entries()) {
+            Patch patch = patches.get(entry.object());
+            if (!rehashIfNeeded(entry, patch, lender)) {
+                problem = "a key of " + Shadow.locate(entry) + ", which no longer finds it. Put in a new key instead";
+            } else if (patch != null && patch.hasCollided()) {
+                problem = shadow.describe(entry, entry.object()) + ", but " + CHANGED_MEANWHILE;
+            }
+        }
+        if (problem != null) {
+            throw new IllegalStateException("A callback in " + lender.callName() + " changed " + problem
+                    + ". Its other changes have been stored.");
+        }
     }
 
     private void requireUnused(Object original, @Nullable Object copy, Refill refill, Lender lender) {
@@ -133,12 +173,14 @@ public final class LentValues {
         String reason;
         if (!isAlike) {
             reason = "that is copied as an object of another class. Return the new value instead";
+        } else if (lender.isCapturedByKeptCallback(original)) {
+            reason = "the callback has been kept or returned, so what it has captured is only a copy. Reach the value"
+                    + " through a field of its shared object, or keep the callback's own data in an inner class's field";
         } else if (owner != null) {
             reason = "that is in the state of " + owner + ", which the thread entered again meanwhile. Make the change"
                     + " in a method of that object";
         } else if (entry == null || refill.isTaken(original) || shadow.hasChanged(entry)) {
-            reason = "other code changed the original meanwhile. Give each thread a value of its own, or keep it in a"
-                    + " shared object and change it in a method of that";
+            reason = CHANGED_MEANWHILE;
         } else {
             return;
         }
@@ -149,19 +191,34 @@ public final class LentValues {
                 + ". Its arguments and captured values are as they were, and its other writes stay.");
     }
 
-    /** A callback that takes a key out, changes it and puts it back may leave the collection looking as it did. */
-    private void rehashIfNeeded(Entry entry, Lender lender) {
+    /**
+     * A callback that takes a key out, changes it and puts it back may leave the keys looking as they did. Returns false if the
+     * collection misses a key, and cannot be filled again.
+     */
+    private boolean rehashIfNeeded(Entry entry, @Nullable Patch patch, Lender lender) {
+        @Nullable Object[] parts = patch == null ? entry.parts() : patch.maybeNewParts();
+        if (parts == null || !shadow.mayLoseKeys(entry)) {
+            return true;
+        }
         TypeCodec codec = entry.codec();
-        if (!codec.is(TypeCodec.REFILLABLE) || !shadow.mayLoseKeys(entry) || shadow.hasChanged(entry)) {
-            return;
+        Object table = entry.object();
+        Collection<?> keys = table instanceof Map<?, ?> map ? map.keySet() : (Collection<?>) table;
+        if (keys.containsAll(new ArrayList<>(keys)) || (patch == null && shadow.hasChanged(entry))) {
+            return true;
+        }
+        if (!codec.is(TypeCodec.REFILLABLE) || JdkTypes.isConcurrent(table.getClass())) {
+            return codec.is(TypeCodec.IMMUTABLE); // no key can have been taken out of that, so Java misses it too
         }
         GraphNode node = new GraphNode(codec);
-        node.reset(codec, entry.object(), entry.parts());
-        if (!codec.isIntact(node, true)) {
-            List<Object> table = List.of(entry.object());
-            try (var _ = new Refill(table)) {
-                lender.change(table, () -> codec.settle(node));
-            }
+        node.reset(codec, table, parts);
+        try (var _ = new Refill(List.of(table))) {
+            lender.change(List.of(table), () -> {
+                codec.settle(node);
+                if (!codec.isIntact(node, false)) {
+                    codec.keepAll(node, true);
+                }
+            });
         }
+        return true;
     }
 }

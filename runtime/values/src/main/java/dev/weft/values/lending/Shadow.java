@@ -10,6 +10,7 @@ import dev.weft.values.object.ObjectCodec;
 import dev.weft.values.reflect.FieldSlot;
 import dev.weft.values.reflect.Fields;
 import dev.weft.values.reflect.IdentityIndex;
+import dev.weft.values.reflect.JdkValues;
 import dev.weft.values.reflect.RawMemory;
 import dev.weft.values.registry.CodecRegistry;
 import dev.weft.wire.In;
@@ -118,6 +119,17 @@ final class Shadow {
         return entries;
     }
 
+    /** The lambdas and inner objects. */
+    List<Object> innerObjects() {
+        List<Object> found = new ArrayList<>();
+        for (Entry entry : entries) {
+            if (entry.codec.is(TypeCodec.INNER)) {
+                found.add(entry.object);
+            }
+        }
+        return found;
+    }
+
     boolean canChange() {
         return canChange;
     }
@@ -146,7 +158,7 @@ final class Shadow {
         return !sameHead || firstOtherPart(entry, parts) >= 0;
     }
 
-    private static int firstOtherPart(Entry entry, @Nullable Object[] parts) {
+    private int firstOtherPart(Entry entry, @Nullable Object[] parts) {
         for (int i = 0; i < parts.length; i++) {
             if (!isSame(entry.parts[i], parts[i]) && !isCache(entry.codec, i)) {
                 return i;
@@ -155,13 +167,21 @@ final class Shadow {
         return -1;
     }
 
-    /** A throwable gives a new array for its trace each time. */
-    private static boolean isSame(@Nullable Object then, @Nullable Object now) {
+    /** Each reading makes new handles and JDK values, and a throwable gives a new array for its trace each time. */
+    boolean isSame(@Nullable Object then, @Nullable Object now) {
         return then == now
-                || (then != null && Scalars.isScalarType(then.getClass()) && then.equals(now))
+                || (then != null && now != null && isSameValue(then, now))
                 || (then instanceof StackTraceElement[] one
                         && now instanceof StackTraceElement[] other
                         && Arrays.equals(one, other));
+    }
+
+    /** Equal URIs and addresses can still differ in their text. */
+    private boolean isSameValue(Object then, Object now) {
+        Class<?> type = then.getClass();
+        return Scalars.isScalarType(type) || (JdkValues.contains(type.getName()) && !type.getPackageName().equals("java.net"))
+                ? type == now.getClass() && then.equals(now)
+                : codecs.isSameShared(then, now);
     }
 
     private static boolean isCache(TypeCodec codec, int part) {
@@ -179,6 +199,11 @@ final class Shadow {
         if (field != null) {
             return "the field " + Fields.name(field.field());
         }
+        return locate(entry);
+    }
+
+    /** Names the object's class, and the field that holds it. */
+    static String locate(Entry entry) {
         String what = "a " + entry.object.getClass().getTypeName();
         for (Entry part = entry, holder; (holder = part.holder) != null; part = holder) {
             FieldSlot[] fields = hasNamedFields(holder) ? ((ObjectCodec) holder.codec).references() : new FieldSlot[0];

@@ -7,9 +7,9 @@ import java.lang.ref.WeakReference;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Sees which transient fields a constructor changes. Woven code reports each use of such a field. Its contents are noted at the first
@@ -24,8 +24,8 @@ public final class Births {
     record Change(Field field, String assigned) {}
 
     private static final class Birth {
-        final Thread thread = Thread.currentThread();
-        final Map<FieldSlot, FieldContents> noted = new HashMap<>();
+        /** A constructor's tasks add to it too. */
+        final Map<FieldSlot, FieldContents> noted = new ConcurrentHashMap<>();
         String assigned = "";
     }
 
@@ -61,7 +61,7 @@ public final class Births {
     public static void using(Object object, String field, boolean assigns) {
         WeakReference<Birth> open = OPEN.isEmpty() ? null : OPEN.get(object);
         Birth birth = open == null ? null : open.get();
-        if (birth == null || birth.thread != Thread.currentThread()) {
+        if (birth == null) {
             return;
         }
         for (FieldSlot slot : SLOTS.get(object.getClass())) {

@@ -44,6 +44,13 @@ final class CarriedFields {
         extras.put(owner, new Extra(codec, values));
     }
 
+    void copy(Object from, Object to) {
+        Extra extra = extras.get(from);
+        if (extra != null) {
+            extras.put(to, extra);
+        }
+    }
+
     /** Follows {@link #put}, once the graph is finished. */
     void loosen(Object owner) {
         Extra extra = extras.get(owner);

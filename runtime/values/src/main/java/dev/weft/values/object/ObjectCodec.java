@@ -321,6 +321,14 @@ public final class ObjectCodec extends TypeCodec {
         return carried != null;
     }
 
+    /** Gives one object of the class the values of such fields that another has. */
+    public void copyCarried(Object from, Object to) {
+        CarriedFields some = carried;
+        if (some != null) {
+            some.copy(from, to);
+        }
+    }
+
     /** Whether its objects need no look at what they are or hold. */
     public boolean isOrdinary() {
         return !mayBeSentinel && !isScalaEnum && !dropsFields && constants.isEmpty();

@@ -22,6 +22,11 @@ public final class RawMemory {
     private static final MethodHandle GET_BYTE = access("getByte", byte.class);
     private static final MethodHandle PUT_BYTE = access("putByte", void.class, byte.class);
     private static final MethodHandle SWAP_LONG = access("compareAndSetLong", boolean.class, long.class, long.class);
+    private static final MethodHandle SWAP_INT = access("compareAndSetInt", boolean.class, int.class, int.class);
+    private static final MethodHandle SWAP_SHORT = access("compareAndSetShort", boolean.class, short.class, short.class);
+    private static final MethodHandle SWAP_BYTE = access("compareAndSetByte", boolean.class, byte.class, byte.class);
+    private static final MethodHandle SWAP_REFERENCE =
+            access("compareAndSetReference", boolean.class, Object.class, Object.class);
     private static final MethodHandle COPY = access("copyMemory", void.class, Object.class, long.class, long.class);
     private static final MethodHandle ALLOCATE =
             JdkAccess.unsafe("allocateInstance", MethodType.methodType(Object.class, Class.class));
@@ -29,6 +34,8 @@ public final class RawMemory {
             JdkAccess.unsafe("objectFieldOffset", MethodType.methodType(long.class, Field.class));
     private static final MethodHandle ARRAY_OFFSET =
             JdkAccess.unsafe("arrayBaseOffset", MethodType.methodType(long.class, Class.class));
+    private static final MethodHandle ARRAY_SCALE =
+            JdkAccess.unsafe("arrayIndexScale", MethodType.methodType(int.class, Class.class));
 
     static {
         if (ByteOrder.nativeOrder() != ByteOrder.LITTLE_ENDIAN) {
@@ -55,6 +62,15 @@ public final class RawMemory {
     public static long firstElement(Class<?> arrayType) {
         try {
             return (long) ARRAY_OFFSET.invoke(arrayType);
+        } catch (Throwable e) {
+            throw JdkAccess.unchecked(e);
+        }
+    }
+
+    /** How many bytes each element of such an array takes. */
+    public static int elementSize(Class<?> arrayType) {
+        try {
+            return (int) ARRAY_SCALE.invoke(arrayType);
         } catch (Throwable e) {
             throw JdkAccess.unchecked(e);
         }
@@ -123,6 +139,28 @@ public final class RawMemory {
     public static boolean compareAndSetLong(Object owner, long offset, long expected, long value) {
         try {
             return (boolean) SWAP_LONG.invoke(owner, offset, expected, value);
+        } catch (Throwable e) {
+            throw JdkAccess.unchecked(e);
+        }
+    }
+
+    public static boolean compareAndSetBits(Object owner, long offset, int width, long expected, long bits) {
+        try {
+            return switch (width) {
+                case Long.BYTES -> compareAndSetLong(owner, offset, expected, bits);
+                case Integer.BYTES -> (boolean) SWAP_INT.invoke(owner, offset, (int) expected, (int) bits);
+                case Short.BYTES -> (boolean) SWAP_SHORT.invoke(owner, offset, (short) expected, (short) bits);
+                default -> (boolean) SWAP_BYTE.invoke(owner, offset, (byte) expected, (byte) bits);
+            };
+        } catch (Throwable e) {
+            throw JdkAccess.unchecked(e);
+        }
+    }
+
+    public static boolean compareAndSetReference(
+            Object owner, long offset, @Nullable Object expected, @Nullable Object value) {
+        try {
+            return (boolean) SWAP_REFERENCE.invoke(owner, offset, expected, value);
         } catch (Throwable e) {
             throw JdkAccess.unchecked(e);
         }

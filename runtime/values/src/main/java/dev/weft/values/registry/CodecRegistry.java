@@ -109,9 +109,9 @@ public final class CodecRegistry {
         return references.isCallbackWithData(inner);
     }
 
-    /** See {@link SharedReferences#capturedFirst}. */
-    public void capturedFirst(Object lambda, Object value) {
-        references.capturedFirst(lambda, value);
+    /** See {@link SharedReferences#captured}. */
+    public void captured(Object inner, Object value) {
+        references.captured(inner, value);
     }
 
     /** Whether both stand for one shared object. */

@@ -37,6 +37,6 @@ public interface SharedReferences {
         return false;
     }
 
-    /** A lambda is being read, and this value, which may be a new handle, is the first that it has captured. */
-    default void capturedFirst(Object lambda, Object value) {}
+    /** A lambda or an inner object is being read, and holds this value, which may be a new handle. */
+    default void captured(Object inner, Object value) {}
 }

@@ -375,7 +375,7 @@ public final class Borrowing {
         return fireTwice(run, "counter");
     }
 
-    @KnownBug("kept-listener")
+    @KnownBug(value = "kept-listener", failsWith = "but was: \"0\"")
     public static Object aKeptListenerThatRunsInItsKeeper(Run run) {
         return fireTwice(run, "alone");
     }

@@ -182,18 +182,19 @@ final class Messages {
                 : returned(value, operation.resultName);
     }
 
-    /** The reply of one that has thrown. Null if it has changed none of them, so that an ordinary reply will do. */
+    /** The reply of one that has thrown. Null if the throwable cannot travel and nothing has changed, so that an ordinary reply will do. */
     byte @Nullable [] maybeThrew(Throwable thrown, Operation operation, BorrowedValues borrowed) {
-        if (!borrowed.findChanges(operation.name)) {
-            return null;
-        }
+        boolean hasChanges = borrowed.findChanges(operation.name);
         OutOfMemory.inApplication(thrown);
         traces.trim(thrown);
-        return giveBack(
-                THREW_AND_GAVE_BACK,
-                thrown,
-                "the exception " + thrown.getClass().getName(),
-                borrowed);
+        try {
+            return giveBack(THREW_AND_GAVE_BACK, thrown, "the exception " + thrown.getClass().getName(), borrowed);
+        } catch (RefusedError refused) {
+            if (hasChanges) {
+                throw new RefusedError(refused.getMessage() + " It was: " + thrown);
+            }
+            return null;
+        }
     }
 
     private byte[] giveBack(byte kind, @Nullable Object outcome, String what, BorrowedValues borrowed) {

@@ -4,6 +4,8 @@ import dev.weft.objects.barrier.Parts;
 import dev.weft.objects.shared.Identity;
 import dev.weft.objects.shared.Immutables;
 import dev.weft.values.object.Reachable;
+import dev.weft.values.reflect.FieldSlot;
+import dev.weft.values.reflect.Fields;
 import dev.weft.values.reflect.IdentityIndex;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.ref.WeakReference;
@@ -23,6 +25,13 @@ final class PartPaths {
     /** The calling thread's last walk. */
     private static final ThreadLocal<@Nullable WeakReference<PartPaths>> LAST = new ThreadLocal<>();
 
+    private static final ClassValue<List<FieldSlot>> ROOTS = new ClassValue<>() {
+        @Override
+        protected List<FieldSlot> computeValue(Class<?> type) {
+            return Fields.of(type).stream().map(FieldSlot::new).filter(FieldSlot::isReference).toList();
+        }
+    };
+
     /** Number 0 is the body. */
     private final IdentityIndex objects = new IdentityIndex();
 
@@ -33,7 +42,7 @@ final class PartPaths {
         objects.numberOrAdd(body);
         steps.add(0);
         for (int holder = 0; holder < objects.size(); holder++) {
-            @Nullable Object[] links = Reachable.linksOf(objects.items().get(holder));
+            @Nullable Object[] links = linksOf(holder);
             for (int place = 0; place < links.length; place++) {
                 Object link = links[place];
                 if (link != null
@@ -47,7 +56,7 @@ final class PartPaths {
     }
 
     /**
-     * Tells which of the candidates the body's saved fields lead to now. One that is new since the last walk, and that the barrier has
+     * Tells which of the candidates the body's fields lead to now. One that is new since the last walk, and that the barrier has
      * not claimed, is most likely scratch. It is looked for only if the result is asked about it, in the state as it is then.
      */
     static Predicate<Object> partsAmong(Identity identity, List<Object> candidates) {
@@ -78,6 +87,14 @@ final class PartPaths {
         };
     }
 
+    /** The body's transient fields count too, since its methods read those as they do any other. */
+    private @Nullable Object[] linksOf(int holder) {
+        Object object = objects.items().get(holder);
+        return holder > 0
+                ? Reachable.linksOf(object)
+                : ROOTS.get(object.getClass()).stream().map(slot -> slot.get(object)).toArray();
+    }
+
     private static Set<Object> walk(Object body, List<Object> candidates) {
         PartPaths paths = new PartPaths(body);
         LAST.set(new WeakReference<>(paths));
@@ -104,7 +121,7 @@ final class PartPaths {
                     return false;
                 }
                 int holder = (int) (steps.getLong(number) >> Integer.SIZE);
-                if (Reachable.linksOf(all.get(holder))[(int) steps.getLong(number)] != all.get(number)) {
+                if (linksOf(holder)[(int) steps.getLong(number)] != all.get(number)) {
                     return false;
                 }
                 number = holder;

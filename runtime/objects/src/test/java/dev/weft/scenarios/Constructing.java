@@ -7,6 +7,8 @@ import dev.weft.OnLoad;
 import dev.weft.RefusedError;
 import dev.weft.Shared;
 import dev.weft.Weft;
+import java.beans.PropertyChangeSupport;
+import java.io.StringWriter;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -106,6 +108,30 @@ public final class Constructing {
 
         FillsByATask() {
             CompletableFuture.runAsync(() -> index.put("Hull", 0), Thread::startVirtualThread).join();
+        }
+    }
+
+    static final class FillsATransientBelow {
+        final transient HasStops route = new HasStops();
+
+        FillsATransientBelow() {
+            route.stops.add("York");
+        }
+    }
+
+    static final class Listens {
+        final transient PropertyChangeSupport changes = new PropertyChangeSupport(this);
+
+        Listens() {
+            changes.addPropertyChangeListener(_ -> {});
+        }
+    }
+
+    static final class Writes {
+        final transient StringWriter text = new StringWriter();
+
+        Writes() {
+            text.write("Hull");
         }
     }
 
@@ -384,6 +410,9 @@ public final class Constructing {
         assertRefused(new FillsInALambda(List.of("Hull")), "FillsInALambda.index");
         assertRefused(new FillsByReference(Stream.of("Hull")), "FillsByReference.index");
         assertRefused(new FillsByATask(), "FillsByATask.index");
+        assertRefused(new FillsATransientBelow(), "FillsATransientBelow.route");
+        assertRefused(new Listens(), "Listens.changes");
+        assertRefused(new Writes(), "Writes.text");
         assertRefused(new FillsIfAbsent(), "FillsIfAbsent.rules");
         assertRefused(new ChecksAndFills(), "ChecksAndFills.fees");
         assertRefused(new FillsByDetours(), "FillsByDetours.stops");

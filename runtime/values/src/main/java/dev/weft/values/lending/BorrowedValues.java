@@ -40,6 +40,7 @@ public final class BorrowedValues {
             lent.add(received.get(in.count()));
         }
         shadow = new Shadow(graphs, codecs, lent);
+        received.forEach(LockedCopies::prepare);
     }
 
     public @Nullable Object[] values() {

@@ -12,6 +12,11 @@ public final class LockedCopies {
 
     private LockedCopies() {}
 
+    /** Only objects with an identity hash code are noted, which spares most other locks. */
+    static void prepare(Object copy) {
+        var _ = System.identityHashCode(copy);
+    }
+
     public static void beginWatching() {
         BORROWERS.incrementAndGet();
     }
@@ -20,7 +25,7 @@ public final class LockedCopies {
         BORROWERS.decrementAndGet();
     }
 
-    /** Any thread is about to lock a plain object. Each borrowed one has an identity hash code. */
+    /** Any thread is about to lock a plain object. */
     public static void locking(@Nullable Object lock) {
         if (BORROWERS.get() > 0 && lock != null && IdentityHashes.mayHaveOne(lock) && !includes(lock)) {
             LOCKED.put(lock, true);

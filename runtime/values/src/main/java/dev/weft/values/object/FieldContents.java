@@ -2,8 +2,14 @@ package dev.weft.values.object;
 
 import dev.weft.Shared;
 import dev.weft.values.jdk.Loggers;
+import dev.weft.values.reflect.Classes;
+import dev.weft.values.reflect.FieldSlot;
+import dev.weft.values.reflect.Fields;
 import dev.weft.values.reflect.IdentityIndex;
 import dev.weft.values.reflect.JdkValues;
+import java.io.StringWriter;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -12,6 +18,17 @@ import org.jspecify.annotations.Nullable;
 
 /** All that one transient field led to at some moment in a constructor. */
 final class FieldContents {
+    /** The fields that {@link Reachable} passes over, and that a constructor may fill all the same. */
+    private static final ClassValue<List<FieldSlot>> UNSAVED = new ClassValue<>() {
+        @Override
+        protected List<FieldSlot> computeValue(Class<?> type) {
+            return Fields.of(type).stream()
+                    .filter(field -> !field.getType().isPrimitive() && isUnsavedData(field))
+                    .map(FieldSlot::new)
+                    .toList();
+        }
+    };
+
     private final Object owner;
     private final Object value;
     private final boolean wasEmpty;
@@ -22,9 +39,26 @@ final class FieldContents {
         this.owner = owner;
         this.value = value;
         this.wasEmpty = isEmpty(value);
-        List<Object> parts = new ArrayList<>();
-        Reachable.walk(value, part -> part != owner && holdsData(part) && parts.add(part));
-        this.data = new SavedData(parts);
+        IdentityIndex parts = new IdentityIndex();
+        List<@Nullable Object> roots = new ArrayList<>(List.of(value));
+        while (!roots.isEmpty()) {
+            Reachable.walk(roots.removeLast(), part -> {
+                boolean isNew = part != owner && holdsData(part) && parts.numberOrAdd(part) < 0;
+                if (isNew) {
+                    UNSAVED.get(part.getClass()).forEach(slot -> roots.add(slot.get(part)));
+                }
+                return isNew;
+            });
+        }
+        this.data = new SavedData(parts.items());
+    }
+
+    /** Most of the JDK's other fields lead to what the whole process shares. */
+    private static boolean isUnsavedData(Field field) {
+        Class<?> declarer = field.getDeclaringClass();
+        return Classes.isJdk(declarer)
+                ? declarer.getPackageName().equals("java.beans") || declarer == StringWriter.class
+                : Modifier.isTransient(field.getModifiers()) && !field.isSynthetic();
     }
 
     /** The others change only in what they cache, or belong to the process or the cluster. */

@@ -47,6 +47,15 @@ public final class Borrowing {
     @SuppressWarnings("serial")
     static final class Berths extends HashSet<Berth> {}
 
+    @SuppressWarnings("serial")
+    static final class TooSmallException extends RuntimeException {
+        final Berth berth;
+
+        TooSmallException(Berth berth) {
+            this.berth = berth;
+        }
+    }
+
     static final class Invoice {
         private final List<Integer> lines = new ArrayList<>();
         private transient Integer total;
@@ -132,6 +141,7 @@ public final class Borrowing {
     @Shared
     static class Carrier {
         private final Berth home = new Berth(0);
+        private final transient List<Integer> recent = new ArrayList<>();
         private int size = 7;
 
         void assign(Berth berth) {
@@ -148,6 +158,23 @@ public final class Borrowing {
 
         Consumer<Map<LocalDate, Integer>> pricer() {
             return prices -> prices.merge(DAY, size, Integer::sum);
+        }
+
+        Consumer<Berth> checker() {
+            return berth -> {
+                if (berth.number < size) {
+                    throw new TooSmallException(berth);
+                }
+            };
+        }
+
+        int countRecent(Dock dock) {
+            List<Integer> same = recent;
+            dock.run(() -> {
+                same.add(size);
+                size = recent.size();
+            });
+            return size;
         }
 
         Consumer<List<Integer>> setter() {
@@ -335,6 +362,22 @@ public final class Borrowing {
             assigner.accept(escaped);
             return escaped.number;
         });
+    }
+
+    public static Object anExceptionBringsBackTheOriginal(Run run) {
+        Berth berth = new Berth(1);
+        try {
+            carrier(run).checker().accept(berth);
+            return "passed";
+        } catch (TooSmallException e) {
+            e.berth.number++;
+            return berth.number;
+        }
+    }
+
+    @Differs({"IllegalStateException", "ArrayList", "entered again"})
+    public static Object aTransientFieldsValueAndAReentry(Run run) {
+        return carrier(run).countRecent(dock(run));
     }
 
     public static Object aReferenceInAnInnerClass(Run run) {

@@ -65,6 +65,7 @@ final class FieldContents {
     private static boolean holdsData(Object part) {
         Class<?> type = part.getClass();
         return !(part instanceof Thread
+                || part instanceof ClassLoader
                 || part instanceof Enum
                 || JdkValues.contains(type.getName())
                 || Loggers.isLogger(type)

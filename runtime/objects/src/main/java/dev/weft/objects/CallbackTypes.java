@@ -32,7 +32,8 @@ final class CallbackTypes {
     private static final ClassValue<Class<?>> MAKERS = new ClassValue<>() {
         @Override
         protected Class<?> computeValue(Class<?> type) {
-            Class<?> host = Objects.requireNonNull(type.isHidden() ? AppLambdas.maybeHost(type) : type.getEnclosingClass());
+            Class<?> host =
+                    Objects.requireNonNull(type.isHidden() ? AppLambdas.maybeHost(type) : type.getEnclosingClass());
             return isCallback(host) ? get(host) : host;
         }
     };

@@ -188,7 +188,11 @@ final class Messages {
         OutOfMemory.inApplication(thrown);
         traces.trim(thrown);
         try {
-            return giveBack(THREW_AND_GAVE_BACK, thrown, "the exception " + thrown.getClass().getName(), borrowed);
+            return giveBack(
+                    THREW_AND_GAVE_BACK,
+                    thrown,
+                    "the exception " + thrown.getClass().getName(),
+                    borrowed);
         } catch (RefusedError refused) {
             if (hasChanges) {
                 throw new RefusedError(refused.getMessage() + " It was: " + thrown);

@@ -28,7 +28,10 @@ final class PartPaths {
     private static final ClassValue<List<FieldSlot>> ROOTS = new ClassValue<>() {
         @Override
         protected List<FieldSlot> computeValue(Class<?> type) {
-            return Fields.of(type).stream().map(FieldSlot::new).filter(FieldSlot::isReference).toList();
+            return Fields.of(type).stream()
+                    .map(FieldSlot::new)
+                    .filter(FieldSlot::isReference)
+                    .toList();
         }
     };
 
@@ -92,7 +95,9 @@ final class PartPaths {
         Object object = objects.items().get(holder);
         return holder > 0
                 ? Reachable.linksOf(object)
-                : ROOTS.get(object.getClass()).stream().map(slot -> slot.get(object)).toArray();
+                : ROOTS.get(object.getClass()).stream()
+                        .map(slot -> slot.get(object))
+                        .toArray();
     }
 
     private static Set<Object> walk(Object body, List<Object> candidates) {

@@ -107,7 +107,8 @@ public final class Constructing {
         final transient Map<String, Integer> index = new HashMap<>();
 
         FillsByATask() {
-            CompletableFuture.runAsync(() -> index.put("Hull", 0), Thread::startVirtualThread).join();
+            CompletableFuture.runAsync(() -> index.put("Hull", 0), Thread::startVirtualThread)
+                    .join();
         }
     }
 

@@ -638,7 +638,8 @@ public final class Parts {
     private static boolean isInCodec() {
         String codec = Values.class.getPackageName() + ".";
         return StackWalker.getInstance()
-                .walk(frames -> frames.anyMatch(frame -> frame.getClassName().startsWith(codec) && !frame.getClassName().startsWith(codec + "lending.")));
+                .walk(frames -> frames.anyMatch(frame -> frame.getClassName().startsWith(codec)
+                        && !frame.getClassName().startsWith(codec + "lending.")));
     }
 
     private static String refusal(

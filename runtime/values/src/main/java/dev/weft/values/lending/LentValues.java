@@ -42,8 +42,9 @@ public final class LentValues {
         void change(List<Object> originals, Runnable action);
     }
 
-    private static final String CHANGED_MEANWHILE = "other code changed the original meanwhile. Give each thread a value"
-            + " of its own, or keep it in a shared object and change it in a method of that";
+    private static final String CHANGED_MEANWHILE =
+            "other code changed the original meanwhile. Give each thread a value"
+                    + " of its own, or keep it in a shared object and change it in a method of that";
 
     private final GraphCodec graphs;
     private final CodecRegistry codecs;
@@ -120,7 +121,10 @@ public final class LentValues {
      */
     public @Nullable Object takeBack(In in, Lender lender) {
         IdentityHashMap<Object, Patch> patches = new IdentityHashMap<>();
-        Reuse reuse = new Reuse(in.count(), (node, reader) -> Objects.requireNonNull(patches.get(node.value())).apply(node, reader));
+        Reuse reuse = new Reuse(
+                in.count(),
+                (node, reader) ->
+                        Objects.requireNonNull(patches.get(node.value())).apply(node, reader));
         List<Object> changed = new ArrayList<>();
         for (int left = in.count(); left > 0; left--) {
             changed.add(sent.get(in.count()));
@@ -137,7 +141,9 @@ public final class LentValues {
             for (int i = 0; i < changed.size(); i++) {
                 Entry entry = shadow.maybeEntry(changed.get(i));
                 if (entry != null) {
-                    patches.put(entry.object(), new Patch(shadow, entry, codecs.of(entry.object().getClass())));
+                    patches.put(
+                            entry.object(),
+                            new Patch(shadow, entry, codecs.of(entry.object().getClass())));
                 }
                 requireUnused(changed.get(i), roots[i + 1], refill, lender);
             }

@@ -107,7 +107,8 @@ final class Patch {
         if (width == 0) {
             Object old = RawMemory.getReference(then, offset);
             Object value = RawMemory.getReference(after, offset);
-            hasCollided |= !shadow.isSame(old, value) && !RawMemory.compareAndSetReference(original, offset, old, value);
+            hasCollided |=
+                    !shadow.isSame(old, value) && !RawMemory.compareAndSetReference(original, offset, old, value);
         } else {
             long old = RawMemory.getBits(then, offset, width);
             long value = RawMemory.getBits(after, offset, width);

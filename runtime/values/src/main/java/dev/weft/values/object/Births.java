@@ -26,6 +26,7 @@ public final class Births {
     private static final class Birth {
         /** A constructor's tasks add to it too. */
         final Map<FieldSlot, FieldContents> noted = new ConcurrentHashMap<>();
+
         String assigned = "";
     }
 

@@ -23,7 +23,8 @@ public final class RawMemory {
     private static final MethodHandle PUT_BYTE = access("putByte", void.class, byte.class);
     private static final MethodHandle SWAP_LONG = access("compareAndSetLong", boolean.class, long.class, long.class);
     private static final MethodHandle SWAP_INT = access("compareAndSetInt", boolean.class, int.class, int.class);
-    private static final MethodHandle SWAP_SHORT = access("compareAndSetShort", boolean.class, short.class, short.class);
+    private static final MethodHandle SWAP_SHORT =
+            access("compareAndSetShort", boolean.class, short.class, short.class);
     private static final MethodHandle SWAP_BYTE = access("compareAndSetByte", boolean.class, byte.class, byte.class);
     private static final MethodHandle SWAP_REFERENCE =
             access("compareAndSetReference", boolean.class, Object.class, Object.class);

@@ -36,6 +36,20 @@ the counter changes, but not that the change commutes.
 - A thread that had ever entered a plain monitor kept a discarded object out of service, while one inside a plain `synchronized` method did not. Frames now count both.
 - A wrong guess of mine: that a stuck thread's stamp should keep the object too. The test of `core5/05` has just such a thread, and a stamp has no owner who could be told apart.
 
+## What a second reading found
+
+All of it came from reading the code, and then from a table of ways to store.
+
+- Six more late stores overwrote a write: by a collector, `Arrays.setAll`, `toArray`, `Properties.load`, a read whose source reads too, and into a field of a subclass of `Semaphore`.
+  A look at the stuck thread's stack would find any call of the JDK's with a callback, with no list. But it cannot tell `forEach` from `setAll`, and would fail an object over for a reader.
+- A write was forgotten if a holder had saved it for a paused call.
+- A failed call in `computeIfAbsent` failed its object over at the next write, even if the map was a transient cache. That method stores only once, so the second look covers it.
+- A skipped `finally` left a transient flag set, since a primitive leaves no mark.
+- A holder's release of a running call's permit was undone though a whole save had kept it, and was kept without the rest of its hold if the borrower returned first.
+
+**Still open: `handler-outside-the-block`.** A dead thread's exit releases nothing, so a `finally` around the block still writes as the holder, and is undone. To keep that write, the hold would
+have to be undone at the exit, before the fence, or its changes be told from the handler's by a comparison for which a dead thread cannot stop the others. Neither was built.
+
 ## What stays a limit
 
 **A constructor whose thread fails (`threads/11`).** Its node can die just before or just after its call takes effect elsewhere. The new object has no record in either run, so it is constructed again in both.

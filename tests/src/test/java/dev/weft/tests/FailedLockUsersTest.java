@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -85,6 +86,7 @@ class FailedLockUsersTest {
     @SuppressWarnings("UnusedVariable")
     static class Cranes {
         private final Semaphore cranes = new Semaphore(2);
+        private int returns;
         private @Nullable Object unsavable;
 
         int free() {
@@ -167,6 +169,21 @@ class FailedLockUsersTest {
         synchronized void giveBackAndSpoil() {
             cranes.release();
             unsavable = Thread.currentThread();
+        }
+
+        synchronized void giveBackAndSpoilLater(Box gate) {
+            cranes.release();
+            returns++;
+            pass(gate);
+            unsavable = Thread.currentThread();
+        }
+
+        int countReturn() {
+            return ++returns;
+        }
+
+        synchronized String show() {
+            return free() + " free after " + returns;
         }
 
         long borrow(Box gate) throws InterruptedException {
@@ -518,6 +535,40 @@ class FailedLockUsersTest {
         borrower.join(EVENTUALLY);
         cranes.giveBack();
         assertThat(cranes.free()).isEqualTo(2);
+    }
+
+    @Test
+    void butNotOnceACallHasSavedTheHoldSoFar() throws Exception {
+        Cranes cranes = fresh(Cranes.class);
+        Box borrowing = Box.fresh();
+        LogicalThread<Long> borrower = Weft.start(() -> cranes.borrow(borrowing));
+        borrowing.awaitCount(1);
+        duringAnUndoneRelease(cranes, cranes::countReturn);
+        borrowing.add(1);
+        borrower.join(EVENTUALLY);
+        assertThat(cranes.show()).isEqualTo("2 free after 2");
+    }
+
+    @Test
+    void ifTheBorrowerReturnsDuringThatHoldTheReleaseStaysOnlyWithTheRestOfIt() throws Exception {
+        Cranes cranes = fresh(Cranes.class);
+        Box borrowing = Box.fresh();
+        LogicalThread<Long> borrower = Weft.start(() -> cranes.borrow(borrowing));
+        borrowing.awaitCount(1);
+        duringAnUndoneRelease(cranes, () -> borrowing.add(1) + borrower.join(EVENTUALLY));
+        assertThat(cranes.show()).isIn("1 free after 0", "2 free after 1");
+    }
+
+    private static void duringAnUndoneRelease(Cranes cranes, Callable<?> action) throws Exception {
+        Box holding = Box.fresh();
+        LogicalThread<?> holder = Weft.start(() -> {
+            cranes.giveBackAndSpoilLater(holding);
+            return null;
+        });
+        holding.awaitCount(1);
+        action.call();
+        holding.add(1);
+        assertThatThrownBy(() -> holder.join(EVENTUALLY)).hasCauseInstanceOf(RefusedError.class);
     }
 
     /** This pins a limit; see "Permits that a running call hands on" in {@code docs/limits.md}. */

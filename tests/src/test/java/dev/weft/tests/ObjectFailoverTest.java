@@ -1,6 +1,7 @@
 package dev.weft.tests;
 
 import static dev.weft.tests.harness.Promises.EVENTUALLY;
+import static dev.weft.tests.harness.Promises.FAILURE_LIMIT;
 import static dev.weft.tests.harness.Promises.retrying;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -13,10 +14,13 @@ import dev.weft.Shared;
 import dev.weft.Weft;
 import dev.weft.tests.FailedCallsWritesTest.Stop;
 import dev.weft.tests.harness.Box;
+import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +32,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.AbstractQueuedSynchronizer;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** When a failed or refused call makes its one object fail over, and when it fails nobody else. */
@@ -189,7 +196,17 @@ class ObjectFailoverTest {
         REPLACE,
         COMPUTE,
         ARRAY,
-        PART
+        PART,
+        FIELD_OF_A_SEMAPHORE
+    }
+
+    @SuppressWarnings("serial")
+    static final class Quota extends Semaphore {
+        String owner = "none";
+
+        Quota() {
+            super(1);
+        }
     }
 
     static final class Tag {
@@ -212,6 +229,7 @@ class ObjectFailoverTest {
         private final int[] lengths = {0};
         private final byte[] code = new byte[2];
         private final Tag tag = new Tag();
+        private final Quota quota = new Quota();
         private final List<String> todo = new ArrayList<>(List.of("job"));
         private final List<String> done = new ArrayList<>();
         private final AtomicInteger active = new AtomicInteger();
@@ -227,6 +245,7 @@ class ObjectFailoverTest {
                 case COMPUTE -> plain.compute("rate", (_, _) -> library.fetch());
                 case ARRAY -> lengths[0] = library.fetch().length();
                 case PART -> tag.text = library.fetch();
+                case FIELD_OF_A_SEMAPHORE -> quota.owner = library.fetch();
             }
             return 0;
         }
@@ -287,6 +306,17 @@ class ObjectFailoverTest {
             }
         }
 
+        int countAndHold(Stop stop) throws Exception {
+            active.incrementAndGet();
+            try {
+                synchronized (this) {
+                    return stop.stayAway();
+                }
+            } finally {
+                active.decrementAndGet();
+            }
+        }
+
         long limit(Box gate) throws InterruptedException {
             permits.acquire();
             try {
@@ -310,11 +340,13 @@ class ObjectFailoverTest {
             plain.put("rate", rate);
             lengths[0] = rate.length();
             tag.text = rate;
+            quota.owner = rate;
             return 0;
         }
 
         String show() {
-            return rate + " " + rates.get("rate") + " " + plain.get("rate") + " " + lengths[0] + " " + tag.text;
+            return rate + " " + rates.get("rate") + " " + plain.get("rate") + " " + lengths[0] + " " + tag.text + " "
+                    + quota.owner;
         }
 
         List<Integer> jobs() {
@@ -347,7 +379,7 @@ class ObjectFailoverTest {
         }
         assertThat(found)
                 .allSatisfy((way, state) ->
-                        assertThat(state).as("%s", way).isEqualTo("1 failed, manual manual manual 6 manual"));
+                        assertThat(state).as("%s", way).isEqualTo("1 failed, manual manual manual 6 manual manual"));
     }
 
     @Test
@@ -377,6 +409,155 @@ class ObjectFailoverTest {
         int found = lane.setCode(0);
         second.open();
         assertThat(found).isEqualTo(42);
+    }
+
+    /** Other ways in which the JDK stores into a part between two callbacks. */
+    enum Filler {
+        COLLECTOR,
+        SET_ALL,
+        TO_ARRAY,
+        READ_THAT_READS
+    }
+
+    @Shared
+    static class Sheet {
+        private final Map<Integer, String> map = new HashMap<>();
+        private final String[] array = new String[2];
+        private final byte[] code = new byte[2];
+
+        int fill(Filler way, Library first, Library second) throws IOException {
+            IntFunction<String> fetch = index -> (index == 0 ? first : second).fetch();
+            switch (way) {
+                case COLLECTOR -> {
+                    var _ = Stream.of(0, 1)
+                            .collect(Collectors.toMap(index -> index, fetch::apply, (_, later) -> later, () -> map));
+                }
+                case SET_ALL -> Arrays.setAll(array, fetch);
+                case TO_ARRAY -> {
+                    var _ = Stream.of(0, 1).map(fetch::apply).toArray(_ -> array);
+                }
+                case READ_THAT_READS -> {
+                    return bytes(fetch).read(code);
+                }
+            }
+            return 0;
+        }
+
+        @SuppressWarnings("InputStreamSlowMultibyteRead") // the JDK's own loop is to fill the array
+        private static InputStream bytes(IntFunction<String> fetch) {
+            return new InputStream() {
+                private final InputStream source = new ByteArrayInputStream(new byte[2]);
+                private final byte[] buffer = new byte[1];
+                private int reads;
+
+                @Override
+                public int read() throws IOException {
+                    return source.read(buffer) + fetch.apply(reads++).length();
+                }
+            };
+        }
+
+        /** Returns what it has replaced. */
+        synchronized String set(String value) {
+            String before = map.put(0, value) + " " + array[0] + " " + code[0];
+            array[0] = value;
+            code[0] = 42;
+            return before;
+        }
+    }
+
+    @Test
+    void norDoesAnythingElseThatTheJdkFillsBetweenCallbacks() throws Exception {
+        Map<Filler, String> found = new TreeMap<>();
+        for (Filler way : Filler.values()) {
+            Sheet sheet = fresh(Sheet.class);
+            Library first = new Library();
+            Library second = new Library();
+            first.failInside(() -> sheet.fill(way, first, second));
+            retrying(() -> sheet.set("manual"));
+            first.open();
+            second.awaitCall();
+            found.put(way, sheet.set("last"));
+            second.open();
+        }
+        assertThat(found.entrySet())
+                .filteredOn(each -> !each.getValue().equals("manual manual 42"))
+                .isEmpty();
+    }
+
+    @Shared
+    static class Quotes {
+        private final transient Map<String, String> cache = new ConcurrentHashMap<>();
+        private final Map<String, String> saved = new ConcurrentHashMap<>();
+
+        String quote(boolean saves, Library library) {
+            return (saves ? saved : cache).computeIfAbsent("a", _ -> {
+                throw new IllegalStateException(library.fetch());
+            });
+        }
+
+        synchronized int add() {
+            saved.put("b", "manual");
+            return saved.size();
+        }
+    }
+
+    @Test
+    void aFailedCallThatIsComputingAnEntryFailsNoWriter() throws Exception {
+        for (boolean saves : List.of(false, true)) {
+            Quotes quotes = fresh(Quotes.class);
+            Library library = new Library();
+            library.failInside(() -> quotes.quote(saves, library));
+            assertThat(quotes.add()).isOne();
+            library.letOut();
+        }
+    }
+
+    @Shared
+    static class Refresher {
+        private transient volatile boolean busy;
+
+        int refresh(Stop stop) throws Exception {
+            busy = true;
+            try {
+                try {
+                    return stop.stayAway();
+                } finally {
+                    new Stop().stay(); // this outlasts the time that handlers have
+                }
+            } finally {
+                busy = false;
+            }
+        }
+
+        boolean isBusy() {
+            return busy;
+        }
+    }
+
+    @Test
+    void aSkippedHandlerLeavesNoTransientFlagSet() throws Exception {
+        Refresher refresher = fresh(Refresher.class);
+        Stop stop = new Stop();
+        Victim victim = stop.start(() -> refresher.refresh(stop));
+        victim.kill();
+        victim.awaitFailure();
+        long deadline = System.nanoTime() + FAILURE_LIMIT.toNanos();
+        until(() -> !retrying(refresher::isBusy) || System.nanoTime() - deadline > 0);
+        assertThat(refresher.isBusy()).isFalse();
+    }
+
+    /** A dead thread's exit releases nothing, so a handler further out still writes as the holder. */
+    @Test
+    @KnownBug(value = "handler-outside-the-block", failsWith = "but was: 1")
+    void aFinallyOutsideTheMonitorIsNotUndoneWithTheHold() throws Exception {
+        Lane lane = fresh(Lane.class);
+        Stop stop = new Stop();
+        Victim victim = stop.start(() -> lane.countAndHold(stop));
+        victim.kill();
+        victim.awaitFailure();
+        lane.set();
+        assertThat(lane.active()).isZero();
     }
 
     /** recheck7/01 */

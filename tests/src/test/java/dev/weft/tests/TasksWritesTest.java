@@ -289,6 +289,7 @@ class TasksWritesTest {
         REPLACE_ALL,
         COMPUTE,
         CONCURRENT_COMPUTE,
+        SORT,
         FUTURE_IN_A_FIELD
     }
 
@@ -305,6 +306,7 @@ class TasksWritesTest {
         private final List<Integer> prices = new ArrayList<>(List.of(1));
         private final Map<String, Integer> plain = new TreeMap<>();
         private final Map<String, Integer> concurrent = new ConcurrentHashMap<>();
+        private final List<Integer> pair = new ArrayList<>(List.of(1, 2));
         private Future<Integer> pending;
         private int revisions;
         private int lookUps;
@@ -321,6 +323,7 @@ class TasksWritesTest {
                 case REPLACE_ALL -> prices.replaceAll(_ -> result(POOL.submit(task)));
                 case COMPUTE -> plain.computeIfAbsent("rate", _ -> result(POOL.submit(task)));
                 case CONCURRENT_COMPUTE -> concurrent.computeIfAbsent("rate", _ -> result(POOL.submit(task)));
+                case SORT -> pair.sort((one, other) -> result(POOL.submit(task)) * Integer.compare(one, other));
                 case FUTURE_IN_A_FIELD -> {
                     FutureTask<Integer> future = new FutureTask<>(task);
                     pending = future;
@@ -583,6 +586,11 @@ class TasksWritesTest {
                             .isInstanceOf(RefusedError.class)
                             .hasMessageContaining("Tariff.pending");
                     state = "0 0";
+                } else if (midway == Midway.SORT && deed == Deed.HOLDERS_FIELD) {
+                    // Nor can a list that is half sorted. The task's write is in the holder's field, and goes with the
+                    // release.
+                    assertThatThrownBy(() -> tariff.revise(midway, deed))
+                            .hasMessageContainingAll("RefusedError", "such as a sort");
                 } else {
                     tariff.revise(midway, deed);
                 }
@@ -632,6 +640,23 @@ class TasksWritesTest {
                 })
                 .hasMessageContaining("Yard.spoiler");
         assertThat(yard.show()).isEqualTo("[] [job]");
+    }
+
+    /** This pins a limit; see "A task that runs on the holder's thread" in {@code docs/limits.md}. */
+    @Test
+    void aStageThatTheHolderRunsIsUndoneWithTheHold() {
+        Yard yard = fresh();
+        CompletableFuture<Void> begun = new CompletableFuture<>();
+        CompletableFuture<Void> booked = begun.thenRun(yard::book);
+        assertThatThrownBy(() -> {
+                    synchronized (yard) {
+                        begun.complete(null);
+                        yard.spoil();
+                    }
+                })
+                .hasMessageContaining("Yard.spoiler");
+        assertThat(booked).isCompleted();
+        assertThat(yard.show()).isEqualTo("[] []");
     }
 
     /** core/09 */

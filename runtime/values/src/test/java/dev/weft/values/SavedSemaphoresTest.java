@@ -73,10 +73,10 @@ class SavedSemaphoresTest {
         List.of("oldest", "middle", "newest").forEach(call -> permits.borrow(call, 1));
         assertThat(afterAFailover(quay).turnstile.availablePermits()).isEqualTo(4);
 
-        assertThat(permits.release(3, List.of("middle"))).containsOnlyKeys("oldest");
+        assertThat(permits.release(3, List.of("middle"), false)).containsOnlyKeys("oldest");
         quay.turnstile.release(3);
         assertThat(afterAFailover(quay).turnstile.availablePermits()).isEqualTo(5);
-        assertThat(permits.settle("newest")).isOne();
+        assertThat(permits.settle("newest")).isTrue();
         assertThat(afterAFailover(quay).turnstile.availablePermits()).isEqualTo(4);
     }
 }

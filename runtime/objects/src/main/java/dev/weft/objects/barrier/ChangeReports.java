@@ -51,7 +51,7 @@ public final class ChangeReports {
         }
     }
 
-    /** The JDK is about to fill the target from the outside, and may block between its stores. */
+    /** The JDK is about to fill the target from the outside or from a callback, and may block between its stores. */
     public static void readingInto(Object target) {
         Frame frame = CurrentThreads.frame();
         if (frame == null || frame.touched() == 0) {
@@ -67,7 +67,11 @@ public final class ChangeReports {
                 }
             }
         }
-        frame.setInputs(filled);
+        long fieldsOfLast = 0;
+        for (Object last : frame.inputs()) {
+            fieldsOfLast |= Parts.fieldsOf(last); // a frame that reads has exposed its object, so the parts are claimed
+        }
+        frame.setInputs(filled, fieldsOfLast);
     }
 
     /** A getter keeps its result in the target. That may alter the target's bytes, and is still no change. */

@@ -557,6 +557,12 @@ public final class Parts {
         }
     }
 
+    /** The fields of its owner that lead to the object, or none if it has no claim. */
+    static long fieldsOf(Object value) {
+        Claim claim = any ? CLAIMS.get(value) : null;
+        return claim == null ? 0 : claim.fields;
+    }
+
     /** Whether it has a claim, or shows something that has. */
     public static boolean isClaimed(Object value) {
         return any

@@ -104,10 +104,12 @@ public final class SemaphorePermits {
             }
         }
         BorrowedPermits permits = BorrowedPermits.of(semaphore);
-        Map<Object, Integer> repaid = permits.release(count, own);
-        if (!repaid.isEmpty() && frame != null && frame.isInHold()) {
+        boolean inHold = frame != null && frame.isInHold();
+        Map<Object, Integer> repaid = permits.release(count, own, inHold);
+        if (!repaid.isEmpty() && frame != null && inHold) {
             try (var _ = frame.segment.loop().lock()) {
                 frame.resident.whenUndone(
+                        frame.touched(),
                         () -> repaid.forEach((borrower, some) -> lendAgain(permits, (Frame) borrower, some)));
             }
         }
@@ -135,7 +137,7 @@ public final class SemaphorePermits {
         borrowed.forEach((semaphore, handlerReleases) -> {
             if (frame.wasCutShort() && handlerReleases) {
                 BorrowedPermits.giveBack(semaphore, frame);
-            } else if (BorrowedPermits.of(semaphore).settle(frame) > 0) {
+            } else if (BorrowedPermits.of(semaphore).settle(frame)) {
                 kept.add(semaphore);
             }
         });

@@ -26,6 +26,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.DelayQueue;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -108,9 +109,18 @@ public final class BarrierHooks {
         return changingByCall(target);
     }
 
-    /** As {@link #changingArgument}, for a call that reaches the outside. */
+    /** As {@link #changingArgument}, for a call that reaches the outside or calls back between its stores. */
     public static @Nullable Object readingInto(@Nullable Object target) {
         changingArgument(target);
+        if (target != null) {
+            ChangeReports.readingInto(target);
+        }
+        return target;
+    }
+
+    /** A stream is about to fill the target, and calls back between its stores. */
+    private static @Nullable Object collectingInto(@Nullable Object target) {
+        changingByCall(target);
         if (target != null) {
             ChangeReports.readingInto(target);
         }
@@ -222,7 +232,12 @@ public final class BarrierHooks {
 
     /** Returns what to give a collector in place of its supplier. The JDK will fill whatever that gives. */
     public static @Nullable Supplier<?> supplying(@Nullable Supplier<?> containers) {
-        return containers == null ? null : () -> changingByCall(containers.get());
+        return containers == null ? null : () -> collectingInto(containers.get());
+    }
+
+    /** The same, for a stream's {@code toArray}. */
+    public static @Nullable IntFunction<?> generating(@Nullable IntFunction<?> arrays) {
+        return arrays == null ? null : length -> collectingInto(arrays.apply(length));
     }
 
     /** Before a call on or with a consumer of numbers. Any but the JDK's statistics has barriers of its own. */
@@ -300,7 +315,11 @@ public final class BarrierHooks {
 
     /** This map holds a lock while it calls back, which an undoing would need. */
     public static @Nullable Frame updatingEntry(@Nullable Object map) {
-        return map instanceof ConcurrentHashMap ? beginUpdate(map, false, null) : null;
+        Frame frame = map instanceof ConcurrentHashMap ? CurrentThreads.frame() : null;
+        if (frame != null && map != null) {
+            frame.beginEntryUpdate(map);
+        }
+        return frame;
     }
 
     private static @Nullable Frame beginUpdate(

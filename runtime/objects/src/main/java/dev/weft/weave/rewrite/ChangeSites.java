@@ -117,6 +117,10 @@ final class ChangeSites {
             case FieldInstruction access
             when access.opcode() == Opcode.PUTFIELD -> {
                 attachToField(index, access);
+                if (isInLock(access) && CHANGING.equals(hookOfStore(index))) {
+                    changesUnknown = true;
+                    site.hook("changingUnknown");
+                }
                 if (mayKeepView(index, access)) {
                     site.code.dup2();
                     site.hook("changingUnlessView");
@@ -177,6 +181,13 @@ final class ChangeSites {
                 && !site.isNamed(Names.CONSTRUCTOR)
                 && site.owner.hierarchy.info(field.owner()).is(ClassFile.ACC_ENUM)
                 && !(field.is(ClassFile.ACC_FINAL) && site.owner.hierarchy.isImmutable(field.type()));
+    }
+
+    /** A failed call may change a lock or a semaphore at any time, but not the fields that a subclass adds. */
+    private boolean isInLock(FieldInstruction access) {
+        String owner = access.owner().asInternalName();
+        return site.owner.hierarchy.isSubtype(owner, "java/util/concurrent/Semaphore")
+                || site.owner.hierarchy.isSubtype(owner, "java/util/concurrent/locks/AbstractOwnableSynchronizer");
     }
 
     /** Null unless it is an instance field of a woven class. */
@@ -439,6 +450,11 @@ final class ChangeSites {
                 && type.parameterList().contains(SUPPLIER)) {
             reportSupplied(type);
         }
+        if (type.parameterCount() == 1
+                && JdkEffects.changesResult(
+                        call.owner().asInternalName(), call.name().stringValue())) {
+            site.hook("generating");
+        }
         if (JdkEffects.invokes(call.owner().asInternalName(), call.name().stringValue())) {
             reportInvocation(call);
         }
@@ -463,7 +479,7 @@ final class ChangeSites {
             } else {
                 site.code.aload(slots[operand.index]);
             }
-            site.hook(operand.hook.equals(ARGUMENT) && reachesOutside(call) ? "readingInto" : operand.hook);
+            site.hook(hookOfCall(call, operand));
             if (!ONLY_BEFORE.contains(operand.hook)) {
                 inLocals.add(site.newLocal(TypeKind.REFERENCE));
                 site.code.astore(inLocals.getLast());
@@ -473,6 +489,13 @@ final class ChangeSites {
             attachArguments(index, call, operands.getFirst().index, slots);
         }
         site.loadArguments(type, slots);
+    }
+
+    /** Where the JDK may block between its stores, a save must know what it is filling. */
+    private String hookOfCall(InvokeInstruction call, Operand operand) {
+        boolean fills = operand.hook.equals(ARGUMENT)
+                && (reachesOutside(call) || call.type().stringValue().contains("Ljava/util/function/"));
+        return fills ? "readingInto" : operand.hook;
     }
 
     private void reportSupplied(MethodTypeDesc type) {

@@ -247,6 +247,11 @@ public final class ResidentObjects {
         }
     }
 
+    /** Whether the frame's body has anything that a load would not bring back. Needs no lock. */
+    public boolean hasTransients(Frame frame) {
+        return frame.hasBody() && app.lifecycle().stay(frame.body()) != Stay.NOT_AT_ALL;
+    }
+
     /** Discards an object in which a failed call cannot end as it would in Java. */
     public void failOver(ResidentObject resident, String why) {
         if (!resident.isDiscarded()) {

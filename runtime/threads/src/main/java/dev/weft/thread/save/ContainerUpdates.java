@@ -15,12 +15,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * Keeps snapshots away from containers that the JDK is in the middle of updating. A thread can stop there only in a
  * callback, such as the comparator of a sort, so the weaver brackets the calls that have one.
  */
 public final class ContainerUpdates {
+    /** How often a task looks at the holder whose update it waits for. */
+    private static final long LOOK_NANOS = 5 * Limits.MILLI;
+
     /** A snapshot has found this frame in its way, and must be tried again later. */
     static final class Midway extends RuntimeException {
         private static final long serialVersionUID = 1;
@@ -119,16 +123,54 @@ public final class ContainerUpdates {
         return containers;
     }
 
-    /** Waits until the frame has gone on, or cannot. */
-    static void await(ThreadSegment saver, Frame frame) {
+    /** Waits until the frame has gone on, or cannot. False if the saver is a task for which the frame seems to wait. */
+    static boolean await(ThreadSegment saver, Frame frame) {
         ContainerUpdate update = frame.update();
         if (update != null && update.awake() != null) {
             saver.pause(Limits.MILLI); // it may go back to waiting, which nobody reports
+        } else if (update != null && isTaskOfHolder(saver, frame)) {
+            return awaitHolder(saver, frame, update);
         } else if (update != null) {
             frame.markUpdateAwaited();
             WriteBarrier.fenceAllThreads(); // the frame ends its update with no fence
             saver.await(() -> update != frame.update() || needs(frame, saver) || frame.resident.sleep(saver));
         }
+        return true;
+    }
+
+    private static boolean isTaskOfHolder(ThreadSegment saver, Frame frame) {
+        try (var _ = saver.loop().lock()) {
+            Frame task = saver.frame();
+            return task != null && frame.isInHold() && task.stemsFrom(frame.resident.tasks());
+        }
+    }
+
+    /** Nothing shows who would end a wait for a future or a latch. So a holder that stays in one is taken to wait for its task. */
+    private static boolean awaitHolder(ThreadSegment task, Frame holder, ContainerUpdate update) {
+        Thread thread = Objects.requireNonNull(holder.segment.thread());
+        Object awaited = null;
+        long since = task.loop().nanoTime();
+        while (update == holder.update()) {
+            long now = task.loop().nanoTime();
+            Object blocker = LockSupport.getBlocker(thread);
+            boolean waits =
+                    !holder.segment.isBlocked() && (blocker != null || thread.getState() == Thread.State.WAITING);
+            if (!waits || blocker != awaited) {
+                awaited = blocker;
+                since = now;
+            } else if (now - since > Limits.FAULT_TIMEOUT_NANOS) {
+                return false;
+            }
+            task.pause(LOOK_NANOS);
+        }
+        return true;
+    }
+
+    static RefusedError awaitedByHolder(ResidentObject resident) {
+        return new RefusedError(
+                "cannot save " + resident.ref + ": a task has changed a field that its holder has changed,"
+                        + " and the holder is waiting in the middle of an update, such as a sort. Have the task return a result"
+                        + " that the holder stores, or wait for it before the update.");
     }
 
     private static boolean needs(Frame frame, ThreadSegment saver) {

@@ -74,7 +74,7 @@ public final class LateChanges {
 
     /** Comes before a dead frame assigns these fields, and after any suspected one has. A living one is held back before. */
     void assigning(Frame frame, long fields) {
-        if ((fields & changedSince(frame)) != 0) {
+        if (fields != 0 && (fields & changedSince(frame)) != 0) {
             failOver(frame.resident);
         }
     }
@@ -96,12 +96,13 @@ public final class LateChanges {
         try (var _ = loop.lock()) {
             for (Frame frame : resident.frames.unsettled()) {
                 ContainerUpdate update = frame.update();
-                if (update != null && update.awake() == null) {
+                if (update != null && update.storesBetweenCallbacks()) {
                     assigning(frame, frame.touched());
                 }
                 for (Object input : frame.inputs()) {
                     reads.add(Map.entry(frame, input));
                 }
+                assigning(frame, frame.earlierInputs());
             }
         }
         reads.forEach(read -> changing(read.getKey(), read.getValue())); // this may walk the state, so it has no lock
@@ -142,7 +143,7 @@ public final class LateChanges {
         }
     }
 
-    /** To give back a permit or a lock overwrites nothing. */
+    /** To give back a permit or a lock overwrites nothing. A store into a subclass's field is reported with no target. */
     private static boolean isLock(@Nullable Object target) {
         return target instanceof Semaphore
                 || target instanceof AbstractOwnableSynchronizer

@@ -1,5 +1,6 @@
 package dev.weft.thread.save;
 
+import dev.weft.RefusedError;
 import dev.weft.thread.api.Application;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
@@ -168,11 +169,13 @@ public final class Saves {
         byte[] state = app.encoding().save(body);
         requireNoUpdate(resident, body); // a thread that waited in a queue may have woken meanwhile
         if (resident.frames.anyWatchedOrUnsaved()
+                || resident.hasTakeBacks()
                 || resident.frames.isCrowded()
                 || (saver.frame() != null && saver.frame().owed() != 0)) {
             try (var _ = local.loop.lock()) {
                 List<Frame> frames = resident.frames.unsettled();
                 resident.frames.cover(frames);
+                resident.savingHoldSoFar();
                 if (resident.frames.isCrowded()) {
                     resident.frames.setAside(frames);
                 }
@@ -192,6 +195,7 @@ public final class Saves {
     private void uncover(ResidentObject resident, boolean written) {
         try (var _ = local.loop.lock()) {
             resident.frames.uncover(written);
+            resident.savedHoldSoFar(written);
         }
     }
 
@@ -203,8 +207,23 @@ public final class Saves {
                 saveOnce(segment, resident, kind);
                 return;
             } catch (ContainerUpdates.Midway midway) {
-                ContainerUpdates.await(segment, midway.frame);
+                if (!ContainerUpdates.await(segment, midway.frame)) {
+                    saveOnce(segment, resident, new Refused(kind, ContainerUpdates.awaitedByHolder(resident)));
+                }
             }
+        }
+    }
+
+    /** A save of that kind which cannot be made. */
+    private record Refused(Kind kind, RefusedError error) implements Kind {
+        @Override
+        public byte[] encode(ThreadSegment saver, ResidentObject resident) {
+            throw error;
+        }
+
+        @Override
+        public void refused(ThreadSegment saver, ResidentObject resident) {
+            kind.refused(saver, resident);
         }
     }
 

@@ -196,8 +196,11 @@ public final class Frame {
     /** It had nothing unsaved when its thread died, and the barrier has seen no change since. */
     private volatile boolean diedClean;
 
-    /** What its code last gave to the JDK to fill from the outside, as by a read, with all that lies behind that. */
+    /** What its code last gave to the JDK to fill, as by a read or a collector, with all that lies behind that. */
     private volatile List<Object> inputs = List.of();
+
+    /** The fields of its earlier inputs. One read may run inside another, so the JDK may still be filling those. */
+    private volatile long earlierInputs;
 
     // Private locks
 
@@ -410,8 +413,15 @@ public final class Frame {
         return !isInHold() && !isUndone() && !isInDeletedBody();
     }
 
-    public void setInputs(List<Object> filled) {
+    /** For its own thread. The fields are those of the inputs that it had so far. */
+    public void setInputs(List<Object> filled, long fieldsOfLast) {
+        long all = earlierInputs | fieldsOfLast;
+        earlierInputs = all;
         inputs = filled;
+    }
+
+    public long earlierInputs() {
+        return earlierInputs;
     }
 
     public List<Object> inputs() {
@@ -532,7 +542,12 @@ public final class Frame {
      * Its code calls the JDK to update the container, and the JDK may call back midway; see {@code ContainerUpdates}.
      */
     public void beginUpdate(Object container, boolean tears, @Nullable BooleanSupplier awake) {
-        UPDATE.lazySet(this, new ContainerUpdate(container, tears, awake, update));
+        UPDATE.lazySet(this, new ContainerUpdate(container, tears, false, awake, update));
+    }
+
+    /** As {@link #beginUpdate}, for one entry of a map that stays whole. */
+    public void beginEntryUpdate(Object map) {
+        UPDATE.lazySet(this, new ContainerUpdate(map, false, true, null, update));
     }
 
     public void endUpdate(boolean completed) {

@@ -63,6 +63,9 @@ public abstract class Monitor {
     /** What an undoing of the hold must take back, though no state shows it. Null for nothing. Grows under the lock. */
     private volatile @Nullable List<Runnable> takeBacks;
 
+    /** How many of those the save under way has made needless. Only the saver uses this. */
+    private int takeBacksInSave;
+
     private @Nullable ThreadSegment firstQueued;
     private @Nullable ThreadSegment firstWaiter;
     private int queueLength;
@@ -98,11 +101,37 @@ public abstract class Monitor {
         holdMovedParts();
     }
 
-    /** The action runs under the lock if the hold is undone before it is next saved. */
-    public final void whenUndone(Runnable takeBack) {
+    /**
+     * The hold has changed one of these fields in a way that no comparison shows. The action runs under the lock if the hold is
+     * undone before it is next saved.
+     */
+    public final void whenUndone(long fields, Runnable takeBack) {
+        SharedHold hold = shareHold();
+        if (hold != null) {
+            hold.addChanged(fields);
+        }
         List<Runnable> all = Objects.requireNonNullElseGet(takeBacks, ArrayList::new);
         all.add(takeBack);
         takeBacks = all;
+    }
+
+    /** Under the lock, while the object is frozen: a call's snapshot has all that the hold has changed so far. */
+    public final void savingHoldSoFar() {
+        List<Runnable> all = takeBacks;
+        takeBacksInSave = all == null ? 0 : all.size();
+    }
+
+    public final boolean hasTakeBacks() {
+        return takeBacks != null;
+    }
+
+    /** Under the lock: that save is over. If it was written, no undoing takes those changes back. */
+    public final void savedHoldSoFar(boolean written) {
+        List<Runnable> all = takeBacks;
+        if (written && all != null) {
+            all.subList(0, Math.min(takeBacksInSave, all.size())).clear();
+        }
+        takeBacksInSave = 0;
     }
 
     private void forgetTakeBacks() {

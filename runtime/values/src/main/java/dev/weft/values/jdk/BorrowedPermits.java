@@ -4,10 +4,12 @@ import dev.weft.loop.SpinLock;
 import dev.weft.values.reflect.FieldSlot;
 import dev.weft.values.reflect.WeakIdentityMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.AbstractQueuedSynchronizer;
 import java.util.function.IntConsumer;
@@ -29,6 +31,9 @@ public final class BorrowedPermits {
 
     /** Each borrower's count, which is above 0. The oldest comes first. */
     private final SequencedMap<Object, Integer> loans = new LinkedHashMap<>();
+
+    /** The running borrowers that a holder's release has repaid. Such a release may yet be undone. */
+    private final Set<Object> repaidInHold = new HashSet<>();
 
     private int borrowed;
     private int kept;
@@ -58,9 +63,10 @@ public final class BorrowedPermits {
      * A release is for the thread's own permit, else for one that is kept, else for the oldest loan.
      *
      * @param own the borrowers that are the releasing thread
+     * @param inHold whether the release is part of a hold
      * @return how many it has taken off each other borrower
      */
-    public Map<Object, Integer> release(int count, List<?> own) {
+    public Map<Object, Integer> release(int count, List<?> own, boolean inHold) {
         try (var _ = lock.lock()) {
             int left = count;
             for (Object borrower : own) {
@@ -76,16 +82,19 @@ public final class BorrowedPermits {
                 repaid.put(oldest, ended);
                 left -= ended;
             }
+            if (inHold) {
+                repaidInHold.addAll(repaid.keySet());
+            }
             return repaid;
         }
     }
 
-    /** The borrower keeps what it still has. Returns how many those are. */
-    public int settle(Object borrower) {
+    /** The borrower keeps what it still has. Returns whether it has any, or would have but for a holder's release. */
+    public boolean settle(Object borrower) {
         try (var _ = lock.lock()) {
             int had = end(borrower, Integer.MAX_VALUE);
             addKept(had);
-            return had;
+            return repaidInHold.remove(borrower) || had > 0;
         }
     }
 
@@ -95,6 +104,7 @@ public final class BorrowedPermits {
         int had;
         try (var _ = permits.lock.lock()) {
             had = permits.end(borrower, Integer.MAX_VALUE);
+            permits.repaidInHold.remove(borrower);
         }
         ((AbstractQueuedSynchronizer) SYNC.require(semaphore)).releaseShared(had);
     }

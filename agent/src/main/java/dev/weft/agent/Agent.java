@@ -3,6 +3,7 @@ package dev.weft.agent;
 import dev.weft.Session;
 import dev.weft.config.ClusterConfig;
 import dev.weft.inprocess.InProcessSession;
+import dev.weft.jdk.JdkInternals;
 import dev.weft.loop.SocketPatch;
 import dev.weft.member.Member;
 import dev.weft.member.MemberOptions;
@@ -33,9 +34,9 @@ public final class Agent {
 
     public static void premain(@Nullable String options, Instrumentation instrumentation) throws URISyntaxException {
         HostNames.cacheBriefly();
+        requireJdk();
         Set<Module> runtime = Set.of(Agent.class.getModule());
-        Map<String, Set<Module>> opens =
-                Map.of("java.lang", runtime, "java.lang.invoke", runtime, "jdk.internal.vm", runtime);
+        Map<String, Set<Module>> opens = Map.of("java.lang", runtime, "java.lang.invoke", runtime);
         instrumentation.redefineModule(Object.class.getModule(), Set.of(), Map.of(), opens, Set.of(), Map.of());
         SocketPatch.agentmain(null, instrumentation);
         SocketPatch.install();
@@ -44,6 +45,16 @@ public final class Agent {
         URL jar = Agent.class.getProtectionDomain().getCodeSource().getLocation();
         instrumentation.addTransformer(new Transformer(Path.of(jar.toURI())));
         Backends.provide(Agent::connect, () -> InProcessSession.start(callersCode()));
+    }
+
+    /** An exception that left {@code premain} would abort the JVM, and bury the reason in its report. */
+    private static void requireJdk() {
+        try {
+            JdkInternals.requireAll();
+        } catch (IllegalStateException e) {
+            System.err.println(e.getMessage());
+            System.exit(1);
+        }
     }
 
     private static Session connect(Path clusterDir) {

@@ -31,6 +31,7 @@ import dev.weft.cli.survey.StackCommand;
 import dev.weft.cli.survey.SurveyCommand;
 import dev.weft.cli.survey.ThreadsCommand;
 import dev.weft.config.ConfigException;
+import dev.weft.jdk.JdkInternals;
 import dev.weft.local.Undo;
 import dev.weft.local.UserError;
 import dev.weft.loop.SocketPatch;
@@ -102,7 +103,7 @@ public final class Main {
         JvmPriorities.lowerIfWanted();
         HeapKeeper.startIfWanted();
         if (args.length > 0 && RUN_APPLICATIONS.contains(args[0])) {
-            SocketPatch.install();
+            prepareJdk();
         }
         CommandLine weft = commandLine(args);
         int code = weft.execute(args);
@@ -112,6 +113,17 @@ public final class Main {
             program.run();
         } else {
             System.exit(code);
+        }
+    }
+
+    /** This comes before anything can open a socket, and so before there is a command to report a failure. */
+    private static void prepareJdk() {
+        try {
+            JdkInternals.requireAll();
+            SocketPatch.install();
+        } catch (IllegalStateException e) {
+            Console.say(String.valueOf(e.getMessage()));
+            System.exit(1);
         }
     }
 

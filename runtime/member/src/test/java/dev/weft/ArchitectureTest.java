@@ -27,7 +27,7 @@ class ArchitectureTest {
 
     /** Bottom first. A layer is a package with those inside it, and may use only the layers before it. */
     private static final List<String> LAYERS = words("""
-            wire model config loop net placement membership link store replication inspect latency timers
+            jdk wire model config loop net placement membership link store replication inspect latency timers
             thread backup claims context values objects weave warmup member inprocess
             """);
 

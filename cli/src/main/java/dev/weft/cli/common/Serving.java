@@ -1,9 +1,9 @@
 package dev.weft.cli.common;
 
+import dev.weft.jdk.JdkMethod;
 import dev.weft.local.UserError;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.reflect.Method;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -43,14 +43,7 @@ public final class Serving {
         Runnable onOwnThread = () -> CompletableFuture.runAsync(
                         () -> STOPS.forEach(Runnable::run), Thread.ofPlatform().name("stop")::start)
                 .join();
-        try {
-            Method add = Class.forName("java.lang.Shutdown")
-                    .getDeclaredMethod("add", int.class, boolean.class, Runnable.class);
-            add.setAccessible(true);
-            add.invoke(null, LAST_SHUTDOWN_SLOT, false, onOwnThread);
-        } catch (ReflectiveOperationException e) {
-            throw new IllegalStateException("cannot arrange to stop at exit", e);
-        }
+        JdkMethod.ADD_SHUTDOWN_SLOT.call(LAST_SHUTDOWN_SLOT, false, onOwnThread);
     }
 
     /** Never returns: a signal ends the JVM. */

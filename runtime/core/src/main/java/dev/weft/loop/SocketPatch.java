@@ -2,13 +2,12 @@ package dev.weft.loop;
 
 import static java.lang.constant.ConstantDescs.CD_MethodHandle;
 
+import dev.weft.jdk.JdkMethod;
+import dev.weft.jdk.JdkSockets;
 import java.io.IOException;
-import java.io.InputStream;
 import java.lang.classfile.ClassBuilder;
 import java.lang.classfile.ClassFile;
-import java.lang.classfile.ClassTransform;
 import java.lang.classfile.TypeKind;
-import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.instrument.ClassDefinition;
@@ -17,11 +16,8 @@ import java.lang.instrument.UnmodifiableClassException;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
-import java.lang.reflect.Method;
 import java.net.URISyntaxException;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -38,9 +34,7 @@ import org.jspecify.annotations.Nullable;
  * redefined. That takes a Java agent, which makes each switch of a virtual thread dearer.
  */
 public final class SocketPatch {
-    private static final String PACKAGE = "sun.nio.ch";
-    private static final List<String> PATCHED = List.of(PACKAGE + ".NioSocketImpl", PACKAGE + ".DatagramChannelImpl");
-    private static final ClassDesc BRIDGE = ClassDesc.of(PACKAGE, "WeftSocketWaits");
+    private static final ClassDesc BRIDGE = ClassDesc.of(JdkSockets.PACKAGE, "WeftSocketWaits");
 
     private static final MethodType POLL =
             MethodType.methodType(void.class, int.class, int.class, long.class, BooleanSupplier.class);
@@ -65,37 +59,19 @@ public final class SocketPatch {
             return;
         }
         try {
-            MethodHandles.Lookup jdk = open(PACKAGE + ".Poller");
+            MethodHandles.Lookup jdk = JdkSockets.lookup();
             Class<?> bridge = jdk.defineClass(ClassFile.of().build(BRIDGE, SocketPatch::buildBridge));
             for (var hook : HOOKS.entrySet()) {
                 jdk.findStaticVarHandle(bridge, hook.getKey(), MethodHandle.class)
                         .set(MethodHandles.lookup().findStatic(SocketWaits.class, hook.getKey(), hook.getValue()));
             }
-            for (String name : PATCHED) {
-                define(jdk, name, patch(name));
+            for (String name : JdkSockets.CLASSES) {
+                define(jdk, name, JdkSockets.redirect(name, BRIDGE));
             }
         } catch (ReflectiveOperationException | IOException | URISyntaxException | UnmodifiableClassException e) {
             throw new IllegalStateException("this JDK does not let Weft guard sockets from interrupts; use JDK 25", e);
         }
         installed = true;
-    }
-
-    /** The method that the patched classes no longer call. */
-    static MethodHandle jdkPoll() {
-        try {
-            MethodHandles.Lookup poller = open(PACKAGE + ".Poller");
-            return poller.findStatic(poller.lookupClass(), "poll", POLL);
-        } catch (ReflectiveOperationException e) {
-            throw new IllegalStateException(e);
-        }
-    }
-
-    private static MethodHandles.Lookup open(String className) throws ReflectiveOperationException {
-        Class<?> type = Class.forName(className, false, null);
-        Method addOpens = Module.class.getDeclaredMethod("implAddOpens", String.class, Module.class);
-        addOpens.setAccessible(true);
-        addOpens.invoke(type.getModule(), type.getPackageName(), SocketPatch.class.getModule());
-        return MethodHandles.privateLookupIn(type, MethodHandles.lookup());
     }
 
     private static void buildBridge(ClassBuilder bridge) {
@@ -110,35 +86,6 @@ public final class SocketPatch {
                 code.invokevirtual(CD_MethodHandle, "invokeExact", type).return_(TypeKind.from(type.returnType()));
             });
         });
-    }
-
-    private static byte[] patch(String className) throws IOException, NoSuchMethodException {
-        byte[] original;
-        try (InputStream in = Object.class.getModule().getResourceAsStream(className.replace('.', '/') + ".class")) {
-            original = in.readAllBytes();
-        }
-        List<String> redirected = new ArrayList<>();
-        ClassTransform transform = ClassTransform.transformingMethodBodies(
-                method -> method.methodName().equalsString("park"), (code, element) -> {
-                    if (element instanceof InvokeInstruction call && isRedirected(call)) {
-                        String name = call.name().stringValue();
-                        MethodType hook = Objects.requireNonNull(HOOKS.get(name));
-                        code.invokestatic(BRIDGE, name, hook.describeConstable().orElseThrow());
-                        redirected.add(name);
-                    } else {
-                        code.with(element);
-                    }
-                });
-        byte[] patched = ClassFile.of().transformClass(ClassFile.of().parse(original), transform);
-        if (!redirected.equals(List.of("poll", "isInterrupted"))) {
-            throw new NoSuchMethodException(className + ".park has changed: it calls " + redirected);
-        }
-        return patched;
-    }
-
-    private static boolean isRedirected(InvokeInstruction call) {
-        String method = call.owner().asInternalName() + "." + call.name().stringValue();
-        return method.equals("sun/nio/ch/Poller.poll") || method.equals("java/lang/Thread.isInterrupted");
     }
 
     private static void define(MethodHandles.Lookup jdk, String name, byte[] patched)
@@ -159,10 +106,7 @@ public final class SocketPatch {
                     .getCodeSource()
                     .getLocation()
                     .toURI());
-            open("sun.instrument.InstrumentationImpl")
-                    .lookupClass()
-                    .getMethod("loadAgent", String.class)
-                    .invoke(null, jar.toString());
+            JdkMethod.LOAD_AGENT.call(jar.toString());
         }
         return Objects.requireNonNull(instrumentation);
     }

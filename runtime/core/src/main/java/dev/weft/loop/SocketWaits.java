@@ -1,5 +1,6 @@
 package dev.weft.loop;
 
+import dev.weft.jdk.JdkMethod;
 import java.lang.invoke.MethodHandle;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -29,7 +30,7 @@ public final class SocketWaits {
 
     /** Loaded at the first wait, since the JDK starts its pollers' threads then. */
     private static final class Jdk {
-        static final MethodHandle POLL = SocketPatch.jdkPoll();
+        static final MethodHandle POLL = JdkMethod.POLL_SOCKET.handle();
 
         private Jdk() {}
     }

@@ -1,10 +1,12 @@
 package dev.weft.loop;
 
+import dev.weft.jdk.JdkClass;
+import dev.weft.jdk.JdkField;
+import dev.weft.jdk.JdkInternals;
+import dev.weft.jdk.JdkMethod;
 import java.lang.invoke.MethodHandle;
-import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.invoke.VarHandle;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -14,8 +16,6 @@ import org.jspecify.annotations.Nullable;
 public final class VirtualThreads {
     /** Earlier JDKs can leave a virtual thread parked for ever (JDK-8369227). */
     private static final Runtime.Version OLDEST_JDK = Runtime.Version.parse("25.0.3");
-
-    private static final List<String> INTERNALS = List.of("java.lang", "jdk.internal.vm");
 
     private VirtualThreads() {}
 
@@ -30,12 +30,9 @@ public final class VirtualThreads {
             throw new IllegalStateException("Weft relies on internals of JDK " + OLDEST_JDK.feature() + ", and this is "
                     + Runtime.version() + "; set JAVA_HOME to a JDK " + OLDEST_JDK.feature());
         }
-        for (String internal : INTERNALS) {
-            if (!isOpen(internal)) {
-                throw new IllegalStateException(
-                        "Weft schedules virtual threads itself; start the JVM with --add-opens java.base/" + internal
-                                + "=ALL-UNNAMED");
-            }
+        if (!JdkInternals.areOpen()) {
+            throw new IllegalStateException("Weft schedules virtual threads itself; start the JVM with"
+                    + " --add-opens java.base/java.lang.invoke=ALL-UNNAMED");
         }
     }
 
@@ -45,7 +42,7 @@ public final class VirtualThreads {
 
     /** Runs the work with the calling thread kept on its carrier, if it is virtual and this JVM allows that. */
     public static <T> T pinned(Supplier<T> work) {
-        if (!Thread.currentThread().isVirtual() || !INTERNALS.stream().allMatch(VirtualThreads::isOpen)) {
+        if (!Thread.currentThread().isVirtual() || !JdkInternals.areOpen()) {
             return work.get();
         }
         pin();
@@ -54,10 +51,6 @@ public final class VirtualThreads {
         } finally {
             unpin();
         }
-    }
-
-    private static boolean isOpen(String internal) {
-        return Thread.class.getModule().isOpen(internal, VirtualThreads.class.getModule());
     }
 
     /** Keeps a virtual thread on its carrier, even if it blocks, until the matching {@link #unpin}. */
@@ -166,33 +159,14 @@ public final class VirtualThreads {
     }
 
     private static final class Internals {
-        static final MethodHandle BUILDER;
-        static final MethodHandle PIN;
-        static final MethodHandle UNPIN;
-        static final Executor JDK_SCHEDULER;
-        static final Class<?> VIRTUAL_THREAD;
-        static final VarHandle SCHEDULER;
-
-        static {
-            try {
-                MethodHandles.Lookup lookup = MethodHandles.privateLookupIn(Thread.class, MethodHandles.lookup());
-                Class<?> builder = Class.forName("java.lang.ThreadBuilders$VirtualThreadBuilder");
-                BUILDER = lookup.findConstructor(builder, MethodType.methodType(void.class, Executor.class))
-                        .asType(MethodType.methodType(Thread.Builder.class, Executor.class));
-                Class<?> continuation = Class.forName("jdk.internal.vm.Continuation");
-                PIN = MethodHandles.lookup().unreflect(continuation.getMethod("pin"));
-                UNPIN = MethodHandles.lookup().unreflect(continuation.getMethod("unpin"));
-                Class<?> thread = Class.forName("java.lang.VirtualThread");
-                VIRTUAL_THREAD = thread;
-                SCHEDULER = MethodHandles.privateLookupIn(thread, MethodHandles.lookup())
-                        .findVarHandle(thread, "scheduler", Executor.class);
-                var scheduler = thread.getDeclaredMethod("defaultScheduler");
-                scheduler.setAccessible(true);
-                JDK_SCHEDULER = (Executor) scheduler.invoke(null);
-            } catch (ReflectiveOperationException e) {
-                throw new IllegalStateException("this JDK does not let Weft schedule virtual threads; use JDK 25", e);
-            }
-        }
+        static final MethodHandle BUILDER = JdkMethod.NEW_VIRTUAL_THREAD_BUILDER
+                .handle()
+                .asType(MethodType.methodType(Thread.Builder.class, Executor.class));
+        static final MethodHandle PIN = JdkMethod.PIN.handle();
+        static final MethodHandle UNPIN = JdkMethod.UNPIN.handle();
+        static final Executor JDK_SCHEDULER = (Executor) Objects.requireNonNull(JdkMethod.DEFAULT_SCHEDULER.call());
+        static final Class<?> VIRTUAL_THREAD = JdkClass.VIRTUAL_THREAD.get();
+        static final VarHandle SCHEDULER = JdkField.VIRTUAL_THREAD_SCHEDULER.handle();
 
         private Internals() {}
     }

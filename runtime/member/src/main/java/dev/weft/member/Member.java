@@ -1,6 +1,7 @@
 package dev.weft.member;
 
 import dev.weft.context.Contexts;
+import dev.weft.jdk.JdkInternals;
 import dev.weft.loop.CarrierLoop;
 import dev.weft.membership.Membership;
 import dev.weft.membership.client.MembershipClient;
@@ -107,6 +108,7 @@ public final class Member implements AutoCloseable {
 
     /** Binds the address, opens the data folder, warms up and begins to join. The message of a failure is fit to print. */
     public static Member start(MemberOptions options) {
+        JdkInternals.requireAll();
         CarrierLoop loop = CarrierLoop.start(bug -> Runtime.getRuntime().halt(EXIT_BUG));
         try {
             NettyNetwork network;

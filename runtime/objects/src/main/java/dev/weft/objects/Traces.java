@@ -1,7 +1,7 @@
 package dev.weft.objects;
 
+import dev.weft.jdk.JdkField;
 import dev.weft.objects.shared.Operation;
-import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.Collections;
@@ -39,9 +39,9 @@ final class Traces {
     private static final List<String> RUNTIME =
             List.of("dev.weft.objects.", "dev.weft.thread.", "dev.weft.values.", "dev.weft.loop.", "dev.weft.context.");
 
-    private static final VarHandle BACKTRACE = field("backtrace", Object.class);
-    private static final VarHandle DEPTH = field("depth", int.class);
-    private static final VarHandle ELEMENTS = field("stackTrace", StackTraceElement[].class);
+    private static final VarHandle BACKTRACE = JdkField.THROWABLE_BACKTRACE.handle();
+    private static final VarHandle DEPTH = JdkField.THROWABLE_DEPTH.handle();
+    private static final VarHandle ELEMENTS = JdkField.THROWABLE_STACK_TRACE.handle();
 
     /** What {@link #ELEMENTS} holds until somebody asks for a trace, or sets one. */
     private static final Object UNNAMED = ELEMENTS.get(new Throwable());
@@ -61,15 +61,6 @@ final class Traces {
     }
 
     private final Map<Stack, StackTraceElement[]> named = new ConcurrentHashMap<>();
-
-    private static VarHandle field(String name, Class<?> type) {
-        try {
-            return MethodHandles.privateLookupIn(Throwable.class, MethodHandles.lookup())
-                    .findVarHandle(Throwable.class, name, type);
-        } catch (ReflectiveOperationException e) {
-            throw new IllegalStateException("this JDK does not let Weft read stack traces; use JDK 25", e);
-        }
-    }
 
     /** Cuts the trace of a throwable that is about to leave its frame, unless the application has seen or set it. */
     void trim(Throwable thrown) {

@@ -158,7 +158,7 @@ public final class Codecs implements Values.References {
     public long bits(Class<?> type, String... fields) {
         long bits = 0;
         for (String field : fields) {
-            bits |= 1L << bit(FieldSlot.of(type, field).field());
+            bits |= 1L << bit(FieldSlot.ofApplication(type, field).field());
         }
         return bits;
     }

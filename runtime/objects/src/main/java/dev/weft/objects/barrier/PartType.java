@@ -1,5 +1,7 @@
 package dev.weft.objects.barrier;
 
+import dev.weft.jdk.JdkClass;
+import dev.weft.jdk.JdkField;
 import dev.weft.objects.shared.Immutables;
 import dev.weft.thread.jvm.WriteBarrier;
 import dev.weft.values.identity.IdentityHashes;
@@ -221,17 +223,13 @@ public final class PartType {
         }
         return field.getType().isArray()
                 ? Buffer.class.isAssignableFrom(owner)
-                        || owner.getName().equals("java.util.Arrays$ArrayList")
+                        || owner.getName().equals(JdkClass.ARRAY_AS_LIST.className())
                         || owner.getName().matches("java\\.util\\.concurrent\\.atomic\\.Atomic\\w+Array")
                 : Stream.of(Collection.class, Map.class, Iterator.class, Map.Entry.class, Buffer.class)
                         .anyMatch(container -> container.isAssignableFrom(field.getType()));
     }
 
     private static final class AccessOrder {
-        static final Function<Object, @Nullable Object> GETTER = Fields.of(LinkedHashMap.class).stream()
-                .filter(field -> field.getName().equals("accessOrder"))
-                .map(Fields::getter)
-                .findFirst()
-                .orElseThrow();
+        static final Function<Object, @Nullable Object> GETTER = Fields.getter(JdkField.LINKED_MAP_ACCESS_ORDER.get());
     }
 }

@@ -1,5 +1,8 @@
 package dev.weft.objects.hooks;
 
+import dev.weft.jdk.JdkAccess;
+import dev.weft.jdk.JdkClass;
+import dev.weft.jdk.JdkMethod;
 import dev.weft.objects.barrier.Parts;
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Identity;
@@ -7,7 +10,6 @@ import dev.weft.objects.shared.Use;
 import dev.weft.thread.state.Frame;
 import dev.weft.values.reflect.Classes;
 import dev.weft.values.reflect.Fields;
-import dev.weft.values.reflect.JdkAccess;
 import dev.weft.values.reflect.JdkValues;
 import dev.weft.values.reflect.WeakIdentityMap;
 import java.lang.invoke.MethodHandle;
@@ -161,7 +163,7 @@ final class IndirectCalls {
             when !variable.coordinateTypes().isEmpty() ->
                 into.members.add(new Member(variable.coordinateTypes().getFirst(), variable, true));
             case MethodHandle handle
-            when handle.getClass().getName().contains("DirectMethodHandle") -> addMember(handle, into);
+            when JdkClass.DIRECT_METHOD_HANDLE.includes(handle.getClass()) -> addMember(handle, into);
             case MethodHandle handle -> {
                 for (Field field : Fields.of(handle.getClass())) {
                     if (field.getDeclaringClass() != MethodHandle.class
@@ -194,7 +196,7 @@ final class IndirectCalls {
         } else if (Classes.isJdk(owner) && !Modifier.isStatic(info.getModifiers())) {
             into.members.add(new Member(owner, null, mayWrite(info.getName())));
         } else if (Use.changesFirstArgument(owner.getName(), info.getName())
-                || (Classes.isJdk(owner) && info.getName().startsWith("setElement"))) {
+                || (Classes.isJdk(owner) && JdkMethod.setsArrayElement(info.getName()))) {
             into.members.add(new Member(info.getMethodType().parameterType(0), null, true));
         }
     }

@@ -1,8 +1,8 @@
 package dev.weft.objects.hooks;
 
+import dev.weft.jdk.JdkField;
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.thread.state.Frame;
-import dev.weft.values.reflect.JdkAccess;
 import java.lang.invoke.VarHandle;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -28,21 +28,13 @@ public final class WaitSubstitutes {
     /** A phaser's state has the phase in its upper half, and the number of parties that have not arrived in these bits. */
     private static final long UNARRIVED = 0xffff;
 
-    private static final VarHandle PHASER_STATE = phaserState();
+    private static final VarHandle PHASER_STATE = JdkField.PHASER_STATE.handle();
 
     private interface Wait {
         long run() throws InterruptedException;
     }
 
     private WaitSubstitutes() {}
-
-    private static VarHandle phaserState() {
-        try {
-            return JdkAccess.LOOKUP.findVarHandle(Phaser.class, "state", long.class);
-        } catch (ReflectiveOperationException e) {
-            throw JdkAccess.unchecked(e);
-        }
-    }
 
     public static <T extends @Nullable Object> T join(CompletableFuture<T> future) {
         Frame frame = frameFor(future, OF_FUTURE);

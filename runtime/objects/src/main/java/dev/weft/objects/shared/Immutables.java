@@ -1,6 +1,7 @@
 package dev.weft.objects.shared;
 
 import dev.weft.LogicalThread;
+import dev.weft.jdk.JdkClass;
 import dev.weft.values.jdk.JdkTypes;
 import dev.weft.values.jdk.Loggers;
 import dev.weft.values.object.Reachable;
@@ -23,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,9 +42,6 @@ public final class Immutables {
             java.util.concurrent.atomic.AtomicIntegerFieldUpdater.class,
             java.util.concurrent.atomic.AtomicLongFieldUpdater.class,
             AtomicReferenceFieldUpdater.class);
-
-    private static final Pattern READ_ONLY_COLLECTION = Pattern.compile(
-            "java\\.util\\.(ImmutableCollections\\$.*|Collections\\$(Unmodifiable|Empty|Singleton|Copies).*)");
 
     private static final ClassValue<Boolean> ATOMS = new ClassValue<>() {
         @Override
@@ -112,7 +109,7 @@ public final class Immutables {
     }
 
     public static boolean isReadOnlyCollection(Class<?> type) {
-        return READ_ONLY_COLLECTION.matcher(type.getName()).matches();
+        return JdkClass.isReadOnlyCollection(type);
     }
 
     public static boolean isAtom(Object value) {

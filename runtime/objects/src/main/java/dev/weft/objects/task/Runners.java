@@ -1,14 +1,14 @@
 package dev.weft.objects.task;
 
-import dev.weft.values.reflect.JdkAccess;
+import dev.weft.jdk.JdkField;
 import java.lang.invoke.VarHandle;
 import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the thread that a future waits for. Of the JDK's futures only an executor's knows it. */
 public final class Runners {
-    private static final VarHandle RUNNER = field("runner", Thread.class);
-    private static final VarHandle STATE = field("state", int.class);
+    private static final VarHandle RUNNER = JdkField.FUTURE_TASK_RUNNER.handle();
+    private static final VarHandle STATE = JdkField.FUTURE_TASK_STATE.handle();
 
     /** {@code FutureTask.NEW}, which lasts until it has an outcome. A subclass may override {@code isDone}. */
     private static final int UNFINISHED = 0;
@@ -22,13 +22,5 @@ public final class Runners {
         }
         Thread runner = (Thread) RUNNER.getVolatile(task);
         return (int) STATE.getVolatile(task) == UNFINISHED ? runner : null;
-    }
-
-    private static VarHandle field(String name, Class<?> type) {
-        try {
-            return JdkAccess.LOOKUP.findVarHandle(FutureTask.class, name, type);
-        } catch (ReflectiveOperationException e) {
-            throw new LinkageError("this JDK's FutureTask has no field " + name, e);
-        }
     }
 }

@@ -2,6 +2,7 @@ package dev.weft.objects.task;
 
 import dev.weft.RefusedError;
 import dev.weft.ThreadFailedError;
+import dev.weft.jdk.JdkClass;
 import dev.weft.loop.SpinLock;
 import dev.weft.objects.barrier.Parts;
 import dev.weft.objects.shared.Constructions;
@@ -196,7 +197,7 @@ public final class Tasks {
             // A timer reports no outcome, and an error would end it for everyone. So only this task stops.
             if (task instanceof TimerTask timed
                     && scope.isUndone()
-                    && Thread.currentThread().getClass().getName().equals("java.util.TimerThread")) {
+                    && JdkClass.TIMER_THREAD.includes(Thread.currentThread().getClass())) {
                 timed.cancel();
                 return null;
             }

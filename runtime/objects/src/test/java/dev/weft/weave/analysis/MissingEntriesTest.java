@@ -48,7 +48,7 @@ public class MissingEntriesTest {
             new Entry("Purity", "java/util/regex", "java/util/stream"),
             new Entry("Purity", "Thread.sleep", "System.arraycopy"),
             new Entry("JdkValues", "java.util.UUID", "java.time.Instant"),
-            new Entry("Immutables", "Unmodifiable", "Singleton"));
+            new Entry("JdkClass", "Unmodifiable", "Singleton"));
 
     /** These name what in the JDK changes an object. Only a call's own changes are also found by comparing. */
     private static final List<Entry> OF_CHANGES = List.of(
@@ -61,7 +61,7 @@ public class MissingEntriesTest {
             new Entry("JdkEffects", "", "drainTo"),
             new Entry("JdkEffects$Inherited", "", "AtomicInteger"),
             new Entry("JdkEffects$Inherited", "", "AtomicLong"),
-            new Entry("PartType", "", "java.util.Arrays$ArrayList"),
+            new Entry("JdkClass", "", "java.util.Arrays$ArrayList"),
             new Entry("Purity", "StructuredTaskScope", "CompletableFuture"),
             new Entry("Purity", "setDefault", "forName"));
 

@@ -19,7 +19,7 @@ public record Call(
         implements Message {
     public static final int TAG = 0;
 
-    /** @param ops gives the operation that has a tag */
+    /** The function gives the operation that has a tag. */
     public static Call read(In in, IntFunction<Op> ops) {
         return new Call(
                 ThreadId.read(in),

@@ -1,5 +1,6 @@
 package dev.weft.thread.state;
 
+import dev.weft.jdk.JdkClass;
 import dev.weft.loop.Attention;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.jvm.ClassInits;
@@ -39,16 +40,18 @@ public final class Snapshots {
             && stack[0].isNativeMethod()
             && stack[0].getClassName().matches("(sun\\.nio|java\\.io|java\\.net)\\..*");
 
-    private static final Predicate<StackTraceElement[]> COMPUTING = IN_SYSTEM_CALL.or(
-            stack -> stack.length > 0
-                    && stack[0].getClassName()
-                            .matches(
-                                    "java\\.(math\\.|util\\.(regex\\.|zip\\.|DualPivotQuicksort)).*|(com\\.)?sun\\.(security|crypto).*"));
+    private static final Predicate<StackTraceElement[]> COMPUTING =
+            IN_SYSTEM_CALL.or(stack -> stack.length > 0 && onlyComputes(stack[0].getClassName()));
 
     /** The outermost object that this thread has frozen while others may have private locks in it. */
     private static final ThreadLocal<@Nullable ResidentObject> BESIDE_LOCKS = new ThreadLocal<>();
 
     private Snapshots() {}
+
+    private static boolean onlyComputes(String className) {
+        return className.matches("java\\.(math|util\\.(regex|zip))\\..*|(com\\.)?sun\\.(security|crypto).*")
+                || className.startsWith(JdkClass.QUICKSORT.className());
+    }
 
     /** Code in the frame is about to leave a private lock. */
     public static void notePrivateLock(Frame frame) {

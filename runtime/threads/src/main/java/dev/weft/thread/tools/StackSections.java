@@ -1,6 +1,7 @@
 package dev.weft.thread.tools;
 
 import dev.weft.inspect.Presence;
+import dev.weft.jdk.JdkClass;
 import dev.weft.model.Ref;
 import dev.weft.thread.call.Calls;
 import dev.weft.thread.call.Invocations;
@@ -116,7 +117,9 @@ final class StackSections {
                 }
             } else {
                 inApplication |= element.getModuleName() == null;
-                if (inApplication && !type.startsWith("jdk.internal.") && !type.equals("java.lang.VirtualThread")) {
+                if (inApplication
+                        && !type.startsWith("jdk.internal.")
+                        && !type.equals(JdkClass.VIRTUAL_THREAD.className())) {
                     invoking = false;
                     forwarding = false;
                     lines.addFirst(method + "(" + source(element) + ")");

@@ -1,5 +1,6 @@
 package dev.weft.values.identity;
 
+import dev.weft.jdk.JdkField;
 import dev.weft.values.naming.FormerNames;
 import dev.weft.values.reflect.FieldSlot;
 import dev.weft.values.reflect.RawMemory;
@@ -29,7 +30,7 @@ public final class IdentityHashes {
     /** The statics' objects that had been hashed before they were assigned. */
     private static final WeakIdentityMap<Boolean> LATE = new WeakIdentityMap<>();
 
-    private static final FieldSlot ENUM_HASH = FieldSlot.of(Enum.class, "hash");
+    private static final FieldSlot ENUM_HASH = FieldSlot.of(JdkField.ENUM_HASH);
 
     static {
         Object probe = new Object();

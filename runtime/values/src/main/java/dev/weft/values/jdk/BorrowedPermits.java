@@ -1,5 +1,6 @@
 package dev.weft.values.jdk;
 
+import dev.weft.jdk.JdkField;
 import dev.weft.loop.SpinLock;
 import dev.weft.values.reflect.FieldSlot;
 import dev.weft.values.reflect.WeakIdentityMap;
@@ -22,7 +23,7 @@ public final class BorrowedPermits {
     /** What a semaphore's state has. */
     record Saved(int free, int kept) {}
 
-    private static final FieldSlot SYNC = FieldSlot.of(Semaphore.class, "sync");
+    private static final FieldSlot SYNC = FieldSlot.of(JdkField.SEMAPHORE_SYNC);
 
     /** By the semaphore's sync, which a subclass shares with the plain copy that is written for it. */
     private static final WeakIdentityMap<BorrowedPermits> ALL = new WeakIdentityMap<>();

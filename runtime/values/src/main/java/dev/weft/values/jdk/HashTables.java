@@ -1,5 +1,6 @@
 package dev.weft.values.jdk;
 
+import dev.weft.jdk.JdkField;
 import dev.weft.values.codec.GraphNode;
 import dev.weft.values.codec.ReadContext;
 import dev.weft.values.codec.TypeCodec;
@@ -46,10 +47,10 @@ final class HashTables {
     }
 
     private static final class Plain extends CollectionCodec {
-        private static final FieldSlot TABLE = FieldSlot.of(HashMap.class, "table");
-        private static final FieldSlot THRESHOLD = FieldSlot.of(HashMap.class, "threshold");
-        private static final FieldSlot LOAD_FACTOR = FieldSlot.of(HashMap.class, "loadFactor");
-        private static final FieldSlot MAP = FieldSlot.of(HashSet.class, "map");
+        private static final FieldSlot TABLE = FieldSlot.of(JdkField.HASH_MAP_TABLE);
+        private static final FieldSlot THRESHOLD = FieldSlot.of(JdkField.HASH_MAP_THRESHOLD);
+        private static final FieldSlot LOAD_FACTOR = FieldSlot.of(JdkField.HASH_MAP_LOAD_FACTOR);
+        private static final FieldSlot MAP = FieldSlot.of(JdkField.HASH_SET_MAP);
 
         private final boolean isSet;
 
@@ -101,8 +102,8 @@ final class HashTables {
     }
 
     private static class Concurrent extends CollectionCodec {
-        private static final FieldSlot TABLE = FieldSlot.of(ConcurrentHashMap.class, "table");
-        private static final FieldSlot PLANNED = FieldSlot.of(ConcurrentHashMap.class, "sizeCtl");
+        private static final FieldSlot TABLE = FieldSlot.of(JdkField.CONCURRENT_MAP_TABLE);
+        private static final FieldSlot PLANNED = FieldSlot.of(JdkField.CONCURRENT_MAP_SIZE_CONTROL);
 
         Concurrent(String name, int traits, Supplier<Object> empty, @Nullable FieldSlot first) {
             super(name, traits, empty, first);
@@ -137,10 +138,10 @@ final class HashTables {
     }
 
     private static final class Settings extends Concurrent {
-        private static final FieldSlot MAP = FieldSlot.of(Properties.class, "map");
+        private static final FieldSlot MAP = FieldSlot.of(JdkField.PROPERTIES_MAP);
 
         Settings(String name) {
-            super(name, SETTLES, Properties::new, FieldSlot.of(Properties.class, "defaults"));
+            super(name, SETTLES, Properties::new, FieldSlot.of(JdkField.PROPERTIES_DEFAULTS));
         }
 
         @Override
@@ -150,8 +151,8 @@ final class HashTables {
     }
 
     private static final class Legacy extends CollectionCodec {
-        private static final FieldSlot TABLE = FieldSlot.of(Hashtable.class, "table");
-        private static final FieldSlot LOAD_FACTOR = FieldSlot.of(Hashtable.class, "loadFactor");
+        private static final FieldSlot TABLE = FieldSlot.of(JdkField.HASHTABLE_TABLE);
+        private static final FieldSlot LOAD_FACTOR = FieldSlot.of(JdkField.HASHTABLE_LOAD_FACTOR);
 
         Legacy(String name) {
             super(name, SETTLES);

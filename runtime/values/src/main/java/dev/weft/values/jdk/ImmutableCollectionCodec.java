@@ -1,9 +1,10 @@
 package dev.weft.values.jdk;
 
+import dev.weft.jdk.JdkClass;
+import dev.weft.jdk.JdkField;
 import dev.weft.values.codec.GraphNode;
 import dev.weft.values.codec.ReadContext;
 import dev.weft.values.codec.WriteContext;
-import dev.weft.values.reflect.Classes;
 import dev.weft.values.reflect.FieldSlot;
 import dev.weft.values.reflect.ShallowCopier;
 import dev.weft.wire.In;
@@ -26,17 +27,17 @@ public final class ImmutableCollectionCodec extends CollectionCodec {
     private final int stride;
     private final @Nullable Object none;
 
-    ImmutableCollectionCodec(String name) {
-        super(name, name.contains("$List") ? IMMUTABLE : IMMUTABLE | SETTLES);
-        Class<?> type = Classes.jdkClass(name);
+    ImmutableCollectionCodec(JdkClass kind) {
+        super(kind.className(), List.class.isAssignableFrom(kind.get()) ? IMMUTABLE : IMMUTABLE | SETTLES);
+        Class<?> type = kind.get();
         copier = new ShallowCopier(type);
         none = JdkConstants.maybeOf(type);
         stride = Map.class.isAssignableFrom(type) ? 2 : 1;
-        allowsNulls = name.endsWith("ListN") ? FieldSlot.of(type, "allowNulls") : null;
-        table = name.endsWith("MapN")
-                ? FieldSlot.of(type, "table")
-                : name.endsWith("SetN") ? FieldSlot.of(type, "elements") : null;
-        second = name.endsWith("Set12") ? FieldSlot.of(type, "e1") : null;
+        allowsNulls = kind == JdkClass.LIST_N ? FieldSlot.of(JdkField.LIST_N_ALLOWS_NULLS) : null;
+        table = kind == JdkClass.MAP_N
+                ? FieldSlot.of(JdkField.MAP_N_TABLE)
+                : kind == JdkClass.SET_N ? FieldSlot.of(JdkField.SET_N_ELEMENTS) : null;
+        second = kind == JdkClass.SET_12 ? FieldSlot.of(JdkField.SET_12_SECOND) : null;
     }
 
     @Override

@@ -3,6 +3,7 @@ package dev.weft.values.jdk;
 import static dev.weft.values.codec.TypeCodec.REFILLABLE;
 import static dev.weft.values.codec.TypeCodec.SETTLES;
 
+import dev.weft.jdk.JdkField;
 import dev.weft.values.codec.FunctionCodec;
 import dev.weft.values.codec.GraphNode;
 import dev.weft.values.codec.ReadContext;
@@ -71,53 +72,61 @@ final class JdkCollections {
             case "LinkedHashMap" -> linkedHashMaps(name);
             case "HashMap", "HashSet", "Hashtable", "Properties", "concurrent.ConcurrentHashMap" ->
                 HashTables.codec(name);
-            case "TreeMap" -> sorted(TreeMap.class, TreeMap::new);
-            case "TreeSet" -> sortedSets(TreeSet.class, TreeMap.class, TreeSet::new);
-            case "PriorityQueue" -> sorted(PriorityQueue.class, PriorityQueue::new);
+            case "TreeMap" -> sorted(TreeMap.class, JdkField.TREE_MAP_COMPARATOR, TreeMap::new);
+            case "TreeSet" ->
+                sortedSets(TreeSet.class, JdkField.TREE_SET_MAP, JdkField.TREE_MAP_COMPARATOR, TreeSet::new);
+            case "PriorityQueue" -> sorted(PriorityQueue.class, JdkField.PRIORITY_QUEUE_COMPARATOR, PriorityQueue::new);
             case "EnumMap" -> enumMaps(name, classes);
             case "EnumSet" -> enumSets(name, classes);
-            case "ImmutableCollections$List12",
-                    "ImmutableCollections$ListN",
-                    "ImmutableCollections$Set12",
-                    "ImmutableCollections$SetN",
-                    "ImmutableCollections$Map1",
-                    "ImmutableCollections$MapN" -> new ImmutableCollectionCodec(name);
             case "concurrent.CopyOnWriteArrayList" -> new CollectionCodec(name, REFILLABLE, CopyOnWriteArrayList::new);
             case "concurrent.ConcurrentLinkedQueue" ->
                 new CollectionCodec(name, REFILLABLE, ConcurrentLinkedQueue::new);
             case "concurrent.ConcurrentLinkedDeque" ->
                 new CollectionCodec(name, REFILLABLE, ConcurrentLinkedDeque::new);
             case "concurrent.LinkedTransferQueue" -> new CollectionCodec(name, REFILLABLE, LinkedTransferQueue::new);
-            case "concurrent.LinkedBlockingQueue" -> bounded(LinkedBlockingQueue.class, LinkedBlockingQueue::new);
-            case "concurrent.LinkedBlockingDeque" -> bounded(LinkedBlockingDeque.class, LinkedBlockingDeque::new);
+            case "concurrent.LinkedBlockingQueue" ->
+                bounded(LinkedBlockingQueue.class, JdkField.LINKED_QUEUE_CAPACITY, LinkedBlockingQueue::new);
+            case "concurrent.LinkedBlockingDeque" ->
+                bounded(LinkedBlockingDeque.class, JdkField.LINKED_DEQUE_CAPACITY, LinkedBlockingDeque::new);
             case "concurrent.ArrayBlockingQueue" -> arrayQueues(name);
             case "concurrent.DelayQueue" -> delayQueues();
-            case "concurrent.PriorityBlockingQueue" -> sorted(PriorityBlockingQueue.class, PriorityBlockingQueue::new);
-            case "concurrent.ConcurrentSkipListMap" -> sorted(ConcurrentSkipListMap.class, ConcurrentSkipListMap::new);
+            case "concurrent.PriorityBlockingQueue" ->
+                sorted(
+                        PriorityBlockingQueue.class,
+                        JdkField.PRIORITY_BLOCKING_QUEUE_COMPARATOR,
+                        PriorityBlockingQueue::new);
+            case "concurrent.ConcurrentSkipListMap" ->
+                sorted(ConcurrentSkipListMap.class, JdkField.SKIP_LIST_MAP_COMPARATOR, ConcurrentSkipListMap::new);
             case "concurrent.ConcurrentSkipListSet" ->
-                sortedSets(ConcurrentSkipListSet.class, ConcurrentSkipListMap.class, ConcurrentSkipListSet::new);
+                sortedSets(
+                        ConcurrentSkipListSet.class,
+                        JdkField.SKIP_LIST_SET_MAP,
+                        JdkField.SKIP_LIST_MAP_COMPARATOR,
+                        ConcurrentSkipListSet::new);
             case "concurrent.ConcurrentHashMap$KeySetView" -> keySets(name);
             default -> null;
         };
     }
 
-    private static TypeCodec sorted(Class<?> type, Supplier<Object> empty) {
-        return new OrderedCodec(type, empty, FieldSlot.of(type, "comparator"), UnaryOperator.identity(), true);
+    private static TypeCodec sorted(Class<?> type, JdkField comparator, Supplier<Object> empty) {
+        return new OrderedCodec(type, empty, FieldSlot.of(comparator), UnaryOperator.identity(), true);
     }
 
     private static TypeCodec delayQueues() {
-        FieldSlot heap = FieldSlot.of(DelayQueue.class, "q");
+        FieldSlot heap = FieldSlot.of(JdkField.DELAY_QUEUE_HEAP);
         return new OrderedCodec(
                 DelayQueue.class,
                 DelayQueue::new,
-                FieldSlot.of(PriorityQueue.class, "comparator"),
+                FieldSlot.of(JdkField.PRIORITY_QUEUE_COMPARATOR),
                 heap::require,
                 false);
     }
 
     /** A sorted set is the keys of a map, and its views are sets of the same class over views of the map. */
-    private static TypeCodec sortedSets(Class<?> type, Class<?> mapType, Supplier<Object> empty) {
-        FieldSlot map = FieldSlot.of(type, "m");
+    private static TypeCodec sortedSets(
+            Class<?> type, JdkField backingMap, JdkField comparator, Supplier<Object> empty) {
+        FieldSlot map = FieldSlot.of(backingMap);
+        Class<?> mapType = comparator.get().getDeclaringClass();
         UnaryOperator<Object> owner = set -> {
             Object backing = map.require(set);
             if (backing.getClass() != mapType) {
@@ -125,11 +134,11 @@ final class JdkCollections {
             }
             return backing;
         };
-        return new OrderedCodec(type, empty, FieldSlot.of(mapType, "comparator"), owner, true);
+        return new OrderedCodec(type, empty, FieldSlot.of(comparator), owner, true);
     }
 
     private static TypeCodec linkedHashMaps(String name) {
-        FieldSlot accessOrder = FieldSlot.of(LinkedHashMap.class, "accessOrder");
+        FieldSlot accessOrder = FieldSlot.of(JdkField.LINKED_MAP_ACCESS_ORDER);
         return configured(
                 name,
                 KEYED,
@@ -137,8 +146,8 @@ final class JdkCollections {
                 (head, reader) -> new LinkedHashMap<>(16, 0.75f, head.bool()));
     }
 
-    private static TypeCodec bounded(Class<?> type, IntFunction<Object> empty) {
-        FieldSlot capacity = FieldSlot.of(type, "capacity");
+    private static TypeCodec bounded(Class<?> type, JdkField bound, IntFunction<Object> empty) {
+        FieldSlot capacity = FieldSlot.of(bound);
         return configured(
                 type.getName(),
                 REFILLABLE,
@@ -147,8 +156,8 @@ final class JdkCollections {
     }
 
     private static TypeCodec arrayQueues(String name) {
-        FieldSlot items = FieldSlot.of(ArrayBlockingQueue.class, "items");
-        FieldSlot lock = FieldSlot.of(ArrayBlockingQueue.class, "lock");
+        FieldSlot items = FieldSlot.of(JdkField.ARRAY_QUEUE_ITEMS);
+        FieldSlot lock = FieldSlot.of(JdkField.ARRAY_QUEUE_LOCK);
         return new CollectionCodec(name, REFILLABLE) {
             @Override
             public @Nullable Object[] write(Object queue, WriteContext writer) {
@@ -185,9 +194,9 @@ final class JdkCollections {
     }
 
     private static TypeCodec vectors(String name, Supplier<Object> empty) {
-        FieldSlot elements = FieldSlot.of(Vector.class, "elementData");
-        FieldSlot count = FieldSlot.of(Vector.class, "elementCount");
-        FieldSlot increment = FieldSlot.of(Vector.class, "capacityIncrement");
+        FieldSlot elements = FieldSlot.of(JdkField.VECTOR_ELEMENTS);
+        FieldSlot count = FieldSlot.of(JdkField.VECTOR_COUNT);
+        FieldSlot increment = FieldSlot.of(JdkField.VECTOR_INCREMENT);
         return new CollectionCodec(name, 0, empty) {
             @Override
             public @Nullable Object[] write(Object vector, WriteContext writer) {
@@ -210,7 +219,7 @@ final class JdkCollections {
     }
 
     private static TypeCodec enumMaps(String name, AppClasses classes) {
-        FieldSlot type = FieldSlot.of(EnumMap.class, "keyType");
+        FieldSlot type = FieldSlot.of(JdkField.ENUM_MAP_KEY_TYPE);
         return configured(
                 name,
                 REFILLABLE,
@@ -219,7 +228,7 @@ final class JdkCollections {
     }
 
     private static TypeCodec enumSets(String name, AppClasses classes) {
-        FieldSlot type = FieldSlot.of(EnumSet.class, "elementType");
+        FieldSlot type = FieldSlot.of(JdkField.ENUM_SET_ELEMENT_TYPE);
         return configured(
                 name,
                 REFILLABLE,
@@ -254,8 +263,8 @@ final class JdkCollections {
 
     /** {@link ConcurrentHashMap#newKeySet} is written with its map. A map's plain key set, which cannot add, is a view. */
     private static TypeCodec keySets(String name) {
-        FieldSlot map = FieldSlot.of(ConcurrentHashMap.KeySetView.class, "map");
-        FieldSlot mapped = FieldSlot.of(ConcurrentHashMap.KeySetView.class, "value");
+        FieldSlot map = FieldSlot.of(JdkField.CONCURRENT_KEYS_MAP);
+        FieldSlot mapped = FieldSlot.of(JdkField.CONCURRENT_KEYS_VALUE);
         return FunctionCodec.<ConcurrentHashMap.KeySetView<?, ?>>object(
                 name,
                 0,

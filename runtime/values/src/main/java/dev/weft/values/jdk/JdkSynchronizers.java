@@ -3,6 +3,7 @@ package dev.weft.values.jdk;
 import static dev.weft.values.codec.FunctionCodec.headOnly;
 import static dev.weft.values.codec.FunctionCodec.mutable;
 
+import dev.weft.jdk.JdkField;
 import dev.weft.values.codec.FunctionCodec;
 import dev.weft.values.codec.TypeCodec;
 import dev.weft.values.format.Primitive;
@@ -16,8 +17,6 @@ import java.util.concurrent.atomic.DoubleAccumulator;
 import java.util.concurrent.atomic.DoubleAdder;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.concurrent.locks.ReentrantLock;
-import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -32,18 +31,12 @@ final class JdkSynchronizers {
 
     static @Nullable TypeCodec maybeCodec(String name) {
         return switch (name.substring("java.util.concurrent.".length())) {
-            case "locks.ReentrantLock$FairSync" -> sync(name, ReentrantLock.class, () -> new ReentrantLock(true));
-            case "locks.ReentrantLock$NonfairSync" -> sync(name, ReentrantLock.class, ReentrantLock::new);
-            case "locks.ReentrantReadWriteLock$FairSync" ->
-                sync(name, ReentrantReadWriteLock.class, () -> new ReentrantReadWriteLock(true));
-            case "locks.ReentrantReadWriteLock$NonfairSync" ->
-                sync(name, ReentrantReadWriteLock.class, ReentrantReadWriteLock::new);
             case "locks.StampedLock" -> stateless(name, StampedLock::new);
             case "Semaphore" -> semaphores(name);
             case "CountDownLatch" -> latches(name);
             case "CyclicBarrier" -> barriers(name);
             case "SynchronousQueue" -> {
-                FieldSlot fair = FieldSlot.of(SynchronousQueue.class, "fair");
+                FieldSlot fair = FieldSlot.of(JdkField.SYNCHRONOUS_QUEUE_FAIR);
                 yield FunctionCodec.object(
                         name,
                         TypeCodec.REFILLABLE,
@@ -61,14 +54,26 @@ final class JdkSynchronizers {
                     v.reset();
                     v.add(Double.longBitsToDouble(in.i64()));
                 });
-            case "atomic.LongAccumulator" -> accumulators(name, LongAccumulator.class, LongAccumulator::get);
-            case "atomic.DoubleAccumulator" -> accumulators(name, DoubleAccumulator.class, DoubleAccumulator::get);
+            case "atomic.LongAccumulator" ->
+                accumulators(
+                        name,
+                        LongAccumulator.class,
+                        JdkField.LONG_ACCUMULATOR_FUNCTION,
+                        JdkField.LONG_ACCUMULATOR_IDENTITY,
+                        LongAccumulator::get);
+            case "atomic.DoubleAccumulator" ->
+                accumulators(
+                        name,
+                        DoubleAccumulator.class,
+                        JdkField.DOUBLE_ACCUMULATOR_FUNCTION,
+                        JdkField.DOUBLE_ACCUMULATOR_IDENTITY,
+                        DoubleAccumulator::get);
             default -> null;
         };
     }
 
-    private static TypeCodec sync(String name, Class<?> lockType, Supplier<Object> locks) {
-        FieldSlot sync = FieldSlot.of(lockType, "sync");
+    static TypeCodec sync(String name, JdkField field, Supplier<Object> locks) {
+        FieldSlot sync = FieldSlot.of(field);
         return stateless(name, () -> sync.require(locks.get()));
     }
 
@@ -109,17 +114,16 @@ final class JdkSynchronizers {
     }
 
     private static final class Counts {
-        static final FieldSlot SEMAPHORE = FieldSlot.of(Semaphore.class, "sync");
-        static final FieldSlot LATCH = FieldSlot.of(CountDownLatch.class, "sync");
-        static final FieldSlot STATE =
-                FieldSlot.of(java.util.concurrent.locks.AbstractQueuedSynchronizer.class, "state");
+        static final FieldSlot SEMAPHORE = FieldSlot.of(JdkField.SEMAPHORE_SYNC);
+        static final FieldSlot LATCH = FieldSlot.of(JdkField.LATCH_SYNC);
+        static final FieldSlot STATE = FieldSlot.of(JdkField.SYNC_STATE);
     }
 
     /** The head has the number of parties, negated if the barrier is broken. Its lock is not taken, since a stopped thread may have it. */
     private static TypeCodec barriers(String name) {
-        FieldSlot action = FieldSlot.of(CyclicBarrier.class, "barrierCommand");
-        FieldSlot generation = FieldSlot.of(CyclicBarrier.class, "generation");
-        FieldSlot broken = FieldSlot.of(generation.field().getType(), "broken");
+        FieldSlot action = FieldSlot.of(JdkField.BARRIER_ACTION);
+        FieldSlot generation = FieldSlot.of(JdkField.BARRIER_GENERATION);
+        FieldSlot broken = FieldSlot.of(JdkField.BARRIER_BROKEN);
         return FunctionCodec.<CyclicBarrier>object(
                 name,
                 TypeCodec.REFILLABLE,
@@ -136,12 +140,12 @@ final class JdkSynchronizers {
                 (v, node) -> action.set(v, node.parts()[0]));
     }
 
-    private static <T> TypeCodec accumulators(String name, Class<T> type, Function<T, Object> total) {
-
-        FieldSlot function = FieldSlot.of(type, "function");
-        FieldSlot identity = FieldSlot.of(type, "identity");
-        FieldSlot base = FieldSlot.of(type, "base");
-        FieldSlot cells = FieldSlot.of(type, "cells");
+    private static <T> TypeCodec accumulators(
+            String name, Class<T> type, JdkField functionField, JdkField identityField, Function<T, Object> total) {
+        FieldSlot function = FieldSlot.of(functionField);
+        FieldSlot identity = FieldSlot.of(identityField);
+        FieldSlot base = FieldSlot.of(JdkField.ACCUMULATOR_BASE);
+        FieldSlot cells = FieldSlot.of(JdkField.ACCUMULATOR_CELLS);
         return FunctionCodec.<T>object(
                 name,
                 TypeCodec.REFILLABLE,

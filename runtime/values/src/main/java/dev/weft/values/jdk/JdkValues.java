@@ -3,6 +3,7 @@ package dev.weft.values.jdk;
 import static dev.weft.values.codec.FunctionCodec.mutable;
 import static dev.weft.values.codec.FunctionCodec.value;
 
+import dev.weft.jdk.JdkField;
 import dev.weft.values.codec.FunctionCodec;
 import dev.weft.values.codec.TypeCodec;
 import dev.weft.values.codec.WriteContext;
@@ -28,7 +29,6 @@ import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.sql.Timestamp;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.Currency;
 import java.util.Date;
 import java.util.List;
@@ -98,15 +98,6 @@ final class JdkValues {
                         (head, parts, reader) -> readPattern(head),
                         (pattern, node) -> {});
             case "java.lang.StackTraceElement" -> new StackFrameCodec();
-            case "java.lang.String$CaseInsensitiveComparator" -> constant(name, String.CASE_INSENSITIVE_ORDER);
-            case "java.util.Collections$ReverseComparator" -> constant(name, Collections.reverseOrder());
-            case "java.util.Collections$EmptyList" -> constant(name, Collections.emptyList());
-            case "java.util.Collections$EmptySet" -> constant(name, Collections.emptySet());
-            case "java.util.Collections$EmptyMap" -> constant(name, Collections.emptyMap());
-            case "java.util.Collections$UnmodifiableNavigableSet$EmptyNavigableSet" ->
-                constant(name, Collections.emptyNavigableSet());
-            case "java.util.Collections$UnmodifiableNavigableMap$EmptyNavigableMap" ->
-                constant(name, Collections.emptyNavigableMap());
             case "java.lang.StringBuilder" ->
                 mutable(
                         name,
@@ -145,7 +136,7 @@ final class JdkValues {
 
     /** The flags that a pattern was compiled with; {@link Pattern#flags} mixes in those that it sets inline. */
     private static final class PatternFlags {
-        static final FieldSlot SLOT = FieldSlot.of(Pattern.class, "flags");
+        static final FieldSlot SLOT = FieldSlot.of(JdkField.PATTERN_FLAGS);
     }
 
     private static void writePattern(Pattern pattern, WriteContext writer) {
@@ -169,17 +160,13 @@ final class JdkValues {
                 (in, r) -> Loggers.named(classes.classNamed(Loggers.FACTORY), Text.read(in)));
     }
 
-    private static TypeCodec constant(String name, Object only) {
-        return value(name, (v, w) -> {}, (in, r) -> only);
-    }
-
     private static TypeCodec date(String name, Supplier<Date> empty) {
         return mutable(name, empty, (v, w) -> w.out().i64(v.getTime()), (v, in) -> v.setTime(in.i64()));
     }
 
     private static TypeCodec splittableRandoms(String name) {
-        FieldSlot seed = FieldSlot.of(SplittableRandom.class, "seed");
-        FieldSlot gamma = FieldSlot.of(SplittableRandom.class, "gamma");
+        FieldSlot seed = FieldSlot.of(JdkField.RANDOM_SEED);
+        FieldSlot gamma = FieldSlot.of(JdkField.RANDOM_GAMMA);
         return mutable(
                 name,
                 () -> new SplittableRandom(0),
@@ -222,8 +209,12 @@ final class JdkValues {
      * character may have been deleted. Without it, {@code toString} could give a string that does not equal its own text.
      */
     private static TypeCodec stringBuffers(String name) {
-        List<FieldSlot> slots = Stream.of("value", "coder", "count", "maybeLatin1")
-                .map(field -> FieldSlot.of(StringBuffer.class, field))
+        List<FieldSlot> slots = Stream.of(
+                        JdkField.STRING_BUILDER_VALUE,
+                        JdkField.STRING_BUILDER_CODER,
+                        JdkField.STRING_BUILDER_COUNT,
+                        JdkField.STRING_BUILDER_MAYBE_LATIN_1)
+                .map(FieldSlot::of)
                 .toList();
         return FunctionCodec.<StringBuffer>object(
                 name,

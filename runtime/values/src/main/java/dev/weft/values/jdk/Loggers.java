@@ -1,7 +1,7 @@
 package dev.weft.values.jdk;
 
+import dev.weft.jdk.JdkAccess;
 import dev.weft.values.format.ValueException;
-import dev.weft.values.reflect.JdkAccess;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;

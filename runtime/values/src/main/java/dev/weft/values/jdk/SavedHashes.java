@@ -1,6 +1,8 @@
 package dev.weft.values.jdk;
 
 import dev.weft.Shared;
+import dev.weft.jdk.JdkClass;
+import dev.weft.jdk.JdkField;
 import dev.weft.values.bytecode.HashUse;
 import dev.weft.values.reflect.Classes;
 import dev.weft.values.reflect.FieldSlot;
@@ -28,20 +30,19 @@ final class SavedHashes {
 
     private static final int MOST_ELEMENTS = 4;
 
-    private static final Class<?> LEGACY_NODE = Classes.jdkClass("java.util.Hashtable$Entry");
-    private static final Class<?> IMMUTABLE_LIST =
-            Classes.jdkClass("java.util.ImmutableCollections$AbstractImmutableList");
+    private static final Class<?> LEGACY_NODE = JdkClass.HASHTABLE_NODE.get();
+    private static final Class<?> IMMUTABLE_LIST = JdkClass.IMMUTABLE_LIST.get();
 
     private record Node(Class<?> type, FieldSlot key, FieldSlot hash) {
-        Node(Class<?> type) {
-            this(type, FieldSlot.of(type, "key"), FieldSlot.of(type, "hash"));
+        Node(JdkClass type, JdkField key, JdkField hash) {
+            this(type.get(), FieldSlot.of(key), FieldSlot.of(hash));
         }
     }
 
     private static final List<Node> NODES = List.of(
-            new Node(Classes.jdkClass("java.util.HashMap$Node")),
-            new Node(Classes.jdkClass("java.util.concurrent.ConcurrentHashMap$Node")),
-            new Node(LEGACY_NODE));
+            new Node(JdkClass.HASH_NODE, JdkField.HASH_NODE_KEY, JdkField.HASH_NODE_HASH),
+            new Node(JdkClass.CONCURRENT_NODE, JdkField.CONCURRENT_NODE_KEY, JdkField.CONCURRENT_NODE_HASH),
+            new Node(JdkClass.HASHTABLE_NODE, JdkField.HASHTABLE_NODE_KEY, JdkField.HASHTABLE_NODE_HASH));
 
     /** Whether a class's {@code hashCode} may be a call, and else the fields that it may read. */
     private record Plan(boolean isCall, List<FieldSlot> parts) {}

@@ -1,5 +1,6 @@
 package dev.weft.values.jdk;
 
+import dev.weft.jdk.JdkField;
 import dev.weft.model.Ref;
 import dev.weft.values.codec.ReadContext;
 import dev.weft.values.codec.TypeCodec;
@@ -21,7 +22,7 @@ public final class StackFrameCodec extends TypeCodec {
     private static final int MOST_KEPT_BYTES = 512;
 
     /** Says which of the loader's name and the module's version toString leaves out. */
-    private static final FieldSlot FORMAT = FieldSlot.of(StackTraceElement.class, "format");
+    private static final FieldSlot FORMAT = FieldSlot.of(JdkField.STACK_FRAME_FORMAT);
 
     @SuppressWarnings("ArrayRecordComponent") // never compared
     private record Known(StackTraceElement frame, byte[] head) {}

@@ -1,5 +1,6 @@
 package dev.weft.values.jdk;
 
+import dev.weft.jdk.JdkField;
 import dev.weft.values.codec.KeyFaults;
 import dev.weft.values.reflect.FieldSlot;
 import dev.weft.values.reflect.Fields;
@@ -18,10 +19,28 @@ import org.jspecify.annotations.Nullable;
  */
 final class StandIn implements Comparable<StandIn> {
     /** The fields that lead from one of the JDK's hash collections to its keys. */
-    private static final Set<String> TO_KEYS = Set.of("map", "table", "nextTable", "elements", "first", "next");
+    private static final Set<String> TO_KEYS = JdkField.namesOf(
+            JdkField.HASH_SET_MAP,
+            JdkField.PROPERTIES_MAP,
+            JdkField.HASH_MAP_TABLE,
+            JdkField.HASHTABLE_TABLE,
+            JdkField.CONCURRENT_MAP_TABLE,
+            JdkField.CONCURRENT_MAP_NEXT_TABLE,
+            JdkField.MAP_N_TABLE,
+            JdkField.SET_N_ELEMENTS,
+            JdkField.CONCURRENT_TREE_BIN_FIRST,
+            JdkField.HASH_NODE_NEXT,
+            JdkField.HASHTABLE_NODE_NEXT,
+            JdkField.CONCURRENT_NODE_NEXT);
 
     /** The fields that hold a key. */
-    private static final Set<String> KEYS = Set.of("key", "e0", "e1", "k0");
+    private static final Set<String> KEYS = JdkField.namesOf(
+            JdkField.HASH_NODE_KEY,
+            JdkField.HASHTABLE_NODE_KEY,
+            JdkField.CONCURRENT_NODE_KEY,
+            JdkField.SET_12_FIRST,
+            JdkField.SET_12_SECOND,
+            JdkField.MAP_1_KEY);
 
     private record Slots(List<FieldSlot> toKeys, List<FieldSlot> keys) {}
 

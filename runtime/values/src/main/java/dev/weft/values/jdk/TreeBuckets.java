@@ -1,6 +1,7 @@
 package dev.weft.values.jdk;
 
-import dev.weft.values.reflect.Classes;
+import dev.weft.jdk.JdkClass;
+import dev.weft.jdk.JdkField;
 import dev.weft.values.reflect.FieldSlot;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -14,9 +15,18 @@ import org.jspecify.annotations.Nullable;
  * list gives another, so it is put right afterwards. The tree does not depend on it.
  */
 final class TreeBuckets {
-    static final TreeBuckets PLAIN = new TreeBuckets("java.util.HashMap$TreeNode", null);
+    static final TreeBuckets PLAIN = new TreeBuckets(
+            JdkClass.HASH_TREE_NODE,
+            JdkField.HASH_NODE_KEY,
+            JdkField.HASH_NODE_NEXT,
+            JdkField.HASH_TREE_NODE_PREVIOUS,
+            null);
     static final TreeBuckets CONCURRENT = new TreeBuckets(
-            "java.util.concurrent.ConcurrentHashMap$TreeNode", "java.util.concurrent.ConcurrentHashMap$TreeBin");
+            JdkClass.CONCURRENT_TREE_BIN,
+            JdkField.CONCURRENT_NODE_KEY,
+            JdkField.CONCURRENT_NODE_NEXT,
+            JdkField.CONCURRENT_TREE_NODE_PREVIOUS,
+            JdkField.CONCURRENT_TREE_BIN_FIRST);
 
     private final Class<?> bucketType;
     private final FieldSlot key;
@@ -26,13 +36,12 @@ final class TreeBuckets {
     /** Null if the table itself has the first node. */
     private final @Nullable FieldSlot first;
 
-    private TreeBuckets(String node, @Nullable String header) {
-        Class<?> nodeType = Classes.jdkClass(node);
-        bucketType = header == null ? nodeType : Classes.jdkClass(header);
-        key = FieldSlot.of(nodeType, "key");
-        next = FieldSlot.of(nodeType, "next");
-        previous = FieldSlot.of(nodeType, "prev");
-        first = header == null ? null : FieldSlot.of(bucketType, "first");
+    private TreeBuckets(JdkClass bucket, JdkField key, JdkField next, JdkField previous, @Nullable JdkField first) {
+        this.bucketType = bucket.get();
+        this.key = FieldSlot.of(key);
+        this.next = FieldSlot.of(next);
+        this.previous = FieldSlot.of(previous);
+        this.first = first == null ? null : FieldSlot.of(first);
     }
 
     /** Gives each such bucket of the table the order that its keys have among these. */

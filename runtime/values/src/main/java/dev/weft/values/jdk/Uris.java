@@ -1,5 +1,6 @@
 package dev.weft.values.jdk;
 
+import dev.weft.jdk.JdkField;
 import dev.weft.values.codec.WriteContext;
 import dev.weft.values.format.Text;
 import dev.weft.values.reflect.FieldSlot;
@@ -16,21 +17,23 @@ import java.util.stream.Stream;
  * another URI or as none. Its components then follow.
  */
 final class Uris {
-    private static final FieldSlot STRING = slot("string");
-    private static final FieldSlot PORT = slot("port");
-    private static final FieldSlot PATH = slot("path");
-    private static final FieldSlot QUERY = slot("query");
-    private static final FieldSlot FRAGMENT = slot("fragment");
+    private static final FieldSlot STRING = FieldSlot.of(JdkField.URI_STRING);
+    private static final FieldSlot PORT = FieldSlot.of(JdkField.URI_PORT);
+    private static final FieldSlot PATH = FieldSlot.of(JdkField.URI_PATH);
+    private static final FieldSlot QUERY = FieldSlot.of(JdkField.URI_QUERY);
+    private static final FieldSlot FRAGMENT = FieldSlot.of(JdkField.URI_FRAGMENT);
     private static final List<FieldSlot> COMPONENTS = Stream.of(
-                    "scheme", "authority", "userInfo", "host", "path", "query", "fragment")
-            .map(Uris::slot)
+                    JdkField.URI_SCHEME,
+                    JdkField.URI_AUTHORITY,
+                    JdkField.URI_USER_INFO,
+                    JdkField.URI_HOST,
+                    JdkField.URI_PATH,
+                    JdkField.URI_QUERY,
+                    JdkField.URI_FRAGMENT)
+            .map(FieldSlot::of)
             .toList();
 
     private Uris() {}
-
-    private static FieldSlot slot(String name) {
-        return FieldSlot.of(URI.class, name);
-    }
 
     static void write(URI uri, WriteContext writer) {
         writer.text(uri.toString());

@@ -1,5 +1,6 @@
 package dev.weft.values.naming;
 
+import dev.weft.jdk.JdkAccess;
 import dev.weft.values.bytecode.ClassFiles;
 import dev.weft.values.bytecode.Fingerprints;
 import dev.weft.values.bytecode.Jumps;
@@ -8,7 +9,6 @@ import dev.weft.values.format.TypeLayout;
 import dev.weft.values.format.ValueException;
 import dev.weft.values.reflect.Classes;
 import dev.weft.values.reflect.Fields;
-import dev.weft.values.reflect.JdkAccess;
 import dev.weft.values.reflect.RawMemory;
 import java.io.Serializable;
 import java.lang.classfile.ClassModel;

@@ -1,6 +1,7 @@
 package dev.weft.values.object;
 
 import dev.weft.Shared;
+import dev.weft.jdk.JdkAccess;
 import dev.weft.values.bytecode.ClassFiles;
 import dev.weft.values.bytecode.ConstructorAnalysis;
 import dev.weft.values.bytecode.DefaultArguments;
@@ -13,7 +14,6 @@ import dev.weft.values.format.ValueException;
 import dev.weft.values.jdk.Loggers;
 import dev.weft.values.reflect.FieldSlot;
 import dev.weft.values.reflect.Fields;
-import dev.weft.values.reflect.JdkAccess;
 import dev.weft.values.reflect.JdkValues;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassHierarchyResolver;
@@ -142,7 +142,7 @@ final class Initialisers {
     private static @Nullable Step maybeOfComponent(ConstructorAnalysis constructors, Field field) {
         Class<?> type = field.getDeclaringClass();
         List<FieldSlot> components = Stream.of(type.getRecordComponents())
-                .map(component -> FieldSlot.of(type, component.getName()))
+                .map(component -> FieldSlot.ofApplication(type, component.getName()))
                 .toList();
         int local = 1
                 + components.stream()

@@ -1,10 +1,10 @@
 package dev.weft.values.object;
 
+import dev.weft.jdk.JdkAccess;
 import dev.weft.values.codec.KeyFaults;
 import dev.weft.values.reflect.Classes;
 import dev.weft.values.reflect.FieldSlot;
 import dev.weft.values.reflect.Fields;
-import dev.weft.values.reflect.JdkAccess;
 import java.lang.invoke.MethodHandle;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;

@@ -1,9 +1,9 @@
 package dev.weft.values.object;
 
+import dev.weft.jdk.JdkAccess;
 import dev.weft.values.format.ValueException;
 import dev.weft.values.format.Waiver;
 import dev.weft.values.reflect.Fields;
-import dev.weft.values.reflect.JdkAccess;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.Arrays;

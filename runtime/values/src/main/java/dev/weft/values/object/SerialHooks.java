@@ -1,10 +1,10 @@
 package dev.weft.values.object;
 
+import dev.weft.jdk.JdkAccess;
 import dev.weft.values.bytecode.ClassFiles;
 import dev.weft.values.format.ValueException;
 import dev.weft.values.reflect.Classes;
 import dev.weft.values.reflect.Fields;
-import dev.weft.values.reflect.JdkAccess;
 import java.io.IOException;
 import java.io.InvalidObjectException;
 import java.io.NotActiveException;

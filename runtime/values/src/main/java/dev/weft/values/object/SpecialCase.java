@@ -1,6 +1,9 @@
 package dev.weft.values.object;
 
+import dev.weft.jdk.JdkClass;
+import dev.weft.jdk.JdkField;
 import dev.weft.values.reflect.FieldSlot;
+import java.lang.reflect.Field;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -13,19 +16,19 @@ interface SpecialCase {
 
     static @Nullable SpecialCase maybeOf(Class<?> type, FieldSlot[] references) {
         if (Throwable.class.isAssignableFrom(type)) {
-            return new Thrown(indexOf(references, "stackTrace"), indexOf(references, "detailMessage"));
+            return new Thrown(
+                    indexOf(references, JdkField.THROWABLE_STACK_TRACE.get()),
+                    indexOf(references, JdkField.THROWABLE_MESSAGE.get()));
         }
-        if (type.getName().startsWith("java.util.Collections$")
-                && type.getName().endsWith("SetFromMap")) {
-            return new SetFromMap(FieldSlot.of(type, "m"), FieldSlot.of(type, "s"));
+        if (JdkClass.SET_FROM_MAP.includes(type)) {
+            return new SetFromMap(FieldSlot.of(JdkField.SET_FROM_MAP_MAP), FieldSlot.of(JdkField.SET_FROM_MAP_KEYS));
         }
         return StoredHashCheck.maybeOf(type, references);
     }
 
-    private static int indexOf(FieldSlot[] references, String name) {
+    private static int indexOf(FieldSlot[] references, Field field) {
         int index = 0;
-        while (references[index].field().getDeclaringClass() != Throwable.class
-                || !references[index].field().getName().equals(name)) {
+        while (!references[index].field().equals(field)) {
             index++;
         }
         return index;

@@ -1,5 +1,6 @@
 package dev.weft.values.reflect;
 
+import dev.weft.jdk.JdkAccess;
 import java.lang.reflect.Modifier;
 import java.util.Arrays;
 

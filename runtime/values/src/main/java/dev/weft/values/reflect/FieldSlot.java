@@ -1,5 +1,6 @@
 package dev.weft.values.reflect;
 
+import dev.weft.jdk.JdkField;
 import dev.weft.values.format.Primitive;
 import java.lang.reflect.Field;
 import java.util.Objects;
@@ -31,13 +32,18 @@ public final class FieldSlot {
         this.isLazyVal = type == Object.class && field.getName().contains("$lzy");
     }
 
-    public static FieldSlot of(Class<?> owner, String name) {
+    public static FieldSlot of(JdkField field) {
+        return new FieldSlot(field.get());
+    }
+
+    /** Finds none of the JDK's fields, which {@link JdkField} must list. */
+    public static FieldSlot ofApplication(Class<?> owner, String name) {
         for (Field field : Fields.of(owner)) {
-            if (field.getName().equals(name)) {
+            if (field.getName().equals(name) && !Classes.isJdk(field.getDeclaringClass())) {
                 return new FieldSlot(field);
             }
         }
-        throw new IllegalStateException("this JDK has no field " + owner.getName() + "." + name);
+        throw new IllegalStateException("the application has no field " + owner.getName() + "." + name);
     }
 
     public Field field() {

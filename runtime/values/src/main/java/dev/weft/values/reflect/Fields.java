@@ -1,5 +1,7 @@
 package dev.weft.values.reflect;
 
+import dev.weft.jdk.JdkAccess;
+import dev.weft.jdk.JdkField;
 import dev.weft.values.format.ValueException;
 import java.lang.invoke.MethodHandle;
 import java.lang.reflect.Field;
@@ -7,11 +9,20 @@ import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the fields of any object, the JDK's too. */
 public final class Fields {
+    /** The fields in which handles and updaters keep the offset of the field that they work on. */
+    private static final Set<String> OFFSETS = JdkField.namesOf(
+            JdkField.METHOD_HANDLE_OFFSET,
+            JdkField.VAR_HANDLE_OFFSET,
+            JdkField.INT_UPDATER_OFFSET,
+            JdkField.LONG_UPDATER_OFFSET,
+            JdkField.REFERENCE_UPDATER_OFFSET);
+
     private Fields() {}
 
     /** The instance fields of a class and its superclasses, those of superclasses first. */
@@ -35,7 +46,7 @@ public final class Fields {
     public static @Nullable Field accessedBy(Object accessor, Class<?> type) {
         for (Field inside : of(accessor.getClass())) {
             if (Classes.isJdk(inside.getDeclaringClass())
-                    && inside.getName().matches("offset|fieldOffset")
+                    && OFFSETS.contains(inside.getName())
                     && read(inside, accessor) instanceof Number offset) {
                 return of(type).stream()
                         .filter(field -> RawMemory.offset(field) == offset.longValue())

@@ -1,7 +1,6 @@
 package dev.weft.values.reflect;
 
-import java.util.concurrent.locks.AbstractOwnableSynchronizer;
-import java.util.concurrent.locks.AbstractQueuedLongSynchronizer;
+import dev.weft.jdk.JdkField;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock.ReadLock;
@@ -9,8 +8,8 @@ import java.util.concurrent.locks.ReentrantReadWriteLock.WriteLock;
 
 /** Unlocks the JDK's locks for threads that never will. */
 public final class JdkLocks {
-    private static final FieldSlot OWNER = FieldSlot.of(AbstractOwnableSynchronizer.class, "exclusiveOwnerThread");
-    private static final FieldSlot STATE = FieldSlot.of(AbstractQueuedLongSynchronizer.class, "state");
+    private static final FieldSlot OWNER = FieldSlot.of(JdkField.SYNC_OWNER);
+    private static final FieldSlot STATE = FieldSlot.of(JdkField.LONG_SYNC_STATE);
 
     /** A read-write lock counts all read holds in the upper half of its state. */
     private static final long READ_HOLD = 1L << Integer.SIZE;
@@ -23,7 +22,10 @@ public final class JdkLocks {
         if (type != ReentrantLock.class && type != WriteLock.class && type != ReadLock.class) {
             return;
         }
-        Object sync = FieldSlot.of(type, "sync").require(lock);
+        JdkField field = type == ReentrantLock.class
+                ? JdkField.LOCK_SYNC
+                : type == ReadLock.class ? JdkField.READ_LOCK_SYNC : JdkField.WRITE_LOCK_SYNC;
+        Object sync = FieldSlot.of(field).require(lock);
         if (type == ReadLock.class) {
             dropReadHold(lock, sync);
         } else if (OWNER.get(sync) == holder) {

@@ -1,5 +1,6 @@
 package dev.weft.values.reflect;
 
+import dev.weft.jdk.JdkClass;
 import java.util.Set;
 
 /** The JDK's immutable classes, by name. */
@@ -11,13 +12,13 @@ public final class JdkValues {
             java.util.OptionalInt java.util.OptionalLong java.util.OptionalDouble java.util.regex.Pattern java.net.URI
             java.time.Instant java.time.Duration java.time.Period java.time.LocalDate java.time.LocalTime
             java.time.LocalDateTime java.time.OffsetTime java.time.OffsetDateTime java.time.ZonedDateTime java.time.Year
-            java.time.YearMonth java.time.MonthDay java.time.ZoneId java.time.ZoneOffset java.time.ZoneRegion
+            java.time.YearMonth java.time.MonthDay java.time.ZoneId java.time.ZoneOffset
             java.time.format.DateTimeFormatter java.io.File java.net.Inet4Address java.net.Inet6Address
             java.net.InetSocketAddress""".split("\\s+"));
 
     private JdkValues() {}
 
     public static boolean contains(String className) {
-        return NAMES.contains(className);
+        return NAMES.contains(className) || className.equals(JdkClass.ZONE_REGION.className());
     }
 }

@@ -1,18 +1,17 @@
 package dev.weft.values.reflect;
 
+import dev.weft.jdk.JdkField;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.DelayQueue;
 import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.PriorityBlockingQueue;
-import java.util.concurrent.locks.AbstractOwnableSynchronizer;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
@@ -21,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * a snapshot may stop the thread there. So a saver never waits for such a lock.
  */
 public final class QueueLocks {
-    private static final FieldSlot SYNC = FieldSlot.of(ReentrantLock.class, "sync");
-    private static final FieldSlot OWNER = FieldSlot.of(AbstractOwnableSynchronizer.class, "exclusiveOwnerThread");
+    private static final FieldSlot SYNC = FieldSlot.of(JdkField.LOCK_SYNC);
+    private static final FieldSlot OWNER = FieldSlot.of(JdkField.SYNC_OWNER);
 
     private static final ClassValue<List<FieldSlot>> LOCKS = new ClassValue<>() {
         @Override
@@ -101,31 +100,32 @@ public final class QueueLocks {
 
     private static List<@Nullable Object> withoutLocks(Collection<?> queue) {
         return switch (queue) {
-            case LinkedBlockingQueue<?> _ -> chain(read(queue, LinkedBlockingQueue.class, "head"));
-            case LinkedBlockingDeque<?> _ -> chain(read(queue, LinkedBlockingDeque.class, "first"));
-            case PriorityBlockingQueue<?> _ -> slots(read(queue, PriorityBlockingQueue.class, "queue"), 0);
+            case LinkedBlockingQueue<?> _ ->
+                chain(
+                        FieldSlot.of(JdkField.LINKED_QUEUE_HEAD).get(queue),
+                        FieldSlot.of(JdkField.LINKED_QUEUE_NODE_ITEM),
+                        FieldSlot.of(JdkField.LINKED_QUEUE_NODE_NEXT));
+            case LinkedBlockingDeque<?> _ ->
+                chain(
+                        FieldSlot.of(JdkField.LINKED_DEQUE_FIRST).get(queue),
+                        FieldSlot.of(JdkField.LINKED_DEQUE_NODE_ITEM),
+                        FieldSlot.of(JdkField.LINKED_DEQUE_NODE_NEXT));
+            case PriorityBlockingQueue<?> _ ->
+                slots(FieldSlot.of(JdkField.PRIORITY_BLOCKING_QUEUE_HEAP).get(queue), 0);
             case DelayQueue<?> _ ->
                 new ArrayList<>(
-                        (Collection<?>) FieldSlot.of(DelayQueue.class, "q").require(queue));
+                        (Collection<?>) FieldSlot.of(JdkField.DELAY_QUEUE_HEAP).require(queue));
             default ->
-                slots(read(queue, ArrayBlockingQueue.class, "items"), (int)
-                        FieldSlot.of(ArrayBlockingQueue.class, "takeIndex").bits(queue));
+                slots(FieldSlot.of(JdkField.ARRAY_QUEUE_ITEMS).get(queue), (int)
+                        FieldSlot.of(JdkField.ARRAY_QUEUE_TAKE_INDEX).bits(queue));
         };
     }
 
-    private static @Nullable Object read(Object owner, Class<?> type, String field) {
-        return FieldSlot.of(type, field).get(owner);
-    }
-
     /** A node that has been taken points to itself. */
-    private static List<@Nullable Object> chain(@Nullable Object first) {
+    private static List<@Nullable Object> chain(@Nullable Object first, FieldSlot item, FieldSlot next) {
         List<@Nullable Object> items = new ArrayList<>();
-        if (first != null) {
-            FieldSlot item = FieldSlot.of(first.getClass(), "item");
-            FieldSlot next = FieldSlot.of(first.getClass(), "next");
-            for (Object node = first, last = null; node != null && node != last; last = node, node = next.get(node)) {
-                items.add(item.get(node));
-            }
+        for (Object node = first, last = null; node != null && node != last; last = node, node = next.get(node)) {
+            items.add(item.get(node));
         }
         return items;
     }

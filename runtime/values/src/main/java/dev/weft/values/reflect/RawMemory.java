@@ -1,9 +1,11 @@
 package dev.weft.values.reflect;
 
+import dev.weft.jdk.JdkAccess;
+import dev.weft.jdk.JdkMethod;
 import java.lang.invoke.MethodHandle;
-import java.lang.invoke.MethodType;
 import java.lang.reflect.Field;
 import java.nio.ByteOrder;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,32 +13,27 @@ import org.jspecify.annotations.Nullable;
  * access. Nothing is checked here: callers answer for types and bounds, and most should use a {@link FieldSlot}.
  */
 public final class RawMemory {
-    private static final MethodHandle GET_REFERENCE = access("getReference", Object.class);
-    private static final MethodHandle PUT_REFERENCE = access("putReference", void.class, Object.class);
-    private static final MethodHandle GET_LONG = access("getLong", long.class);
-    private static final MethodHandle PUT_LONG = access("putLong", void.class, long.class);
-    private static final MethodHandle GET_INT = access("getInt", int.class);
-    private static final MethodHandle PUT_INT = access("putInt", void.class, int.class);
-    private static final MethodHandle GET_SHORT = access("getShort", short.class);
-    private static final MethodHandle PUT_SHORT = access("putShort", void.class, short.class);
-    private static final MethodHandle GET_BYTE = access("getByte", byte.class);
-    private static final MethodHandle PUT_BYTE = access("putByte", void.class, byte.class);
-    private static final MethodHandle SWAP_LONG = access("compareAndSetLong", boolean.class, long.class, long.class);
-    private static final MethodHandle SWAP_INT = access("compareAndSetInt", boolean.class, int.class, int.class);
-    private static final MethodHandle SWAP_SHORT =
-            access("compareAndSetShort", boolean.class, short.class, short.class);
-    private static final MethodHandle SWAP_BYTE = access("compareAndSetByte", boolean.class, byte.class, byte.class);
-    private static final MethodHandle SWAP_REFERENCE =
-            access("compareAndSetReference", boolean.class, Object.class, Object.class);
-    private static final MethodHandle COPY = access("copyMemory", void.class, Object.class, long.class, long.class);
-    private static final MethodHandle ALLOCATE =
-            JdkAccess.unsafe("allocateInstance", MethodType.methodType(Object.class, Class.class));
-    private static final MethodHandle FIELD_OFFSET =
-            JdkAccess.unsafe("objectFieldOffset", MethodType.methodType(long.class, Field.class));
-    private static final MethodHandle ARRAY_OFFSET =
-            JdkAccess.unsafe("arrayBaseOffset", MethodType.methodType(long.class, Class.class));
-    private static final MethodHandle ARRAY_SCALE =
-            JdkAccess.unsafe("arrayIndexScale", MethodType.methodType(int.class, Class.class));
+    private static final Object UNSAFE = Objects.requireNonNull(JdkMethod.GET_UNSAFE.call());
+    private static final MethodHandle GET_REFERENCE = bound(JdkMethod.GET_REFERENCE);
+    private static final MethodHandle PUT_REFERENCE = bound(JdkMethod.PUT_REFERENCE);
+    private static final MethodHandle GET_LONG = bound(JdkMethod.GET_LONG);
+    private static final MethodHandle PUT_LONG = bound(JdkMethod.PUT_LONG);
+    private static final MethodHandle GET_INT = bound(JdkMethod.GET_INT);
+    private static final MethodHandle PUT_INT = bound(JdkMethod.PUT_INT);
+    private static final MethodHandle GET_SHORT = bound(JdkMethod.GET_SHORT);
+    private static final MethodHandle PUT_SHORT = bound(JdkMethod.PUT_SHORT);
+    private static final MethodHandle GET_BYTE = bound(JdkMethod.GET_BYTE);
+    private static final MethodHandle PUT_BYTE = bound(JdkMethod.PUT_BYTE);
+    private static final MethodHandle SWAP_LONG = bound(JdkMethod.SWAP_LONG);
+    private static final MethodHandle SWAP_INT = bound(JdkMethod.SWAP_INT);
+    private static final MethodHandle SWAP_SHORT = bound(JdkMethod.SWAP_SHORT);
+    private static final MethodHandle SWAP_BYTE = bound(JdkMethod.SWAP_BYTE);
+    private static final MethodHandle SWAP_REFERENCE = bound(JdkMethod.SWAP_REFERENCE);
+    private static final MethodHandle COPY = bound(JdkMethod.COPY);
+    private static final MethodHandle ALLOCATE = bound(JdkMethod.ALLOCATE);
+    private static final MethodHandle FIELD_OFFSET = bound(JdkMethod.FIELD_OFFSET);
+    private static final MethodHandle ARRAY_OFFSET = bound(JdkMethod.ARRAY_OFFSET);
+    private static final MethodHandle ARRAY_SCALE = bound(JdkMethod.ARRAY_SCALE);
 
     static {
         if (ByteOrder.nativeOrder() != ByteOrder.LITTLE_ENDIAN) {
@@ -46,9 +43,8 @@ public final class RawMemory {
 
     private RawMemory() {}
 
-    private static MethodHandle access(String name, Class<?> result, Class<?>... more) {
-        return JdkAccess.unsafe(
-                name, MethodType.methodType(result, Object.class, long.class).appendParameterTypes(more));
+    private static MethodHandle bound(JdkMethod method) {
+        return method.handle().bindTo(UNSAFE);
     }
 
     static long offset(Field field) {

@@ -1,5 +1,6 @@
 package dev.weft.values.reflect;
 
+import dev.weft.jdk.JdkField;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,7 +9,17 @@ import java.util.Set;
 /** Copies the fields of one object of a JDK class into another, which so takes over its contents. */
 public final class ShallowCopier {
     /** Views that a map caches: they would still show the object that they were made for. */
-    private static final Set<String> VIEWS = Set.of("keySet", "values", "entrySet", "navigableKeySet", "descendingMap");
+    private static final Set<String> VIEWS = JdkField.namesOf(
+            JdkField.MAP_KEY_SET,
+            JdkField.MAP_VALUES,
+            JdkField.HASH_MAP_ENTRY_SET,
+            JdkField.TREE_MAP_ENTRY_SET,
+            JdkField.TREE_MAP_KEY_SET,
+            JdkField.TREE_MAP_DESCENDING,
+            JdkField.SKIP_LIST_MAP_KEY_SET,
+            JdkField.SKIP_LIST_MAP_VALUES,
+            JdkField.SKIP_LIST_MAP_ENTRY_SET,
+            JdkField.SKIP_LIST_MAP_DESCENDING);
 
     private final Class<?> type;
     private final List<FieldSlot> slots = new ArrayList<>();

@@ -1,15 +1,10 @@
-package dev.weft.values.reflect;
+package dev.weft.jdk;
 
 import dev.weft.RefusedError;
-import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
-import java.lang.invoke.MethodType;
 import java.lang.reflect.Field;
 
-/**
- * The one door into the JDK: a lookup that may set any field, and allocation without a constructor. With these every
- * object, a record or lambda too, can exist before its contents do, which is what makes all cycles readable.
- */
+/** The JDK's trusted lookup, which may call any method and set any field, a record's or a lambda's too. */
 public final class JdkAccess {
     public static final MethodHandles.Lookup LOOKUP = trustedLookup();
 
@@ -17,25 +12,13 @@ public final class JdkAccess {
 
     private static MethodHandles.Lookup trustedLookup() {
         try {
-            Field field = MethodHandles.Lookup.class.getDeclaredField("IMPL_LOOKUP");
+            Field field = JdkField.TRUSTED_LOOKUP.get();
             if (!field.trySetAccessible()) {
                 throw new RefusedError("Weft cannot copy values in this JVM. Start it with Weft's -javaagent, or with"
                         + " --add-opens java.base/java.lang.invoke=ALL-UNNAMED");
             }
             return (MethodHandles.Lookup) field.get(null);
         } catch (ReflectiveOperationException e) {
-            throw unchecked(e);
-        }
-    }
-
-    /** A method of the JDK's internal Unsafe, bound to its instance. */
-    static MethodHandle unsafe(String name, MethodType type) {
-        try {
-            Class<?> unsafe = Class.forName("jdk.internal.misc.Unsafe");
-            Object instance = LOOKUP.findStatic(unsafe, "getUnsafe", MethodType.methodType(unsafe))
-                    .invoke();
-            return LOOKUP.findVirtual(unsafe, name, type).bindTo(instance);
-        } catch (Throwable e) {
             throw unchecked(e);
         }
     }

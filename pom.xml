@@ -39,6 +39,7 @@
     <module>bench/floor</module>
     <module>cli</module>
     <module>sim</module>
+    <module>models/keep</module>
     <module>tests</module>
   </modules>
 

@@ -66,7 +66,7 @@ class ArchitectureTest {
                         && !field.getModifiers().contains(JavaModifier.FINAL))
                 .map(field -> field.getOwner().getSimpleName() + "." + field.getName());
         assertThat(open).containsExactlyInAnyOrderElementsOf(words("""
-                Frame.running Frame.written Frame.reached Frame.filled Frame.glanced Frame.read Frame.hasRead
+                Frame.running Frame.written Frame.reached Frame.filled Frame.readOnly Frame.read Frame.hasRead
                 Frame.hasReadAField Frame.keepsPart Frame.walked WriteBarrier.armed
                 """));
     }

@@ -10,7 +10,7 @@ import dev.weft.objects.shared.Identity;
 import dev.weft.objects.shared.SharedType;
 import dev.weft.spi.Callbacks;
 import dev.weft.thread.api.Lifecycle;
-import dev.weft.thread.base.Stay;
+import dev.weft.thread.base.Retention;
 import dev.weft.thread.state.Frame;
 import dev.weft.values.Values;
 import dev.weft.values.codec.DeferredOrders;
@@ -103,9 +103,9 @@ final class Bodies implements Lifecycle {
     }
 
     @Override
-    public Stay stay(Object body) {
+    public Retention retention(Object body) {
         Identity identity = Identity.require(body);
-        return identity.holdsLocks() ? Stay.ALWAYS : identity.stay();
+        return identity.holdsLocks() ? Retention.ALWAYS : identity.retention();
     }
 
     @Override

@@ -10,7 +10,7 @@ import dev.weft.objects.shared.Identity;
 import dev.weft.spi.SharedClasses;
 import dev.weft.thread.api.Application;
 import dev.weft.thread.api.Threads;
-import dev.weft.thread.base.Stay;
+import dev.weft.thread.base.Retention;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.Outcome;
 import dev.weft.timers.WakeUpKey;
@@ -125,7 +125,7 @@ public final class ForgetfulThreads implements Threads {
             }
             if (--cell.frames == 0
                     && cell.body != null
-                    && application.lifecycle().stay(cell.body) == Stay.NOT_AT_ALL) {
+                    && application.lifecycle().retention(cell.body) == Retention.NOT_AT_ALL) {
                 cell.body = null;
             }
         }

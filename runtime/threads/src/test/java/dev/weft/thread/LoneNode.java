@@ -23,7 +23,7 @@ import dev.weft.thread.api.ThreadContext;
 import dev.weft.thread.api.Undoing;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.MonitorNames;
-import dev.weft.thread.base.Stay;
+import dev.weft.thread.base.Retention;
 import dev.weft.thread.deadline.DeadlineMessages.Heartbeat;
 import dev.weft.thread.message.Baggage;
 import dev.weft.thread.message.Call;
@@ -202,7 +202,7 @@ final class LoneNode implements AutoCloseable {
             case "save" -> new byte[] {((Counter) arguments[0]).value};
             case "compare" -> compare((Counter) arguments[0], (byte[]) arguments[1]);
             case "edit", "runnerOf" -> null;
-            case "stay" -> Stay.NOT_AT_ALL;
+            case "retention" -> Retention.NOT_AT_ALL;
             case "context" -> ThreadContext.NONE;
             case "wasPart" -> arguments[2] == arguments[0];
             case "restore" -> {

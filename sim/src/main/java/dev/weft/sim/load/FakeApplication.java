@@ -9,7 +9,7 @@ import dev.weft.thread.api.Encoding;
 import dev.weft.thread.api.Invoking;
 import dev.weft.thread.api.Lifecycle;
 import dev.weft.thread.api.Undoing;
-import dev.weft.thread.base.Stay;
+import dev.weft.thread.base.Retention;
 import dev.weft.thread.state.Frame;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
@@ -98,7 +98,7 @@ final class FakeApplication implements Invoking, Lifecycle, Encoding, Undoing {
     }
 
     @Override
-    public Stay stay(Object body) {
-        return Stay.NOT_AT_ALL;
+    public Retention retention(Object body) {
+        return Retention.NOT_AT_ALL;
     }
 }

@@ -43,17 +43,17 @@ public final class FieldHooks {
         }
     }
 
-    public static void glanced(Frame frame, long mask) {
+    public static void readOnly(Frame frame, long mask) {
         if (!frame.keepsPart) {
             frame.keepsPart = true;
         }
-        glancedOnce(frame, mask);
+        readOnlyOnce(frame, mask);
     }
 
     /** The field's array is only measured, or stored into under a mark of its own. */
-    public static void glancedOnce(Frame frame, long mask) {
-        if ((frame.glanced & mask) != mask) {
-            frame.glanced |= mask;
+    public static void readOnlyOnce(Frame frame, long mask) {
+        if ((frame.readOnly & mask) != mask) {
+            frame.readOnly |= mask;
         }
     }
 
@@ -80,7 +80,7 @@ public final class FieldHooks {
     /** The method only looks things up in the field's value. */
     public static void searched(@Nullable Object value, Frame frame, long mask) {
         if (value == null || isUnchangedByLookups(value)) {
-            glanced(frame, mask);
+            readOnly(frame, mask);
         } else {
             reachedElements(frame, mask);
         }

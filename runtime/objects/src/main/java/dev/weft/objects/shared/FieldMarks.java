@@ -12,7 +12,7 @@ public final class FieldMarks {
         PLAIN.written = -1;
         PLAIN.reached = -1;
         PLAIN.filled = -1;
-        PLAIN.glanced = -1;
+        PLAIN.readOnly = -1;
         PLAIN.read = -1;
         PLAIN.hasRead = true;
         PLAIN.hasReadAField = true;

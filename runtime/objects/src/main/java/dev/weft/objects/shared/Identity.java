@@ -4,7 +4,7 @@ import dev.weft.loop.SpinLock;
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
 import dev.weft.spi.SharedClasses;
-import dev.weft.thread.base.Stay;
+import dev.weft.thread.base.Retention;
 import dev.weft.thread.state.Frame;
 import dev.weft.values.codec.DeferredOrders;
 import dev.weft.values.graph.ObjectTable;
@@ -292,13 +292,15 @@ public final class Identity {
     }
 
     /** A task may refer to the body's objects, and its own transient fields may hold resources. */
-    public Stay stay() {
+    public Retention retention() {
         Object own = Objects.requireNonNull(body);
         if (spawned || type.hasUnsavedState(own) || hasStampOut()) {
-            return Stay.ALWAYS;
+            return Retention.ALWAYS;
         }
         UsedCaches used = usedCaches;
-        return startsWithTransients || (used != null && used.anyIn(own)) ? Stay.WHILE_THERE_IS_ROOM : Stay.NOT_AT_ALL;
+        return startsWithTransients || (used != null && used.anyIn(own))
+                ? Retention.WHILE_THERE_IS_ROOM
+                : Retention.NOT_AT_ALL;
     }
 
     /** The body's constructor, its load or its load hook has ended. */

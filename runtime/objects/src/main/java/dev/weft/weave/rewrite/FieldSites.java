@@ -122,7 +122,7 @@ final class FieldSites {
         site.hook(
                 verdict != ReadOnlyAccess.Verdict.HARMLESS
                         ? ReadOnlyAccess.usesOnlyElements(site, index) ? "reachedElements" : "reached"
-                        : readsNoElement(site, index) ? "glancedOnce" : "glanced");
+                        : readsNoElement(site, index) ? "readOnlyOnce" : "readOnly");
         return 0;
     }
 

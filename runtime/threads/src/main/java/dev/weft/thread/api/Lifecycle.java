@@ -2,7 +2,7 @@ package dev.weft.thread.api;
 
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
-import dev.weft.thread.base.Stay;
+import dev.weft.thread.base.Retention;
 import dev.weft.thread.state.Frame;
 import java.util.function.Consumer;
 
@@ -45,7 +45,7 @@ public interface Lifecycle {
         return true;
     }
 
-    Stay stay(Object body);
+    Retention retention(Object body);
 
     /**
      * The thread has ended or is fenced, and the body is given up. Unlocks the locks that it left held there, which

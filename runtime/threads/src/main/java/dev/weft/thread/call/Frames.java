@@ -1,7 +1,7 @@
 package dev.weft.thread.call;
 
 import dev.weft.thread.api.Application;
-import dev.weft.thread.base.Stay;
+import dev.weft.thread.base.Retention;
 import dev.weft.thread.causality.Causality;
 import dev.weft.thread.fencing.Rollbacks;
 import dev.weft.thread.message.Op;
@@ -79,17 +79,18 @@ public final class Frames {
         ResidentObject resident = frame.resident;
         ThreadSegment segment = frame.segment;
         int departures = resident.frames.departures();
-        Stay stay =
-                frame.maybeBody() == null ? Stay.NOT_AT_ALL : app.lifecycle().stay(frame.maybeBody());
+        Retention retention = frame.maybeBody() == null
+                ? Retention.NOT_AT_ALL
+                : app.lifecycle().retention(frame.maybeBody());
         try (var _ = segment.loop().lock()) {
             if (frame.maybeBody() == resident.body()) {
                 // If another call has left since that look, it may know better.
                 if (resident.frames.departures() != departures
-                        && resident.stay().compareTo(stay) > 0) {
-                    stay = resident.stay();
+                        && resident.retention().compareTo(retention) > 0) {
+                    retention = resident.retention();
                 }
-                resident.setStay(stay);
-                if (stay != Stay.NOT_AT_ALL && segment.locks().held() > 0) {
+                resident.setRetention(retention);
+                if (retention != Retention.NOT_AT_ALL && segment.locks().held() > 0) {
                     residents.pin(segment, resident);
                 }
                 if (frame.isInHold()) {

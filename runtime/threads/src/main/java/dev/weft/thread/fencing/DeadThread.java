@@ -60,7 +60,7 @@ final class DeadThread {
 
     boolean awaitsMonitor;
 
-    /** One of those that it awaits is lost; see {@link Turns}. */
+    /** One of those that it awaits is lost; see {@link FailedHandlerOrder}. */
     boolean awaitsTurn;
 
     /** Some member has listed it as stuck. */

@@ -46,7 +46,7 @@ public final class Fencing implements TerminationEcho.Cluster {
     private final DeadThreads dead;
     private final EvictionScan evictionScan;
     private final Reclaims reclaims;
-    private final Turns turns = new Turns();
+    private final FailedHandlerOrder handlerOrder = new FailedHandlerOrder();
 
     /** An eviction can bring tens of thousands of notices at once. */
     private final SlicedScan<Runnable> notices;
@@ -69,7 +69,7 @@ public final class Fencing implements TerminationEcho.Cluster {
         this.segments = segments;
         this.interrupts = interrupts;
         evictionScan = new EvictionScan(local, segments, this);
-        reclaims = new Reclaims(local, rollbacks.monitors, turns);
+        reclaims = new Reclaims(local, rollbacks.monitors, handlerOrder);
         report = new BarrierReport(local, loans::unclaimed);
         dead = new DeadThreads(local, segments, rollbacks, origin, report, evictionScan::searchedEpoch);
         notices = new SlicedScan<>(local.loop, Runnable::run, () -> {});
@@ -194,10 +194,11 @@ public final class Fencing implements TerminationEcho.Cluster {
         return thread == null || reclaims.await(thread);
     }
 
-    /** A dead thread has left a block on the object, without the lock; see {@link Turns}. */
+    /** A dead thread has left a block on the object, without the lock; see {@link FailedHandlerOrder}. */
     public void leftBlock(ThreadSegment segment, Ref ref) {
         try (var _ = local.loop.lock()) {
-            ThreadId next = segment.holdingMember(ref) != 0 ? null : turns.left(segment.id, segment.monitorName(ref));
+            ThreadId next =
+                    segment.holdingMember(ref) != 0 ? null : handlerOrder.left(segment.id, segment.monitorName(ref));
             ThreadSegment waiting = next == null ? null : segments.get(next);
             if (waiting != null) {
                 waiting.wake();
@@ -240,7 +241,7 @@ public final class Fencing implements TerminationEcho.Cluster {
             return false;
         }
         stuck = view.stuck();
-        turns.listsChanged(stuck, view.stuckOn(local.self));
+        handlerOrder.listsChanged(stuck, view.stuckOn(local.self));
         stuckMonitors.clear();
         stuckThreads.clear();
         for (View.Stuck listed : stuck) {

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A thread of the runtime's waits for that as long as the grace, and otherwise skips those handlers. One that lives on
  * must run them, so it queues as long as it takes. If the owner is lost, the barrier keeps living threads out, and the
- * dead ones take {@link Turns}.
+ * dead ones take turns, in the {@link FailedHandlerOrder}.
  */
 final class Reclaims {
     /** What one member knows of one monitor in a dead thread's call chain. */
@@ -36,10 +36,10 @@ final class Reclaims {
 
     private final LocalMember local;
     private final Monitors monitors;
-    private final Turns turns;
+    private final FailedHandlerOrder handlerOrder;
 
-    Reclaims(LocalMember local, Monitors monitors, Turns turns) {
-        this.turns = turns;
+    Reclaims(LocalMember local, Monitors monitors, FailedHandlerOrder handlerOrder) {
+        this.handlerOrder = handlerOrder;
         this.local = local;
         this.monitors = monitors;
     }
@@ -99,7 +99,7 @@ final class Reclaims {
                 if (chain.monitor(i) != 0
                         && local.isGone(chain.member(i))
                         && !(local.view().isFenced(chain.member(i))
-                                && turns.isTurnOf(thread.segment.id, chain.monitor(i)))) {
+                                && handlerOrder.isTurnOf(thread.segment.id, chain.monitor(i)))) {
                     return false;
                 }
             }

@@ -5,7 +5,7 @@ import dev.weft.model.Ref;
 import dev.weft.thread.api.Application;
 import dev.weft.thread.base.HashedTable;
 import dev.weft.thread.base.LocalMember;
-import dev.weft.thread.base.Stay;
+import dev.weft.thread.base.Retention;
 import dev.weft.thread.causality.Causality;
 import dev.weft.thread.causality.SaveTracker;
 import dev.weft.thread.change.History;
@@ -62,7 +62,7 @@ public final class ResidentObjects {
 
     private final IdleObjects idle = new IdleObjects();
 
-    /** The idle objects that stay {@linkplain Stay#WHILE_THERE_IS_ROOM while there is room}. */
+    /** The idle objects that stay {@linkplain Retention#WHILE_THERE_IS_ROOM while there is room}. */
     private final IdleObjects spared = new IdleObjects();
 
     private int reuses;
@@ -128,7 +128,7 @@ public final class ResidentObjects {
         }
         if (resident.isBorrowed() || resident.isDiscarded() || resident.body() == null || resident.history() == null) {
             leaveForGood(resident);
-        } else if (resident.stay() != Stay.ALWAYS) {
+        } else if (resident.retention() != Retention.ALWAYS) {
             keepOrDrop(resident, resident.history().state().length);
         }
     }
@@ -136,7 +136,7 @@ public final class ResidentObjects {
     /** The segment leaves a frame while it holds an application lock, which may be in that object. */
     public void pin(ThreadSegment segment, ResidentObject resident) {
         Frame frame = Objects.requireNonNull(segment.frame());
-        resident.addPinner(segment, frame.touched() | frame.glanced);
+        resident.addPinner(segment, frame.touched() | frame.readOnly);
         if (segment.ownLocks().pin(resident)) {
             use(resident);
         }
@@ -179,7 +179,7 @@ public final class ResidentObjects {
     }
 
     private void keepOrDrop(ResidentObject resident, int bytes) {
-        if (resident.stay() == Stay.NOT_AT_ALL
+        if (resident.retention() == Retention.NOT_AT_ALL
                 && bytes < COSTLY_BYTES
                 && !resident.isExposed()
                 && !resident.isCostlyToLoad()
@@ -187,14 +187,16 @@ public final class ResidentObjects {
             drop(resident);
             return;
         }
-        boolean isNew = (resident.stay() == Stay.NOT_AT_ALL ? idle : spared).add(resident, bytes + OVERHEAD_BYTES);
+        boolean isNew =
+                (resident.retention() == Retention.NOT_AT_ALL ? idle : spared).add(resident, bytes + OVERHEAD_BYTES);
         // Objects that are only used again seldom take more room, and dropping them would have them loaded all the
         // time.
         boolean mustShrink = (isNew || ++reuses % REUSES_PER_LOOK == 0) && HeapUse.isTight();
         long limit = Math.min(idleLimitBytes, mustShrink ? idle.bytes() / 8 * 7 : Long.MAX_VALUE);
         shrink(idle, limit, resident);
         // Any use may have filled a transient field.
-        if ((mustShrink || (resident.stay() != Stay.NOT_AT_ALL && HeapUse.isTight())) && HeapUse.isNearlyFull()) {
+        if ((mustShrink || (resident.retention() != Retention.NOT_AT_ALL && HeapUse.isTight()))
+                && HeapUse.isNearlyFull()) {
             shrink(spared, spared.bytes() / 2, resident);
         }
     }
@@ -249,7 +251,7 @@ public final class ResidentObjects {
 
     /** Whether the frame's body has anything that a load would not bring back. Needs no lock. */
     public boolean hasTransients(Frame frame) {
-        return frame.hasBody() && app.lifecycle().stay(frame.body()) != Stay.NOT_AT_ALL;
+        return frame.hasBody() && app.lifecycle().retention(frame.body()) != Retention.NOT_AT_ALL;
     }
 
     /** Discards an object in which a failed call cannot end as it would in Java. */

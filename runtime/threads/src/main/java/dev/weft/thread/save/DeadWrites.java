@@ -109,7 +109,7 @@ public final class DeadWrites {
         if (reader.isDead() || reader.isUndone() || reader.isInDeletedBody()) {
             return 0;
         }
-        return reader.isInHold() ? Frame.ALL_FIELDS : reader.touched() | reader.glanced | reader.read;
+        return reader.isInHold() ? Frame.ALL_FIELDS : reader.touched() | reader.readOnly | reader.read;
     }
 
     private InObject in(ResidentObject resident) {

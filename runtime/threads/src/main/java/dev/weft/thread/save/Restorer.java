@@ -243,7 +243,7 @@ public final class Restorer {
     private static boolean mayHold(Frame frame, Replaced replaced) {
         return (replaced.unmarked() && frame.hasUsedState())
                 || (replaced.movable() && frame.mayHoldMovedPart())
-                || ((frame.touched() | frame.glanced) & replaced.fields()) != 0
+                || ((frame.touched() | frame.readOnly) & replaced.fields()) != 0
                 || (frame.walked & replaced.refilled()) != 0
                 || (frame.reachable() & replaced.refilledBelow()) != 0;
     }

@@ -227,7 +227,7 @@ public final class UnlockedWrites {
         }
         if (!frame.isInHold() && !leavesSaveToCaller(frame)) {
             save(frame);
-            if (frame.resident.frames.anyPublished() && (frame.read | frame.glanced | frame.reachable()) != 0) {
+            if (frame.resident.frames.anyPublished() && (frame.read | frame.readOnly | frame.reachable()) != 0) {
                 savePublished(frame);
             }
         }

@@ -94,7 +94,7 @@ public final class Frame {
     public long filled;
 
     /** The fields whose contents were only looked at. They need no saving, but a local variable may lead into them. */
-    public long glanced;
+    public long readOnly;
 
     /** The fields that were read outside synchronized methods. An assignment to one may build on what it held. */
     public long read;
@@ -592,12 +592,12 @@ public final class Frame {
      * part may have moved since. A comparison with the last save shows only the moves that are not saved.
      */
     public boolean mayHoldMovedPart() {
-        return savesBefore != resident.frames.saves && (reached | aliased | glanced) != 0;
+        return savesBefore != resident.frames.saves && (reached | aliased | readOnly) != 0;
     }
 
     /** Whether a local variable may hold anything of the state. */
     public boolean hasUsedState() {
-        return hasReadAField || keepsPart || (touched() | aliased | glanced | read) != 0;
+        return hasReadAField || keepsPart || (touched() | aliased | readOnly | read) != 0;
     }
 
     /** Whether it may have a permit or a stamp. Neither has an owner, so only its own code can give one back. */

@@ -3,7 +3,7 @@ package dev.weft.thread.state;
 import dev.weft.RefusedError;
 import dev.weft.model.Ref;
 import dev.weft.thread.base.Limits;
-import dev.weft.thread.base.Stay;
+import dev.weft.thread.base.Retention;
 import dev.weft.thread.change.History;
 import dev.weft.thread.change.LaterChanges;
 import dev.weft.thread.jvm.WriteBarrier;
@@ -88,7 +88,7 @@ public final class ResidentObject extends Monitor {
      */
     boolean exposed;
 
-    Stay stay = Stay.NOT_AT_ALL;
+    Retention retention = Retention.NOT_AT_ALL;
 
     /** Null until it has been loaded or constructed, and once the object is deleted. */
     @Nullable
@@ -303,8 +303,8 @@ public final class ResidentObject extends Monitor {
         exposed = true;
     }
 
-    public void setStay(Stay stay) {
-        this.stay = stay;
+    public void setRetention(Retention retention) {
+        this.retention = retention;
     }
 
     // Its saved state, and the unsaved records behind it
@@ -395,7 +395,7 @@ public final class ResidentObject extends Monitor {
         body = null;
         heldTouched = deletedInHold ? Frame.ALL_FIELDS : 0;
         sharedHold = null;
-        stay = Stay.NOT_AT_ALL;
+        retention = Retention.NOT_AT_ALL;
     }
 
     /** Comes before {@link #dropBody}. */
@@ -661,8 +661,8 @@ public final class ResidentObject extends Monitor {
         return exposed;
     }
 
-    public Stay stay() {
-        return stay;
+    public Retention retention() {
+        return retention;
     }
 
     public @Nullable Object body() {

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A member knows before the view does that a thread has left a monitor there. So among its own threads the turn passes at once.
  */
-final class Turns {
+final class FailedHandlerOrder {
     private static final Comparator<ThreadId> ORDER =
             Comparator.comparingLong(ThreadId::origin).thenComparingLong(ThreadId::number);
 

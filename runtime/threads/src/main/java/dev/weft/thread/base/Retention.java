@@ -1,7 +1,7 @@
 package dev.weft.thread.base;
 
 /** How long an idle body must stay in the heap, because it has something that a load would not bring back. Shortest first. */
-public enum Stay {
+public enum Retention {
     NOT_AT_ALL,
 
     /** It has transient data, which may be only a cache. A node whose heap filled would end, and lose that too. */

@@ -66,8 +66,9 @@ class ArchitectureTest {
                         && !field.getModifiers().contains(JavaModifier.FINAL))
                 .map(field -> field.getOwner().getSimpleName() + "." + field.getName());
         assertThat(open).containsExactlyInAnyOrderElementsOf(words("""
-                Frame.running Frame.written Frame.reached Frame.filled Frame.readOnly Frame.read Frame.hasRead
-                Frame.hasReadAField Frame.keepsPart Frame.walked WriteBarrier.armed
+                Frame.running FrameMarks.written FrameMarks.reached FrameMarks.filled FrameMarks.readOnly
+                FrameMarks.read FrameMarks.hasRead FrameMarks.hasReadAField FrameMarks.keepsPart FrameMarks.walked
+                WriteBarrier.armed
                 """));
     }
 

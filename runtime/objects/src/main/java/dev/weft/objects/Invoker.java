@@ -16,6 +16,7 @@ import dev.weft.thread.api.Invoking;
 import dev.weft.thread.api.ThreadContext;
 import dev.weft.thread.jvm.ClassInits;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.FrameFailure;
 import dev.weft.values.Values;
 import dev.weft.values.codec.DeferredOrders;
 import dev.weft.values.lending.BorrowedValues;
@@ -122,7 +123,7 @@ final class Invoker implements Invoking {
             throws Throwable {
         Dispatch.exposeFor(operation);
         Contexts contexts = space.contexts;
-        if (frame.group() != null || frame.isBesideFailedCall()) {
+        if (frame.tasks().group() != null || FrameFailure.isBesideFailedCall(frame)) {
             frame.setExact(true);
             Parts.watch(identity); // so that the barrier tells what a task changes from what it only reads
         }

@@ -6,6 +6,7 @@ import dev.weft.objects.shared.Identity;
 import dev.weft.objects.shared.Operation;
 import dev.weft.thread.api.Threads;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.FrameUpdates;
 import dev.weft.values.lending.LentValues;
 import java.util.Collection;
 import java.util.Collections;
@@ -118,7 +119,7 @@ final class LendingCall implements LentValues.Lender {
         try {
             for (Object original : originals) {
                 if (frame != null && (original instanceof Collection || original instanceof Map)) {
-                    frame.beginUpdate(original, true, null);
+                    FrameUpdates.begin(frame, original, true, null);
                     updates++;
                 }
             }
@@ -126,7 +127,7 @@ final class LendingCall implements LentValues.Lender {
             completed = true;
         } finally {
             for (; frame != null && updates > 0; updates--) {
-                frame.endUpdate(completed);
+                FrameUpdates.end(frame, completed);
             }
         }
         originals.forEach(Stores::after);

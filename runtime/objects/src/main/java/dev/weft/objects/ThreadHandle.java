@@ -80,7 +80,7 @@ public final class ThreadHandle<V> implements LogicalThread<V> {
             return started;
         } finally {
             if (frame != null) {
-                frame.joined(System.nanoTime() - since);
+                frame.calledOnward(System.nanoTime() - since);
             }
         }
     }

@@ -72,7 +72,7 @@ interface LockingFacade extends Locking, Calling, Facade {
             if (frame.resident.mayHaveOldLocks()) {
                 CallParts.of(frame.segment).fencing().awaitOldLocks(frame);
             }
-            frame.locksPrivately();
+            frame.locks().locksPrivately();
         }
     }
 
@@ -80,7 +80,7 @@ interface LockingFacade extends Locking, Calling, Facade {
     default void checkpoint() {
         ThreadSegment segment = process().segments().get();
         if (segment != null && segment.frame() != null) {
-            segment.frame().endPrivateWait();
+            segment.frame().locks().endPrivateWait();
             Snapshots.notePrivateLock(segment.frame());
         }
         // An initialiser's locks guard none of the call's changes, and its save would wait for threads that wait for

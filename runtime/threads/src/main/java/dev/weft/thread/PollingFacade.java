@@ -2,6 +2,7 @@ package dev.weft.thread;
 
 import dev.weft.thread.api.Polling;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.FrameSaves;
 
 /** How {@link ThreadRuntime} implements {@link Polling}. */
 interface PollingFacade extends Polling, Facade {
@@ -25,7 +26,7 @@ interface PollingFacade extends Polling, Facade {
     private void takeBaselineIfDue() {
         Frame frame = process().frame();
         if (frame != null) {
-            frame.takeBaselineIfDue();
+            FrameSaves.takeBaselineIfDue(frame);
         }
     }
 }

@@ -4,6 +4,7 @@ import dev.weft.thread.jvm.ClassInits;
 import dev.weft.thread.resident.ResidentObjects;
 import dev.weft.thread.state.Death;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.FrameFailure;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
 import org.jspecify.annotations.Nullable;
@@ -133,14 +134,14 @@ public final class ThreadPolls {
     private static Error cutShort(ThreadSegment segment, Death death) {
         Frame frame = segment.frame();
         if (frame != null) {
-            frame.markCutShort();
+            FrameFailure.markCutShort(frame);
             ResidentObjects residents = CallParts.of(segment).residents();
             // A transient flag or count leaves no mark, but any use of one exposes the frame.
             boolean mayHaveChanged = frame.touched() != 0 || (frame.isExposed() && residents.hasTransients(frame));
             try (var _ = segment.loop().lock()) {
                 // A thread that has died in wait() is still inside the monitor, though it is not the holder.
                 boolean isOutside = frame.savesForItself() && segment.holdingMember(frame.ref()) == 0;
-                if (frame.mayHavePermitsOrStamps() || (isOutside && mayHaveChanged)) {
+                if (frame.locks().mayHavePermitsOrStamps() || (isOutside && mayHaveChanged)) {
                     residents.failOver(frame.resident, "a failed call could not clean up");
                 }
             }

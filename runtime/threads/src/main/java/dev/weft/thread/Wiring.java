@@ -68,6 +68,7 @@ import dev.weft.thread.save.Restorer;
 import dev.weft.thread.save.Saves;
 import dev.weft.thread.save.UnlockedWrites;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.FrameReports;
 import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
@@ -318,7 +319,7 @@ final class Wiring implements Upcalls {
     }
 
     @Override
-    public Frame.Observer observer() {
+    public FrameReports.Observer observer() {
         return watcher;
     }
 

@@ -12,6 +12,7 @@ import dev.weft.thread.fencing.FencingMessages.Dead;
 import dev.weft.thread.fencing.FencingMessages.Stopped;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.FrameReports;
 import dev.weft.thread.state.Outcome;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -55,7 +56,7 @@ class BesideTheDeadTest {
 
     private static byte change(Frame frame, int value) {
         frame.reach(1);
-        frame.changing(frame.body());
+        FrameReports.changing(frame, frame.body());
         ((Counter) frame.body()).value = (byte) value;
         return 0;
     }
@@ -121,12 +122,12 @@ class BesideTheDeadTest {
         CompletableFuture<Boolean> goOn = new CompletableFuture<>();
         CompletableFuture<Boolean> stored = new CompletableFuture<>();
         node.method = frame -> {
-            frame.assigning(1);
+            FrameReports.assigning(frame, 1);
             node.kill(node.threads.current());
             dead.complete(true);
             goOn.join();
             ((Counter) frame.body()).value = 9;
-            frame.assigned(1);
+            FrameReports.assigned(frame, 1);
             stored.complete(true);
             return 0;
         };
@@ -167,7 +168,7 @@ class BesideTheDeadTest {
             change(frame, 7);
             node.method = read;
             node.threads.call(COUNTER, Reply.EMPTY);
-            frame.changing(frame.body());
+            FrameReports.changing(frame, frame.body());
             ((Counter) frame.body()).value = 8;
             return 0;
         };
@@ -187,7 +188,7 @@ class BesideTheDeadTest {
             node.threads.checkpoint();
             node.threads.enter(other);
             node.threads.exit(other);
-            frame.changing(frame.body());
+            FrameReports.changing(frame, frame.body());
             ((Counter) frame.body()).value = 8;
             return 0;
         };

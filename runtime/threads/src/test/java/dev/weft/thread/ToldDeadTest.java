@@ -24,6 +24,7 @@ import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.message.Return;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.FrameReports;
 import dev.weft.thread.state.Outcome;
 import java.util.ArrayList;
 import java.util.List;
@@ -154,7 +155,7 @@ class ToldDeadTest {
                 inside.complete(frame);
                 Byte result = value.join();
                 armed.complete(WriteBarrier.isArmed());
-                frame.assigning(1L);
+                FrameReports.assigning(frame, 1L);
                 stored.complete(true);
                 return result;
             };
@@ -226,7 +227,7 @@ class ToldDeadTest {
             node.method = frame -> {
                 node.threads.enter(LoneNode.COUNTER);
                 try {
-                    frame.assigning(1L);
+                    FrameReports.assigning(frame, 1L);
                     ((LoneNode.Counter) frame.body()).value = 5;
                     node.call();
                     return 0;

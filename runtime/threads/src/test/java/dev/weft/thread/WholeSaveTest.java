@@ -15,6 +15,7 @@ import dev.weft.thread.message.Deps;
 import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.FrameReports;
 import dev.weft.thread.state.Outcome;
 import dev.weft.thread.state.ResidentObject;
 import java.util.concurrent.CompletableFuture;
@@ -98,7 +99,7 @@ class WholeSaveTest {
 
     private static byte add(Frame frame, int amount) {
         Counter counter = (Counter) frame.body();
-        frame.assigning(1);
+        FrameReports.assigning(frame, 1);
         counter.value = (byte) (counter.value + amount);
         return counter.value;
     }

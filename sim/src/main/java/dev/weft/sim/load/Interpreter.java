@@ -7,6 +7,7 @@ import dev.weft.sim.cluster.Stack;
 import dev.weft.sim.world.Timeline;
 import dev.weft.thread.api.Threads;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.FrameReports;
 import dev.weft.wire.In;
 import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
@@ -146,7 +147,7 @@ final class Interpreter {
         }
         Write write = workload.newWrite(old, step.plan);
         hold(step).writes.add(write);
-        Objects.requireNonNull(frame).assigning(Body.GUARDED);
+        FrameReports.assigning(Objects.requireNonNull(frame), Body.GUARDED);
         state().guarded = write.id;
         state().permits += permits;
     }
@@ -157,7 +158,7 @@ final class Interpreter {
         Write write = workload.newWrite(old, step.plan);
         write.released = true;
         Objects.requireNonNull(step.parent).writes.add(write);
-        Objects.requireNonNull(frame).assigning(Body.UNGUARDED);
+        FrameReports.assigning(Objects.requireNonNull(frame), Body.UNGUARDED);
         state().unguarded = write.id;
     }
 

@@ -4,6 +4,8 @@ import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Identity;
 import dev.weft.thread.jvm.WriteBarrier;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.FrameReports;
+import dev.weft.thread.state.FrameUpdates;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +34,7 @@ public final class ChangeReports {
     static void changedAdmitted() {
         Frame frame = WriteBarrier.isArmed() ? CurrentThreads.frame() : null;
         if (frame != null) {
-            frame.assigned(frame.changed());
+            FrameReports.assigned(frame, frame.changed());
         }
     }
 
@@ -47,7 +49,7 @@ public final class ChangeReports {
     public static void changingUnknown() {
         Frame frame = WriteBarrier.isArmed() ? CurrentThreads.frame() : null;
         if (frame != null) {
-            frame.changing(null);
+            FrameReports.changing(frame, null);
         }
     }
 
@@ -68,17 +70,17 @@ public final class ChangeReports {
             }
         }
         long fieldsOfLast = 0;
-        for (Object last : frame.inputs()) {
+        for (Object last : frame.updates().inputs()) {
             fieldsOfLast |= Parts.fieldsOf(last); // a frame that reads has exposed its object, so the parts are claimed
         }
-        frame.setInputs(filled, fieldsOfLast);
+        FrameUpdates.setInputs(frame, filled, fieldsOfLast);
     }
 
     /** A getter keeps its result in the target. That may alter the target's bytes, and is still no change. */
     public static void caching(Object target) {
         Frame frame = WriteBarrier.isArmed() ? CurrentThreads.frame() : null;
         if (frame != null) {
-            frame.caching(target);
+            FrameReports.caching(frame, target);
         }
     }
 
@@ -87,15 +89,15 @@ public final class ChangeReports {
     private static void report(Frame frame, Object target, boolean done) {
         if (Identity.of(target) != null) {
             if (done && target == frame.maybeBody()) {
-                frame.assigned(frame.written); // as by reflection
+                FrameReports.assigned(frame, frame.written); // as by reflection
             }
-            frame.assigning(0);
+            FrameReports.assigning(frame, 0);
             return;
         }
         PartType type = PartType.of(target);
         if (!type.isReadOnly) {
             if (done) {
-                frame.changed(target);
+                FrameReports.changed(frame, target);
             }
             for (var getter : type.backings) {
                 Object backing = getter.apply(target);
@@ -103,7 +105,8 @@ public final class ChangeReports {
                     report(frame, backing, done);
                 }
             }
-            frame.changing(target); // the thread may stop here, so what lies behind the target has been judged first
+            FrameReports.changing(
+                    frame, target); // the thread may stop here, so what lies behind the target has been judged first
         }
     }
 

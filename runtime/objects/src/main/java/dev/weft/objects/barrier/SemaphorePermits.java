@@ -2,6 +2,7 @@ package dev.weft.objects.barrier;
 
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.FrameLocks;
 import dev.weft.values.jdk.BorrowedPermits;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Method;
@@ -78,16 +79,16 @@ public final class SemaphorePermits {
     }
 
     private static boolean borrows(Frame frame, Semaphore semaphore) {
-        IdentityHashMap<Semaphore, Boolean> known = frame.permits();
-        return !(frame.isVisiting() || frame.isInHold())
+        IdentityHashMap<Semaphore, Boolean> known = frame.locks().permits();
+        return !(frame.tasks().isVisiting() || frame.isInHold())
                 || (semaphore.getClass() != Semaphore.class && known != null && known.getOrDefault(semaphore, false));
     }
 
     private static IdentityHashMap<Semaphore, Boolean> permitsOf(Frame frame) {
-        IdentityHashMap<Semaphore, Boolean> known = frame.permits();
+        IdentityHashMap<Semaphore, Boolean> known = frame.locks().permits();
         if (known == null) {
             known = new IdentityHashMap<>(2);
-            frame.setPermits(known);
+            FrameLocks.setPermits(frame, known);
         }
         return known;
     }
@@ -99,7 +100,7 @@ public final class SemaphorePermits {
         Frame frame = CurrentThreads.frame();
         List<Frame> own = new ArrayList<>();
         for (Frame each = frame; each != null; each = each.outer) {
-            if (each.permits() != null) {
+            if (each.locks().permits() != null) {
                 own.add(each);
             }
         }
@@ -118,7 +119,7 @@ public final class SemaphorePermits {
     /** The release that ended the loan is undone. With the loan the count differs from the saved one, so it is put back. */
     private static void lendAgain(BorrowedPermits permits, Frame borrower, int count) {
         permits.borrow(borrower, count);
-        if (borrower.permits() == null) {
+        if (borrower.locks().permits() == null) {
             permits.settle(borrower); // it has returned meanwhile
         }
     }
@@ -128,14 +129,14 @@ public final class SemaphorePermits {
      * handler is made up for, since the semaphore may be a static's, which the object's failover does not put right.
      */
     public static void settle(Frame frame) {
-        IdentityHashMap<Semaphore, Boolean> borrowed = frame.permits();
+        IdentityHashMap<Semaphore, Boolean> borrowed = frame.locks().permits();
         if (borrowed == null) {
             return;
         }
-        frame.setPermits(null);
+        FrameLocks.setPermits(frame, null);
         List<Semaphore> kept = new ArrayList<>();
         borrowed.forEach((semaphore, handlerReleases) -> {
-            if (frame.wasCutShort() && handlerReleases) {
+            if (frame.failure().wasCutShort() && handlerReleases) {
                 BorrowedPermits.giveBack(semaphore, frame);
             } else if (BorrowedPermits.of(semaphore).settle(frame)) {
                 kept.add(semaphore);

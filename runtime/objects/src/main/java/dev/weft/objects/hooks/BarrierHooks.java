@@ -10,6 +10,8 @@ import dev.weft.objects.shared.SharedObject;
 import dev.weft.objects.task.TaskSignals;
 import dev.weft.thread.jvm.WriteBarrier;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.FrameReports;
+import dev.weft.thread.state.FrameUpdates;
 import dev.weft.values.object.Reachable;
 import dev.weft.values.reflect.Classes;
 import dev.weft.values.reflect.Fields;
@@ -86,7 +88,7 @@ public final class BarrierHooks {
     /** After a store into this field of the frame's body. */
     public static void assigned(Frame frame, long mask) {
         if (WriteBarrier.isOnNow()) {
-            frame.assigned(mask);
+            FrameReports.assigned(frame, mask);
         }
     }
 
@@ -317,7 +319,7 @@ public final class BarrierHooks {
     public static @Nullable Frame updatingEntry(@Nullable Object map) {
         Frame frame = map instanceof ConcurrentHashMap ? CurrentThreads.frame() : null;
         if (frame != null && map != null) {
-            frame.beginEntryUpdate(map);
+            FrameUpdates.beginEntry(frame, map);
         }
         return frame;
     }
@@ -326,14 +328,14 @@ public final class BarrierHooks {
             @Nullable Object container, boolean tears, @Nullable BooleanSupplier awake) {
         Frame frame = container == null ? null : CurrentThreads.frame();
         if (frame != null && container != null) {
-            frame.beginUpdate(container, tears, awake);
+            FrameUpdates.begin(frame, container, tears, awake);
         }
         return frame;
     }
 
     public static void updated(@Nullable Frame frame, boolean completed) {
         if (frame != null) {
-            frame.endUpdate(completed);
+            FrameUpdates.end(frame, completed);
         }
     }
 }

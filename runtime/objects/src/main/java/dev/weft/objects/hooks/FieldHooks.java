@@ -7,6 +7,7 @@ import dev.weft.objects.shared.Identity;
 import dev.weft.objects.shared.Use;
 import dev.weft.thread.jvm.WriteBarrier;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.FrameReports;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -62,13 +63,13 @@ public final class FieldHooks {
     }
 
     public static boolean reports(Frame frame) {
-        return frame.reports();
+        return FrameReports.areWanted(frame);
     }
 
     /** Before the field is given the value, if the frame {@link #reports}. */
     public static void assigning(@Nullable Object value, Frame frame, long mask) {
         if (WriteBarrier.isArmed() || frame.isBesideHolder()) {
-            frame.assigning(mask, value);
+            FrameReports.assigning(frame, mask, value);
         }
     }
 

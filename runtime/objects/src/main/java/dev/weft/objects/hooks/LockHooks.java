@@ -3,6 +3,7 @@ package dev.weft.objects.hooks;
 import dev.weft.objects.barrier.SemaphorePermits;
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.FrameLocks;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
@@ -51,7 +52,7 @@ public final class LockHooks {
     public static void countPlainMonitors(int change) {
         Frame frame = CurrentThreads.frame();
         if (frame != null) {
-            frame.countPlainMonitors(change);
+            FrameLocks.countPlainMonitors(frame, change);
         }
     }
 

@@ -7,6 +7,7 @@ import dev.weft.objects.shared.SharedObject;
 import dev.weft.thread.api.Threads;
 import dev.weft.thread.jvm.ClassInits;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.FrameLocks;
 import dev.weft.thread.state.ThreadSegments;
 import dev.weft.values.lending.LockedCopies;
 import java.lang.reflect.Proxy;
@@ -104,7 +105,7 @@ public final class MonitorHooks {
         unlocking(lock);
         Frame frame = CurrentThreads.frame();
         if (frame != null) {
-            frame.beginPrivateWait();
+            FrameLocks.beginPrivateWait(frame);
         }
     }
 }

@@ -3,6 +3,7 @@ package dev.weft.objects.hooks;
 import dev.weft.objects.shared.FieldMarks;
 import dev.weft.objects.shared.SharedType;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.FrameReports;
 import dev.weft.values.reflect.Fields;
 import dev.weft.values.reflect.WeakIdentityMap;
 import java.lang.invoke.VarHandle;
@@ -40,9 +41,9 @@ final class Reflection {
         frame.reach(marks.reached);
         FieldMarks.looked(frame, marks.written);
         if (writes) {
-            frame.assigning(marks.written);
+            FrameReports.assigning(frame, marks.written);
             if (marks.written == 0) {
-                frame.changing(null);
+                FrameReports.changing(frame, null);
             }
         }
     }

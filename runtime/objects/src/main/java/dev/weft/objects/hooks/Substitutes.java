@@ -260,7 +260,7 @@ public final class Substitutes {
         if (change != 0 && frame != null && Identity.of(lock) == null) {
             Identity identity = Constructions.identityIn(frame);
             Identity.Hold hold = new Identity.Hold(lock, frame.thread(), Thread.currentThread());
-            if (change < 0 && frame.isVisiting() && !identity.isLockedBy(Thread.currentThread())) {
+            if (change < 0 && frame.tasks().isVisiting() && !identity.isLockedBy(Thread.currentThread())) {
                 return; // a task took the lock before it entered the frame
             }
             if (change > 0) {

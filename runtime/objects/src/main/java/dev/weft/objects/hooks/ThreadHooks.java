@@ -6,6 +6,7 @@ import dev.weft.objects.shared.Constructions;
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.task.TaskSignals;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.FrameLocks;
 import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +20,7 @@ public final class ThreadHooks {
             Frame frame = CurrentThreads.frame();
             if (frame != null) {
                 Constructions.identityIn(frame).using(lock);
-                frame.useStamps();
+                FrameLocks.useStamps(frame);
             }
         }
         if (TaskSignals.any()) {

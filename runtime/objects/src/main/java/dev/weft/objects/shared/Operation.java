@@ -2,6 +2,7 @@ package dev.weft.objects.shared;
 
 import dev.weft.inspect.MethodName;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.FrameReports;
 import dev.weft.values.bytecode.Fingerprints;
 import dev.weft.values.bytecode.WholeCode;
 import dev.weft.values.reflect.JdkValues;
@@ -151,8 +152,8 @@ public final class Operation {
             handle = target;
         }
 
-        if (mask != 0 && frame.reports()) {
-            frame.assigning(mask, arguments[0]);
+        if (mask != 0 && FrameReports.areWanted(frame)) {
+            FrameReports.assigning(frame, mask, arguments[0]);
         }
         frame.written |= mask;
         if (isMethod()) {
@@ -166,7 +167,7 @@ public final class Operation {
 
     private @Nullable Object assign(Frame frame, MethodHandle setter, @Nullable Object[] arguments) throws Throwable {
         Object result = setter.invoke(frame.body(), arguments);
-        frame.assigned(mask);
+        FrameReports.assigned(frame, mask);
         return result;
     }
 

@@ -4,6 +4,7 @@ import dev.weft.objects.barrier.SemaphorePermits;
 import dev.weft.objects.shared.Identity;
 import dev.weft.thread.api.Threads;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.FrameTasks;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +21,7 @@ public final class BodyFrames {
         if (visit == null) {
             target.markDropped();
         } else {
-            visit.runFor(TaskRun.current().scope.waiting);
+            FrameTasks.runFor(visit, TaskRun.current().scope.waiting);
         }
         return visit;
     }

@@ -5,6 +5,7 @@ import dev.weft.objects.shared.Constructions;
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Identity;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.FrameTasks;
 import dev.weft.thread.state.TaskGroup;
 import dev.weft.thread.state.TaskGroup.Ties;
 import org.jspecify.annotations.Nullable;
@@ -125,7 +126,7 @@ final class TaskRun {
         body = target;
         entered.borrow(target == scope.owner ? scope.borrowed : 0);
         if (forked) {
-            entered.fork();
+            FrameTasks.fork(entered);
         }
         return true;
     }
@@ -144,7 +145,7 @@ final class TaskRun {
     static void fork() {
         Frame frame = CurrentThreads.frame();
         if (frame != null) {
-            frame.fork();
+            FrameTasks.fork(frame);
         }
         current().forked = true;
     }

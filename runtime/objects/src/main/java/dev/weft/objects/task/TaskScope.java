@@ -5,6 +5,7 @@ import dev.weft.objects.shared.Constructions;
 import dev.weft.objects.shared.Identity;
 import dev.weft.thread.api.Threads;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.FrameTasks;
 import dev.weft.thread.state.TaskGroup;
 import dev.weft.thread.state.TaskGroup.Ties;
 import java.util.List;
@@ -52,7 +53,7 @@ final class TaskScope {
         }
         Identity owner = Constructions.identityIn(frame);
         long borrowed = !captured.isEmpty() && frame.hasBody() ? frame.held() : 0;
-        if (borrowed != 0 && frame.countTask() <= MOST_CLAIMS_BY_ONE_CALL) {
+        if (borrowed != 0 && FrameTasks.countTask(frame) <= MOST_CLAIMS_BY_ONE_CALL) {
             Parts.claimNew(owner);
             // A task that is handed a part has a frame from start to end, so that comparing finds even unwoven changes.
             borrowed = captured.stream().anyMatch(Parts::isClaimed) ? borrowed : 0;
@@ -63,7 +64,7 @@ final class TaskScope {
     /** For a function of a stream, which counts as the calling thread's own code. Null unless the stream may be parallel. */
     static @Nullable TaskScope ofStep(Threads threads) {
         Frame frame = threads.frame();
-        if (frame != null ? !(frame.hasForked() && frame.hasBody()) : !TaskRun.current().forked) {
+        if (frame != null ? !(frame.tasks().hasForked() && frame.hasBody()) : !TaskRun.current().forked) {
             return null;
         }
         Ties ties = new Ties(threads.groupsForTask(true), TaskGroup.current().startedBy());

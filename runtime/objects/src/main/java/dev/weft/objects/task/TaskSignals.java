@@ -5,6 +5,7 @@ import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Identity;
 import dev.weft.thread.api.Threads;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.FrameTasks;
 import dev.weft.thread.state.TaskGroup;
 import dev.weft.values.jdk.JdkTypes;
 import dev.weft.values.reflect.Classes;
@@ -64,8 +65,11 @@ public final class TaskSignals {
             return;
         }
         Frame frame = threads.frame();
-        if (via != null && frame != null && frame.isVisiting() && (Identity.of(via) != null || Parts.isClaimed(via))) {
-            frame.publish();
+        if (via != null
+                && frame != null
+                && frame.tasks().isVisiting()
+                && (Identity.of(via) != null || Parts.isClaimed(via))) {
+            FrameTasks.publish(frame);
             return;
         }
         pausing();
@@ -75,7 +79,7 @@ public final class TaskSignals {
     public static void pausing() {
         Threads threads = CurrentThreads.maybe();
         Frame frame = threads == null ? null : threads.frame();
-        if (threads != null && frame != null && frame.isVisiting()) {
+        if (threads != null && frame != null && frame.tasks().isVisiting()) {
             threads.checkpoint();
             CurrentThreads.tell(
                     CurrentThreads.POLL); // a dead thread has saved nothing, and the checkpoint does not say so

@@ -10,6 +10,7 @@ import dev.weft.thread.resident.Loans;
 import dev.weft.thread.resident.ResidentObjects;
 import dev.weft.thread.save.UnlockedWrites;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.FrameFailure;
 import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.ThreadSegment;
 
@@ -98,7 +99,7 @@ public final class Frames {
                     if (frame.isExposed()) {
                         resident.exposeHold();
                     }
-                } else if (segment.death() != null && frame.leftUnsaved() != 0 && !resident.isDiscarded()) {
+                } else if (segment.death() != null && FrameFailure.leftUnsaved(frame) != 0 && !resident.isDiscarded()) {
                     rollbacks.leftDirty(frame);
                 }
             }

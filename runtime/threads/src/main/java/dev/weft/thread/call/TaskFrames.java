@@ -6,6 +6,7 @@ import dev.weft.thread.resident.ResidentObjects;
 import dev.weft.thread.save.UnlockedWrites;
 import dev.weft.thread.state.Death;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.FrameTasks;
 import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.ThreadSegment;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +39,7 @@ public final class TaskFrames {
             resident = use(segment, ref, body);
             if (resident != null) {
                 frame = entries.begin(segment, resident);
-                frame.markVisiting();
+                FrameTasks.markVisiting(frame);
             }
             return frame;
         } finally {

@@ -8,6 +8,7 @@ import dev.weft.thread.resident.ResidentObjects;
 import dev.weft.thread.save.KeptWrites;
 import dev.weft.thread.save.Restorer;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.FrameFailure;
 import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.ThreadSegment;
 import java.util.ArrayList;
@@ -59,7 +60,7 @@ public final class Rollbacks {
         residents.use(frame.resident);
         restorer.deadWrites.leftDirty(frame);
         dirty.computeIfAbsent(frame.segment, _ -> new ArrayList<>())
-                .add(new DirtyFields(frame.resident, frame.leftUnsaved()));
+                .add(new DirtyFields(frame.resident, FrameFailure.leftUnsaved(frame)));
     }
 
     /** A frame leaves an object in which a call has failed, or may have. */

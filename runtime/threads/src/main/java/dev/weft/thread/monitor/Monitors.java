@@ -10,6 +10,7 @@ import dev.weft.thread.resident.FencingTokens;
 import dev.weft.thread.resident.ResidentObjects;
 import dev.weft.thread.save.Saves;
 import dev.weft.thread.save.UnlockedWrites;
+import dev.weft.thread.state.FrameUpdates;
 import dev.weft.thread.state.Monitor.Place;
 import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.ThreadSegment;
@@ -106,7 +107,7 @@ public final class Monitors {
             resident.putInLine(segment, Place.QUEUED);
             meters.contends(segment, resident);
             if (segment.frame() != null) {
-                segment.frame().queues();
+                FrameUpdates.queues(segment.frame());
             }
         }
         return resident.holder() == segment;

@@ -9,6 +9,8 @@ import dev.weft.thread.change.ChangeLog;
 import dev.weft.thread.change.SharedHold;
 import dev.weft.thread.jvm.WriteBarrier;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.FrameReports;
+import dev.weft.thread.state.FrameSaves;
 import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.Snapshots;
 import dev.weft.thread.state.ThreadSegment;
@@ -27,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * A report may be missing, so a watched call also takes a {@link Baseline} of each field before it gets at the parts, and
  * has the holder watched from then on. Whoever is not watched counts as having changed all that it has marked, so a watch only ever spares a whole save.
  */
-public final class ChangeWatcher implements Frame.Observer {
+public final class ChangeWatcher implements FrameReports.Observer {
     private static final int LARGE_BYTES = 64 * 1024;
 
     private final Loop loop;
@@ -45,7 +47,7 @@ public final class ChangeWatcher implements Frame.Observer {
     public void beginBesideHolder(Frame frame) {
         try (var _ = loop.lock()) {
             if (frame.isBesideHolder()) {
-                frame.watch();
+                FrameSaves.watch(frame);
             }
         }
     }
@@ -53,7 +55,7 @@ public final class ChangeWatcher implements Frame.Observer {
     @Override
     public void reaching(Frame frame, long fields) {
         ChangeLog log = frame.segment.snapshots() > 0 ? null : logOf(frame);
-        SharedHold hold = log == null || log != frame.log() ? null : holdOf(frame.resident);
+        SharedHold hold = log == null || log != frame.saves().log() ? null : holdOf(frame.resident);
         if (log != null && hold != null) {
             whileStopped(frame, hold, Snapshots::freezeReferences, () -> {
                 startWatchingHolder(frame.resident, hold);
@@ -71,7 +73,7 @@ public final class ChangeWatcher implements Frame.Observer {
 
     @Override
     public void caching(Frame frame, Object target) {
-        SharedHold hold = frame.log() == null ? null : frame.resident.sharedHold();
+        SharedHold hold = frame.saves().log() == null ? null : frame.resident.sharedHold();
         if (hold != null) {
             hold.addCache(target);
         }
@@ -83,7 +85,7 @@ public final class ChangeWatcher implements Frame.Observer {
             return; // the code runs for a save or an undoing
         }
         ChangeLog log = logOf(frame);
-        if (target != null && log != null && log == frame.log() && !log.has(target)) {
+        if (target != null && log != null && log == frame.saves().log() && !log.has(target)) {
             beforeFirstChange(frame, log, target);
         }
         if (log != null && log.needsRoom()) {
@@ -99,9 +101,9 @@ public final class ChangeWatcher implements Frame.Observer {
                 log.add(target);
             }
         } while (frame.segment.keepOut());
-        if (frame.isUndone()
+        if (frame.tasks().isUndone()
                 && (target == null || app.encoding().parts(frame.body()).test(target))) {
-            throw Objects.requireNonNull(frame.group()).refusal();
+            throw Objects.requireNonNull(frame.tasks().group()).refusal();
         }
     }
 
@@ -125,7 +127,7 @@ public final class ChangeWatcher implements Frame.Observer {
         }
         ChangeLog log = logOf(frame);
         if (log != null
-                && log == frame.log()
+                && log == frame.saves().log()
                 && (!app.encoding().isPlain(value) || (fields & frame.read & held(frame.resident)) != 0)) {
             watchHolder(frame, frame.touched() | fields);
         }
@@ -145,8 +147,8 @@ public final class ChangeWatcher implements Frame.Observer {
                 log.assign(fields);
             }
         } while (frame.segment.keepOut());
-        if (frame.isUndone()) {
-            throw Objects.requireNonNull(frame.group()).refusal();
+        if (frame.tasks().isUndone()) {
+            throw Objects.requireNonNull(frame.tasks().group()).refusal();
         }
     }
 
@@ -166,17 +168,17 @@ public final class ChangeWatcher implements Frame.Observer {
 
     /** Where the frame's changes go, if anywhere. A watch that is no longer needed ends here. */
     private @Nullable ChangeLog logOf(Frame frame) {
-        if (frame.log() == null) {
+        if (frame.saves().log() == null) {
             return null;
         }
         ChangeLog log = neededLog(frame);
-        if (log != null || frame.isUndone()) {
+        if (log != null || frame.tasks().isUndone()) {
             return log;
         }
         try (var _ = loop.lock()) {
             log = neededLog(frame);
             if (log == null) {
-                frame.unwatch();
+                FrameSaves.unwatch(frame);
             }
             return log;
         }
@@ -186,7 +188,7 @@ public final class ChangeWatcher implements Frame.Observer {
         SharedHold hold = frame.resident.sharedHold();
         return frame.isInHold()
                 ? (hold == null ? null : hold.log())
-                : frame.resident.holder() == null ? null : frame.log();
+                : frame.resident.holder() == null ? null : frame.saves().log();
     }
 
     /** An object that becomes a part later does so by a change that is reported in its turn. */
@@ -292,7 +294,7 @@ public final class ChangeWatcher implements Frame.Observer {
             }
             for (Frame other : frames) {
                 if (other.isInHold() && other == other.segment.frame() && !other.isPaused()) {
-                    other.watch();
+                    FrameSaves.watch(other);
                 }
             }
         }

@@ -9,6 +9,8 @@ import dev.weft.thread.change.ContainerUpdate;
 import dev.weft.thread.jvm.WriteBarrier;
 import dev.weft.thread.resident.ResidentObjects;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.FrameTasks;
+import dev.weft.thread.state.FrameUpdates;
 import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.ThreadSegment;
 import java.util.ArrayList;
@@ -54,7 +56,7 @@ public final class ContainerUpdates {
         if (saver == null
                 || (resident.frames.pausedInUpdates() == 0
                         && (first == null || (first == saver && saver.nextActive() == null))
-                        && (saver.frame() == null || saver.frame().update() == null))) {
+                        && (saver.frame() == null || saver.frame().updates().innermost() == null))) {
             return List.of();
         }
         List<Frame> frames;
@@ -77,7 +79,7 @@ public final class ContainerUpdates {
 
     /** Whether the frame puts off its own saves. In a plain container that is whole, it would else save once for each element. */
     static boolean isMidway(Frame frame) {
-        return frame.update() != null
+        return frame.updates().innermost() != null
                 && (!containers(frame, true).isEmpty()
                         || containers(frame, false).stream()
                                 .anyMatch(
@@ -115,7 +117,7 @@ public final class ContainerUpdates {
     /** The containers that the frame is updating, or only those that may be torn. */
     static List<Object> containers(Frame frame, boolean torn) {
         List<Object> containers = new ArrayList<>();
-        for (ContainerUpdate update = frame.update(); update != null; update = update.outer()) {
+        for (ContainerUpdate update = frame.updates().innermost(); update != null; update = update.outer()) {
             if ((update.tears() || !torn) && update.isUnderWay()) {
                 containers.add(update.container());
             }
@@ -125,15 +127,16 @@ public final class ContainerUpdates {
 
     /** Waits until the frame has gone on, or cannot. False if the saver is a task for which the frame seems to wait. */
     static boolean await(ThreadSegment saver, Frame frame) {
-        ContainerUpdate update = frame.update();
+        ContainerUpdate update = frame.updates().innermost();
         if (update != null && update.awake() != null) {
             saver.pause(Limits.MILLI); // it may go back to waiting, which nobody reports
         } else if (update != null && isTaskOfHolder(saver, frame)) {
             return awaitHolder(saver, frame, update);
         } else if (update != null) {
-            frame.markUpdateAwaited();
+            FrameUpdates.markAwaited(frame);
             WriteBarrier.fenceAllThreads(); // the frame ends its update with no fence
-            saver.await(() -> update != frame.update() || needs(frame, saver) || frame.resident.sleep(saver));
+            saver.await(
+                    () -> update != frame.updates().innermost() || needs(frame, saver) || frame.resident.sleep(saver));
         }
         return true;
     }
@@ -141,7 +144,7 @@ public final class ContainerUpdates {
     private static boolean isTaskOfHolder(ThreadSegment saver, Frame frame) {
         try (var _ = saver.loop().lock()) {
             Frame task = saver.frame();
-            return task != null && frame.isInHold() && task.stemsFrom(frame.resident.tasks());
+            return task != null && frame.isInHold() && FrameTasks.stemsFrom(task, frame.resident.tasks());
         }
     }
 
@@ -150,7 +153,7 @@ public final class ContainerUpdates {
         Thread thread = Objects.requireNonNull(holder.segment.thread());
         Object awaited = null;
         long since = task.loop().nanoTime();
-        while (update == holder.update()) {
+        while (update == holder.updates().innermost()) {
             long now = task.loop().nanoTime();
             Object blocker = LockSupport.getBlocker(thread);
             boolean waits =

@@ -1,6 +1,7 @@
 package dev.weft.thread.save;
 
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.FrameFailure;
 import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.ThreadSegment;
 import java.util.HashSet;
@@ -25,7 +26,7 @@ public final class DeadWrites {
         /** A hold's writes go with that hold. */
         Marks with(Frame dead) {
             return dead.savesForItself()
-                    ? new Marks(fields | dead.leftUnsaved(), unread | (dead.written & ~dead.read))
+                    ? new Marks(fields | FrameFailure.leftUnsaved(dead), unread | (dead.written & ~dead.read))
                     : this;
         }
     }
@@ -58,7 +59,7 @@ public final class DeadWrites {
         late.suspect(segment);
         for (Frame frame = segment.frame(); frame != null; frame = frame.outer) {
             in(frame.resident).frames.add(frame);
-            frame.died();
+            FrameFailure.died(frame);
         }
     }
 
@@ -106,7 +107,7 @@ public final class DeadWrites {
 
     /** A method that has the monitor marks no read of a plain value, so it may have seen any. */
     private static long looks(Frame reader) {
-        if (reader.isDead() || reader.isUndone() || reader.isInDeletedBody()) {
+        if (reader.isDead() || reader.tasks().isUndone() || reader.isInDeletedBody()) {
             return 0;
         }
         return reader.isInHold() ? Frame.ALL_FIELDS : reader.touched() | reader.readOnly | reader.read;

@@ -50,7 +50,9 @@ public final class KeptWrites {
 
     /** A save would wait for the update, which waits for the frame. */
     private static boolean isInUpdate(Frame reader) {
-        for (Frame frame = reader; frame != null; frame = frame.parent() != null ? frame.parent() : frame.outer) {
+        for (Frame frame = reader;
+                frame != null;
+                frame = frame.tasks().parent() != null ? frame.tasks().parent() : frame.outer) {
             if (frame.resident == reader.resident && ContainerUpdates.isMidway(frame)) {
                 return true;
             }

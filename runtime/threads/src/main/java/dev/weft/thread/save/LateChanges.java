@@ -6,6 +6,7 @@ import dev.weft.thread.change.ContainerUpdate;
 import dev.weft.thread.jvm.WriteBarrier;
 import dev.weft.thread.resident.ResidentObjects;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.FrameFailure;
 import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.ThreadSegment;
 import java.util.ArrayList;
@@ -46,7 +47,7 @@ public final class LateChanges {
         Thread thread = segment.thread();
         for (Frame frame = segment.frame(); frame != null; frame = frame.outer) {
             if (!failures.containsKey(frame)) {
-                failures.put(frame, new Failure(thread, frame.resident.addFailure(frame)));
+                failures.put(frame, new Failure(thread, FrameFailure.suspect(frame)));
                 if (thread != null) {
                     WriteBarrier.arm(thread);
                 }
@@ -65,7 +66,7 @@ public final class LateChanges {
     void forget(Frame frame) {
         Failure failure = failures.remove(frame);
         if (failure != null) {
-            frame.resident.removeFailure(frame);
+            FrameFailure.endSuspicion(frame);
             if (failure.armed != null) {
                 WriteBarrier.disarm(failure.armed);
             }
@@ -95,14 +96,14 @@ public final class LateChanges {
         List<Map.Entry<Frame, Object>> reads = new ArrayList<>();
         try (var _ = loop.lock()) {
             for (Frame frame : resident.frames.unsettled()) {
-                ContainerUpdate update = frame.update();
+                ContainerUpdate update = frame.updates().innermost();
                 if (update != null && update.storesBetweenCallbacks()) {
                     assigning(frame, frame.touched());
                 }
-                for (Object input : frame.inputs()) {
+                for (Object input : frame.updates().inputs()) {
                     reads.add(Map.entry(frame, input));
                 }
-                assigning(frame, frame.earlierInputs());
+                assigning(frame, frame.updates().earlierInputs());
             }
         }
         reads.forEach(read -> changing(read.getKey(), read.getValue())); // this may walk the state, so it has no lock

@@ -7,6 +7,9 @@ import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.resident.ResidentObjects;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.FrameLocks;
+import dev.weft.thread.state.FrameSaves;
+import dev.weft.thread.state.FrameTasks;
 import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.Snapshots;
 import dev.weft.thread.state.TaskGroup;
@@ -179,7 +182,7 @@ public final class Restorer {
                 && resident.holder().death() == null;
         long kept = holdStays ? changes.ofHolder() : 0;
         List<Frame> losers = new ArrayList<>();
-        long lent = holdGoes ? changes.lentBy(frame -> frame.stemsFrom(resident.tasks())) : 0;
+        long lent = holdGoes ? changes.lentBy(frame -> FrameTasks.stemsFrom(frame, resident.tasks())) : 0;
         long undone = withLosers(saver, changes, (fields.applyAsLong(changes) | lent) & ~kept, kept, losers);
         List<Frame> updaters = ContainerUpdates.of(resident).stream()
                 .filter(frame ->
@@ -216,7 +219,7 @@ public final class Restorer {
         try (var _ = local.loop.lock()) {
             List<Frame> users = resident.frames.all().stream()
                     .filter(frame -> frame.segment != saver
-                            && (mayHold(frame, replaced) || (differs && frame.isStrandedByUndoing())))
+                            && (mayHold(frame, replaced) || (differs && FrameLocks.isStrandedByUndoing(frame))))
                     .toList();
             failAll(saver, users);
             // A private lock that has been replaced is free, whoever had it.
@@ -254,7 +257,8 @@ public final class Restorer {
             return resident.holdIsExposed()
                     || resident.unreleased() != 0
                     || resident.frames.all().stream()
-                            .anyMatch(frame -> frame.isExposed() && (frame.segment == holder || frame.isUndone()));
+                            .anyMatch(frame -> frame.isExposed()
+                                    && (frame.segment == holder || frame.tasks().isUndone()));
         }
     }
 
@@ -309,10 +313,10 @@ public final class Restorer {
         if (group != null) {
             TaskGroup.end(resident, TaskGroup.State.UNDONE);
             for (Frame frame : resident.frames.all()) {
-                if (frame.group() == group) {
-                    frame.watch();
+                if (frame.tasks().group() == group) {
+                    FrameSaves.watch(frame);
                 }
-                if (frame.stemsFrom(group)) {
+                if (FrameTasks.stemsFrom(frame, group)) {
                     frame.segment.kill("it was started by a hold of " + resident.ref + " that was undone");
                 }
             }

@@ -171,7 +171,7 @@ public final class Saves {
         if (resident.frames.anyWatchedOrUnsaved()
                 || resident.hasTakeBacks()
                 || resident.frames.isCrowded()
-                || (saver.frame() != null && saver.frame().owed() != 0)) {
+                || (saver.frame() != null && saver.frame().saves().owed() != 0)) {
             try (var _ = local.loop.lock()) {
                 List<Frame> frames = resident.frames.unsettled();
                 resident.frames.cover(frames);

@@ -8,6 +8,9 @@ import dev.weft.thread.change.ChangeLog;
 import dev.weft.thread.change.SharedHold;
 import dev.weft.thread.metrics.Meters;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.FrameReports;
+import dev.weft.thread.state.FrameSaves;
+import dev.weft.thread.state.FrameTasks;
 import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.Snapshots;
 import dev.weft.thread.state.ThreadSegment;
@@ -51,11 +54,13 @@ public final class UnlockedWrites {
         try (var _ = local.loop.lock()) {
             boolean exact =
                     resident.sharedHold() != null && resident.sharedHold().log() != null;
-            if (frame.isInHold() ? exact : resident.holder() != null && !frame.isUnsaved()) {
-                frame.watch();
+            if (frame.isInHold()
+                    ? exact
+                    : resident.holder() != null && !frame.saves().isUnsaved()) {
+                FrameSaves.watch(frame);
             }
         }
-        frame.watchParts(frame.reachable());
+        FrameReports.watchParts(frame, frame.reachable());
     }
 
     /** The segment has taken the monitor, and has run no code under it yet. */
@@ -90,22 +95,24 @@ public final class UnlockedWrites {
 
     /** A frame of the new holder's counts too, if it has left its save to the next holder. */
     private static boolean isCall(Frame frame, ThreadSegment holder) {
-        return frame.segment != holder || frame.isUnsaved();
+        return frame.segment != holder || frame.saves().isUnsaved();
     }
 
     private static boolean mayHaveChanges(Frame frame) {
-        return frame.isUnsaved() || (!frame.isPaused() && !isSurelyClean(frame) && frame.touched() != 0);
+        return frame.saves().isUnsaved() || (!frame.isPaused() && !isSurelyClean(frame) && frame.touched() != 0);
     }
 
-    /** Only a comparison can tell that of a frame that has got at a part. */
+    /** A frame that has got at a part, such as a list, may have changed it without a report. Only a comparison would show that. */
     private static boolean isSurelyClean(Frame frame) {
         return isClean(frame) && frame.reachable() == 0;
     }
 
     /** Whether the frame is watched, and has reported nothing. */
     private static boolean isClean(Frame frame) {
-        ChangeLog log = frame.log();
-        return log != null && log.isEmpty() && (frame.owed() | frame.saving()) == 0;
+        ChangeLog log = frame.saves().log();
+        return log != null
+                && log.isEmpty()
+                && (frame.saves().owed() | frame.saves().saving()) == 0;
     }
 
     /** Saves the changes of the calls that are under way, so that a watch of them can begin. */
@@ -130,14 +137,14 @@ public final class UnlockedWrites {
                             && !frame.isSetAside()
                             && frame == frame.segment.frame()
                             && frame.touched() != 0) {
-                        resident.frames.setUnsaved(frame, false);
-                        frame.watch();
+                        FrameSaves.setUnsaved(frame, false);
+                        FrameSaves.watch(frame);
                     }
                 }
                 hold = resident.shareHold();
             }
             for (Frame frame : calls) {
-                ChangeLog log = frame.log();
+                ChangeLog log = frame.saves().log();
                 if (hold != null && log != null && frame.reachable() != 0 && !frame.isInHold()) {
                     ChangeWatcher.startWatchingHolder(resident, hold);
                     ChangeWatcher.takeBaseline(app, frame, log, hold, frame.reachable());
@@ -162,8 +169,8 @@ public final class UnlockedWrites {
     /** A frame with only old marks has seldom changed anything, so it leaves its save to the next holder, if any. */
     private void pause(Frame frame) {
         ResidentObject resident = frame.resident;
-        if (frame.log() == null
-                && frame.update() == null
+        if (frame.saves().log() == null
+                && frame.updates().innermost() == null
                 && (resident.holder() == frame.segment || frame.touched() == 0)) {
             frame.pause();
             return;
@@ -174,13 +181,14 @@ public final class UnlockedWrites {
             saved = true;
         }
         try (var _ = local.loop.lock()) {
-            boolean clean = frame.log() != null
+            boolean clean = frame.saves().log() != null
                     ? (saved ? isClean(frame) : isSurelyClean(frame))
                     : saved || frame.touched() == 0;
-            if (!frame.isUndone()) {
-                frame.unwatch();
+            if (!frame.tasks().isUndone()) {
+                FrameSaves.unwatch(frame);
             }
-            resident.frames.setUnsaved(frame, !frame.isInHold() && (!clean || frame.owed() != 0));
+            FrameSaves.setUnsaved(
+                    frame, !frame.isInHold() && (!clean || frame.saves().owed() != 0));
             frame.pause();
         }
     }
@@ -209,9 +217,9 @@ public final class UnlockedWrites {
         }
         if (frame != null && !ContainerUpdates.isMidway(frame) && !frame.isInHold() && !leavesSaveToCaller(frame)) {
             save(frame);
-            if (frame.isUnsaved() && segment.death() == null) {
+            if (frame.saves().isUnsaved() && segment.death() == null) {
                 try (var _ = local.loop.lock()) {
-                    frame.resident.frames.setUnsaved(frame, frame.owed() != 0);
+                    FrameSaves.setUnsaved(frame, frame.saves().owed() != 0);
                 }
             }
             entered(frame);
@@ -220,9 +228,9 @@ public final class UnlockedWrites {
 
     public void returning(Frame frame) {
         kept.saveIfSeenBy(frame);
-        if (frame.hasForked()) {
+        if (frame.tasks().hasForked()) {
             try (var _ = local.loop.lock()) {
-                frame.refuseSteps();
+                FrameTasks.refuseSteps(frame);
             }
         }
         if (!frame.isInHold() && !leavesSaveToCaller(frame)) {
@@ -239,7 +247,10 @@ public final class UnlockedWrites {
         List<Frame> tasks;
         try (var _ = local.loop.lock()) {
             tasks = resident.frames.unsettled();
-            tasks.removeIf(task -> !task.hasPublished() || task.isInHold() || task.isDead() || task.parent() != null);
+            tasks.removeIf(task -> !task.tasks().hasPublished()
+                    || task.isInHold()
+                    || task.isDead()
+                    || task.tasks().parent() != null);
         }
         for (Frame task : tasks) {
             if (!reader.isDead() && resident.maySave(reader)) {
@@ -276,7 +287,7 @@ public final class UnlockedWrites {
 
     /** A step of a parallel stream, or a callback from an update, ends before the frame that it runs for. */
     private boolean leavesSaveToCaller(Frame frame) {
-        Frame caller = frame.log() == null ? frame.parent() : null;
+        Frame caller = frame.saves().log() == null ? frame.tasks().parent() : null;
         boolean isStep = caller != null;
         for (Frame outer = frame.outer; outer != null && caller == null; outer = outer.outer) {
             caller = outer.resident == frame.resident && ContainerUpdates.isMidway(outer) ? outer : null;
@@ -285,22 +296,26 @@ public final class UnlockedWrites {
             return false;
         }
         try (var _ = local.loop.lock()) {
-            if (isStep && !caller.hasForked()) {
+            if (isStep && !caller.tasks().hasForked()) {
                 return false;
             }
-            caller.owe(isSurelyClean(frame) ? 0 : frame.touched() | frame.saving());
+            FrameSaves.owe(
+                    caller,
+                    isSurelyClean(frame) ? 0 : frame.touched() | frame.saves().saving());
             return true;
         }
     }
 
     private void save(Frame frame) {
-        boolean clean = frame.log() != null ? isSurelyClean(frame) : (frame.touched() | frame.saving()) == 0;
+        boolean clean = frame.saves().log() != null
+                ? isSurelyClean(frame)
+                : (frame.touched() | frame.saves().saving()) == 0;
         if (!clean && frame.segment.death() == null && frame.resident.maySave(frame)) {
-            frame.awaitSave(true);
+            FrameSaves.awaitSave(frame, true);
             try {
                 saves.save(frame.segment, frame.resident, new WithoutMonitor(frame));
             } finally {
-                frame.awaitSave(false);
+                FrameSaves.awaitSave(frame, false);
             }
             frame.markSaved();
         }
@@ -335,7 +350,7 @@ public final class UnlockedWrites {
 
         @Override
         public boolean isNeedless() {
-            return frame.wasSavedByAnother();
+            return frame.saves().wasSavedByAnother();
         }
 
         byte[] byTheRule(ThreadSegment saver, ResidentObject resident) {
@@ -349,8 +364,12 @@ public final class UnlockedWrites {
 
         /** Whether all that the call has changed lies outside the state. If so, it is done with its save. */
         private boolean onlyRead(ThreadSegment saver, ResidentObject resident, byte[] last) {
-            ChangeLog log = frame.log();
-            if (log == null || log.assigned() != 0 || log.isIncomplete() || log.hasPart() || frame.owed() != 0) {
+            ChangeLog log = frame.saves().log();
+            if (log == null
+                    || log.assigned() != 0
+                    || log.isIncomplete()
+                    || log.hasPart()
+                    || frame.saves().owed() != 0) {
                 return false;
             }
             Snapshots.freezeReferences(saver, resident);
@@ -372,8 +391,8 @@ public final class UnlockedWrites {
 
         /** What the call has assigned, if that is all that it did and saving it needs no look at the live state. */
         private @Nullable Map<Integer, @Nullable Object> plainAssignments(ResidentObject resident) {
-            ChangeLog log = frame.log();
-            if (log == null || !log.hasOnlyAssignments() || frame.owed() != 0) {
+            ChangeLog log = frame.saves().log();
+            if (log == null || !log.hasOnlyAssignments() || frame.saves().owed() != 0) {
                 return null;
             }
             long assigned = log.assigned();

@@ -73,7 +73,7 @@ final class UnsavedChanges {
         hold.addChanged(log.assigned() | diff.fieldsWith(log.targets(), 0, marks) | (log.isIncomplete() ? marks : 0));
         long underWay = 0;
         for (Frame frame : frames) {
-            underWay |= frame.isInHold() ? frame.owed() | underWay(frame) : 0;
+            underWay |= frame.isInHold() ? frame.saves().owed() | underWay(frame) : 0;
         }
         return hold.changed() | hold.uncompared() | underWay;
     }
@@ -106,10 +106,10 @@ final class UnsavedChanges {
     }
 
     Unsaved of(Frame frame) {
-        ChangeLog log = frame.log();
-        long fields = frame.owed() | frame.saving();
+        ChangeLog log = frame.saves().log();
+        long fields = frame.saves().owed() | frame.saves().saving();
         if (log == null) {
-            fields |= (frame.isPaused() && !frame.isUnsaved()) ? 0 : frame.touched();
+            fields |= (frame.isPaused() && !frame.saves().isUnsaved()) ? 0 : frame.touched();
             return new Unsaved(List.of(frame), diff.sharing(fields), Map.of(), false);
         }
         Map<Integer, @Nullable Object> values = hold == null ? Map.of() : hold.valuesOf(log.assigned() & ~frame.read);
@@ -137,7 +137,7 @@ final class UnsavedChanges {
      * call first found them, and nothing that the holder has done since accounts for that.
      */
     long unreported(Frame frame, long among) {
-        ChangeLog log = frame.log();
+        ChangeLog log = frame.saves().log();
         long unknown = frame.reachable() & among;
         if (log == null || unknown == 0) {
             return 0;
@@ -171,7 +171,7 @@ final class UnsavedChanges {
         for (Frame frame : frames) {
             if (frame.isInHold()) {
                 targets.addAll(ContainerUpdates.containers(frame, false));
-                fields |= frame.owed() | underWay(frame) | (Snapshots.runsOn(frame) ? frame.touched() : 0);
+                fields |= frame.saves().owed() | underWay(frame) | (Snapshots.runsOn(frame) ? frame.touched() : 0);
             }
         }
         long cached = diff.fieldsWith(hold.caches(), 0, marks);
@@ -247,7 +247,7 @@ final class UnsavedChanges {
     }
 
     private static boolean needsHolderWatched(Frame call, Frame leaving) {
-        ChangeLog log = call.log();
+        ChangeLog log = call.saves().log();
         return log != null && (!log.isEmpty() || (call != leaving && call.reachable() != 0));
     }
 }

@@ -1,6 +1,5 @@
 package dev.weft.thread.state;
 
-import dev.weft.thread.change.ChangeLog;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -38,10 +37,10 @@ public final class FrameSet {
     /** Null until a frame is {@link #list listed}. */
     private @Nullable LinkedHashSet<Frame> listed;
 
-    /** How many frames are {@linkplain Frame#watch watched}. */
+    /** How many frames are {@linkplain FrameSaves#watch watched}. */
     int watched;
 
-    /** How many are {@link Frame#unsaved}. */
+    /** How many are {@linkplain FrameSaves#setUnsaved unsaved}. */
     int unsavedFrames;
 
     /** How many have paused in the middle of an update of a container. */
@@ -50,7 +49,7 @@ public final class FrameSet {
     /** The save under way has the changes of some frames; see {@link #cover}. */
     boolean covering;
 
-    /** Whether a task's frame has ever {@linkplain Frame#publish published} a change. It is set without the lock. */
+    /** Whether a task's frame has ever {@linkplain FrameTasks#publish published} a change. It is set without the lock. */
     volatile boolean anyPublished;
 
     public boolean anyPublished() {
@@ -79,9 +78,9 @@ public final class FrameSet {
 
     void remove(Frame frame) {
         departures++;
-        setUnsaved(frame, false);
-        if (frame.listed && listed != null) {
-            frame.listed = false;
+        FrameSaves.setUnsaved(frame, false);
+        if (frame.saves().isListed() && listed != null) {
+            FrameSaves.setListed(frame, false);
             listed.remove(frame);
         }
         if (frame.previous == null) {
@@ -118,7 +117,7 @@ public final class FrameSet {
     void resume(ThreadSegment segment) {
         deactivate(segment);
         activate(segment);
-        Objects.requireNonNull(segment.frame).watchAgain();
+        FrameSaves.watchAgain(Objects.requireNonNull(segment.frame));
     }
 
     boolean hasActive() {
@@ -146,8 +145,8 @@ public final class FrameSet {
 
     /** Whoever makes a frame {@link Frame#isUnsettled} lists it. */
     void list(Frame frame) {
-        if (!frame.listed) {
-            frame.listed = true;
+        if (!frame.saves().isListed()) {
+            FrameSaves.setListed(frame, true);
             if (listed == null) {
                 listed = new LinkedHashSet<>(2);
             }
@@ -163,15 +162,15 @@ public final class FrameSet {
         List<Frame> some = new ArrayList<>();
         for (var each = listed == null ? null : listed.iterator(); each != null && each.hasNext(); ) {
             Frame frame = each.next();
-            frame.listed = frame.isUnsettled();
-            if (frame.listed) {
+            if (frame.isUnsettled()) {
                 some.add(frame);
             } else {
+                FrameSaves.setListed(frame, false);
                 each.remove();
             }
         }
         for (ThreadSegment segment = active; segment != null; segment = segment.nextActive) {
-            if (segment.frame != null && !segment.frame.listed) {
+            if (segment.frame != null && !segment.frame.saves().isListed()) {
                 some.add(segment.frame);
             }
         }
@@ -199,38 +198,13 @@ public final class FrameSet {
         return first == frame || frame.previous != null;
     }
 
-    public void setUnsaved(Frame frame, boolean unsaved) {
-        if (frame.unsaved != unsaved) {
-            frame.unsaved = unsaved;
-            if (unsaved) {
-                list(frame);
-            }
-            unsavedFrames += unsaved ? 1 : -1;
-        }
-    }
-
     /** The snapshot has all that these frames have changed. They answer for it until it is written. */
     public void cover(List<Frame> frames) {
         covering = true;
         for (Frame frame : frames) {
-            if (!contains(frame)) {
-                continue; // it had nothing unsaved, and has left
-            }
-            ChangeLog log = frame.log;
-            boolean clean = log != null ? log.isEmpty() : frame.paused && !frame.unsaved;
-            frame.saving |= frame.owed | (clean ? 0 : frame.touched()) | (log == null ? 0 : log.assigned());
-            frame.owed = 0;
-            if (frame.ownSave == Frame.OwnSave.AWAITED && frame.segment.isBlocked() && frame.saving != 0) {
-                frame.ownSave = Frame.OwnSave.CARRIED;
-            }
-            if (frame.saving != 0) {
-                list(frame);
-            }
-            if (log != null) {
-                log.clear();
-            }
-            if (frame.paused || log != null) {
-                setUnsaved(frame, false);
+            // A frame that has left had nothing unsaved.
+            if (contains(frame)) {
+                FrameSaves.cover(frame);
             }
         }
     }
@@ -250,13 +224,13 @@ public final class FrameSet {
                     && segment.frame == frame
                     && segment.activeIn == frame.resident
                     && segment != frame.resident.saver
-                    && frame.group == null
-                    && frame.update == null
-                    && !frame.isVisiting()
+                    && frame.tasks().group() == null
+                    && frame.updates().innermost() == null
+                    && !frame.tasks().isVisiting()
                     && !frame.isInHold()) {
-                frame.unwatch();
-                frame.resident.noteChanges(frame);
-                setUnsaved(frame, false);
+                FrameSaves.unwatch(frame);
+                FrameFailure.noteChanges(frame);
+                FrameSaves.setUnsaved(frame, false);
                 suspend(segment);
             }
         }
@@ -266,14 +240,7 @@ public final class FrameSet {
     public void uncover(boolean written) {
         covering = false;
         for (Frame frame : unsettled()) {
-            if (!written && frame.saving != 0) {
-                frame.owed |= frame.saving;
-                setUnsaved(frame, true);
-            }
-            if (frame.ownSave == Frame.OwnSave.CARRIED) {
-                frame.ownSave = written ? Frame.OwnSave.WRITTEN : Frame.OwnSave.AWAITED;
-            }
-            frame.saving = 0;
+            FrameSaves.uncover(frame, written);
         }
     }
 

@@ -13,7 +13,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -168,7 +167,7 @@ public final class ResidentObject extends Monitor {
     private @Nullable List<ThreadSegment> sleepers;
 
     /** Null unless a call that has failed, or may have, is in the object. It may be read without the lock. */
-    private volatile @Nullable LaterChanges laterChanges;
+    volatile @Nullable LaterChanges laterChanges;
 
     /** The thread whose refusal has discarded the object. It lives on, and is refused again until it has left. */
     private @Nullable ThreadSegment refused;
@@ -271,7 +270,9 @@ public final class ResidentObject extends Monitor {
         }
         for (Frame frame = frames.first; frame != null; frame = frame.next) {
             Death death = frame.segment.death;
-            if (death == null || nowNanos - death.atNanos <= Limits.STUCK_NANOS || frame.mayHoldPrivateLock()) {
+            if (death == null
+                    || nowNanos - death.atNanos <= Limits.STUCK_NANOS
+                    || FrameLocks.mayHoldPrivateLock(frame)) {
                 return false;
             }
         }
@@ -484,46 +485,17 @@ public final class ResidentObject extends Monitor {
 
     public Frame push(ThreadSegment segment) {
         Frame frame = new Frame(segment, this, body);
-        frame.group = TaskGroup.joinedIn(this);
-        if (frame.group != null) {
-            frames.list(frame);
-        }
-        frame.startedBy = TaskGroup.starterIn(this);
+        FrameTasks.begin(frame);
         frames.add(frame);
         segment.setFrame(frame);
         return frame;
     }
 
     public void pop(Frame frame) {
-        frame.unwatch();
-        noteChanges(frame);
+        FrameSaves.unwatch(frame);
+        FrameFailure.noteChanges(frame);
         frames.remove(frame);
         frame.segment.setFrame(frame.outer);
-    }
-
-    /** The frame's caller may have its error from now on. Returns what to give {@link LaterChanges#since}. */
-    public long addFailure(Frame frame) {
-        LaterChanges changes = Objects.requireNonNullElseGet(laterChanges, LaterChanges::new);
-        laterChanges = changes;
-        frame.suspected = true;
-        return changes.addFailure(!frame.paused && frame.savesForItself());
-    }
-
-    public void removeFailure(Frame frame) {
-        frame.suspected = false;
-        if (Objects.requireNonNull(laterChanges).removeFailure()) {
-            laterChanges = null;
-        }
-    }
-
-    /** Comes before the frame's marks are cleared, or it drops out of {@link FrameSet#unsettled}. Needs no lock. */
-    void noteChanges(Frame frame) {
-        LaterChanges changes = laterChanges;
-        if (changes != null && !frame.isDead()) {
-            try (var _ = frame.segment.loop().lock()) {
-                changes.add(frame.mayHaveChanged());
-            }
-        }
     }
 
     /** The segment may run code in this object from now on. */
@@ -536,11 +508,11 @@ public final class ResidentObject extends Monitor {
         Frame frame = segment.frame;
         if (frame != null
                 && frame.resident == this
-                && !frame.paused
-                && frame.log == null
+                && !frame.isPaused()
+                && frame.saves().log() == null
                 && frame.touched() != 0
                 && !frame.isInHold()) {
-            frames.setUnsaved(
+            FrameSaves.setUnsaved(
                     frame, true); // it waits in the runtime in mid-call, where the next holder would not see it
         }
         frames.deactivate(segment);
@@ -564,7 +536,7 @@ public final class ResidentObject extends Monitor {
     public long unreleased() {
         long marks = holder == null ? 0 : touchedBy(holder);
         for (Frame frame : tasks == null ? List.<Frame>of() : frames.unsettled()) {
-            marks |= frame.group == tasks ? frame.touched() : 0;
+            marks |= frame.tasks().group() == tasks ? frame.touched() : 0;
         }
         return marks;
     }

@@ -127,10 +127,10 @@ public final class TaskGroup {
                 TaskGroup group = groups.get(i);
                 boolean counts = group.constructs ? group.state == State.UNDONE : group.state != State.RELEASED;
                 if (group.remote == null && counts && group.ref.equals(resident.ref)) {
-                    return group == frame.group;
+                    return group == frame.tasks().group();
                 }
             }
-            return frame.group == null || frame.group.state == State.RELEASED;
+            return frame.tasks().group() == null || frame.tasks().group().state == State.RELEASED;
         }
     }
 

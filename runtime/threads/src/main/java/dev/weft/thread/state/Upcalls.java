@@ -33,7 +33,7 @@ public interface Upcalls {
     void interruptHead(ThreadSegment segment);
 
     /** Hears of the changes that frames report. */
-    Frame.Observer observer();
+    FrameReports.Observer observer();
 
     /** A dead thread's error has ended the update midway. */
     void updateBrokenOff(Frame frame, ContainerUpdate update);

@@ -92,7 +92,7 @@ final class StackSections {
         Frame next = frames.peek();
         return next != null
                 && (ENTRIES.contains(method)
-                        || (next.isVisiting() && (method.equals(TASK) || method.startsWith(WRAPPER))));
+                        || (next.tasks().isVisiting() && (method.equals(TASK) || method.startsWith(WRAPPER))));
     }
 
     private List<Presence.Visit> cut(StackTraceElement[] stack) {

@@ -1,0 +1,98 @@
+package dev.weft.thread.state;
+
+import java.util.IdentityHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a call does with the application's own locks: private locks, monitors of plain objects, stamps and permits.
+ *
+ * <p>This is a {@link LazyPart}. The frame's own thread makes and writes it without the lock. So does an undoer, in
+ * {@link #isStrandedByUndoing}. Each of those two sets its own volatile flag and then reads the other's, so one sees the other.
+ */
+public final class FrameLocks {
+    /** Stands in for a missing part. Nothing writes to it. */
+    static final FrameLocks NONE = new FrameLocks();
+
+    private static final AtomicReferenceFieldUpdater<Frame, @Nullable FrameLocks> PART =
+            AtomicReferenceFieldUpdater.newUpdater(Frame.class, FrameLocks.class, "locks");
+
+    /** The call has begun to wait on a private lock or its condition, and has not left that lock since. */
+    private volatile boolean waitsPrivately;
+
+    /** Writes in the object have been undone since the call last asked for a private lock. */
+    private volatile boolean mayHaveReadUndone;
+
+    private boolean usesStamps;
+
+    /** How many monitors of plain objects the call has entered, or is entering. It may be too high, never too low. */
+    private int plainMonitors;
+
+    private @Nullable IdentityHashMap<Semaphore, Boolean> permits;
+
+    private FrameLocks() {}
+
+    private static FrameLocks inflate(Frame frame) {
+        return LazyPart.of(frame, PART, FrameLocks::new);
+    }
+
+    /** The semaphores that the call may have borrowed from, and whether a handler releases to each. Only its own thread looks into the map. */
+    public @Nullable IdentityHashMap<Semaphore, Boolean> permits() {
+        return permits;
+    }
+
+    public static void setPermits(Frame frame, @Nullable IdentityHashMap<Semaphore, Boolean> borrowed) {
+        inflate(frame).permits = borrowed;
+    }
+
+    public static void useStamps(Frame frame) {
+        inflate(frame).usesStamps = true;
+    }
+
+    /** Neither a permit nor a stamp has an owner, so only the call's own code can give one back. */
+    public boolean mayHavePermitsOrStamps() {
+        return permits != null || usesStamps;
+    }
+
+    public static void countPlainMonitors(Frame frame, int change) {
+        inflate(frame).plainMonitors += change;
+    }
+
+    /** Under the lock, for a frame whose thread has long been stuck. Permits and stamps do not count: a failover frees them. */
+    static boolean mayHoldPrivateLock(Frame frame) {
+        return frame.locks().plainMonitors > 0 || frame.segment.locks.held() > 0;
+    }
+
+    /** The call is about to take a private lock, and will read under that what it may wait for. */
+    public void locksPrivately() {
+        if (mayHaveReadUndone) {
+            mayHaveReadUndone = false;
+        }
+    }
+
+    /** The call is about to wait on a private lock or its condition. It fails if what it waits for may be undone. */
+    public static void beginPrivateWait(Frame frame) {
+        FrameLocks part = inflate(frame);
+        part.waitsPrivately = true;
+        if (part.mayHaveReadUndone) {
+            try (var _ = frame.segment.loop().lock()) {
+                frame.segment.kill("it was about to wait inside " + frame.ref() + " when writes there were undone");
+            }
+            frame.segment.checkAlive();
+        }
+    }
+
+    public void endPrivateWait() {
+        if (waitsPrivately) {
+            waitsPrivately = false;
+        }
+    }
+
+    /** Writes in the frame's object have been undone. Returns whether the call waits where no undoing can wake it. */
+    public static boolean isStrandedByUndoing(Frame frame) {
+        FrameLocks part = inflate(frame);
+        part.mayHaveReadUndone = true;
+        return part.waitsPrivately;
+    }
+}

@@ -1,0 +1,168 @@
+package dev.weft.thread.state;
+
+/**
+ * A call's <em>marks</em>: the fields that it may have changed or read. A set of fields is a mask: bit i is field i, and fields past
+ * 62 share bit 63. Here a <em>part</em> is a mutable object that the body's state leads to, such as a list in one of its fields.
+ *
+ * <p>This is a layer of every {@link Frame}. Only the frame's own thread writes the marks, without the lock. The fields that the
+ * hooks of woven code use at every access are public.
+ */
+public abstract sealed class FrameMarks extends FrameTimes permits Frame {
+    /** The set of all fields. */
+    public static final long ALL_FIELDS = -1L;
+
+    /** The fields assigned since the frame last saved. */
+    public long written;
+
+    /** The fields whose mutable contents were reached since then. A transient field may lead into all. */
+    public long reached;
+
+    /** The fields of whose collections the call may have an iterator, an entry or a view. No save clears them. */
+    public long walked;
+
+    /** The fields that hold an array of primitives which was stored into, and to which no local variable leads. */
+    public long filled;
+
+    /** The fields whose contents had only read-only accesses. They need no saving, but a local variable may lead into them. */
+    public long readOnly;
+
+    /** The fields that were read outside synchronized methods. An assignment to one may build on what it held. */
+    public long read;
+
+    /** The call has read a field that can change, since it last called another object; see {@code Causality.isIndependent}. */
+    public boolean hasRead;
+
+    /** The call has ever read such a field. */
+    public boolean hasReadAField;
+
+    /** The call may hold a part that it only reads, and read it again with no further mark. */
+    public boolean keepsPart;
+
+    /** Fields reached before the last save. A local variable may still lead into them. */
+    private long aliased;
+
+    /** The fields in which the write barrier has admitted a change to a claimed part. */
+    private long admitted;
+
+    /** The body's parts were claimed before the call ran, and the barrier has seen all that it did, so {@link #changed} is exact. */
+    private boolean exact;
+
+    /** The object's {@link FrameSet#saves} when the call began. */
+    private final int savesBefore;
+
+    FrameMarks(int savesBefore) {
+        this.savesBefore = savesBefore;
+    }
+
+    private Frame frame() {
+        return (Frame) this;
+    }
+
+    // Making marks
+
+    /** Marks the fields, before the call can get at their parts. */
+    public final void reach(long fields) {
+        reachElements(fields);
+        walked |= fields;
+    }
+
+    /** As {@link #reach}, if the call only adds, finds or removes elements, and so gets at no node of a collection. */
+    public final void reachElements(long fields) {
+        if ((reached & fields) != fields) {
+            FrameReports.reaching(frame(), fields);
+            reached |= fields;
+        }
+    }
+
+    /** Marks the fields, before the call stores into their arrays. */
+    public final void fill(long fields) {
+        FrameReports.reaching(frame(), fields);
+        filled |= fields;
+    }
+
+    /** The call is about to change a part of these fields. */
+    public final void admit(long fields) {
+        reachElements(fields);
+        if ((changed() & fields) != fields) {
+            admitted |= fields;
+        }
+    }
+
+    /** The frame runs a task that may hold parts of these fields. */
+    public final void borrow(long fields) {
+        if (fields != 0) {
+            FrameReports.reaching(frame(), fields);
+            aliased |= fields;
+            walked |= fields;
+        }
+    }
+
+    /** True once the body's parts are claimed, before the call runs. False once it may change a part unseen. */
+    public final void setExact(boolean exact) {
+        this.exact = exact;
+    }
+
+    // Clearing them
+
+    /** The call has exchanged dependencies with its object, which covers all that it has read. */
+    public final void forgetReads() {
+        hasRead = false;
+    }
+
+    /** All that the call has changed so far is saved. */
+    public final void markSaved() {
+        FrameFailure.noteChanges(frame());
+        aliased |= reached;
+        written = 0;
+        reached = 0;
+        filled = 0;
+        admitted = 0;
+        frame().tasks().saved();
+    }
+
+    // Reading them
+
+    /** The fields that the call may have changed and not saved. */
+    public final long touched() {
+        return fresh() | aliased | frame().saves().owed();
+    }
+
+    /** The marks that the call has made since it last saved. */
+    public final long fresh() {
+        return written | reached | filled;
+    }
+
+    /** The fields that the call is known to have changed, if the body's parts are claimed. */
+    public final long changed() {
+        return written | filled | admitted;
+    }
+
+    /** As {@link #touched}, unless the barrier knows better. */
+    public final long mayHaveChanged() {
+        return exact ? changed() | frame().saves().owed() : touched();
+    }
+
+    /** The fields whose parts the call may change, or may have changed since it last saved. */
+    public final long reachable() {
+        return reached | aliased | filled;
+    }
+
+    /** The fields whose parts the call may have in hand. */
+    public final long held() {
+        Frame frame = frame();
+        return frame.resident != null && frame.resident.maker() == frame.segment ? ALL_FIELDS : reached | aliased;
+    }
+
+    /**
+     * Whether a local variable may lead to a part that the marks do not. A mark names the field that led to the part, and the
+     * part may have moved since. A comparison with the last save shows only the moves that are not saved.
+     */
+    public final boolean mayHoldMovedPart() {
+        return savesBefore != frame().resident.frames.saves && (reached | aliased | readOnly) != 0;
+    }
+
+    /** Whether a local variable may hold anything of the state. */
+    public final boolean hasUsedState() {
+        return hasReadAField || keepsPart || (touched() | aliased | readOnly | read) != 0;
+    }
+}

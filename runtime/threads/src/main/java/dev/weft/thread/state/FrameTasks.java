@@ -1,0 +1,138 @@
+package dev.weft.thread.state;
+
+import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A frame's ties to tasks and parallel streams: those that its call has given to other threads, and the one that it runs for a task's
+ * owner. {@link TaskGroup} says how they relate to a hold.
+ *
+ * <p>This is a {@link LazyPart}. The frame's own thread makes and writes it, mostly without the lock. Other threads read it
+ * under the lock.
+ */
+public final class FrameTasks {
+    /** Stands in for a missing part. Nothing writes to it. */
+    static final FrameTasks NONE = new FrameTasks();
+
+    private static final AtomicReferenceFieldUpdater<Frame, @Nullable FrameTasks> PART =
+            AtomicReferenceFieldUpdater.newUpdater(Frame.class, FrameTasks.class, "tasks");
+
+    private @Nullable TaskGroup group;
+
+    /** The hold whose undoing stops this task. */
+    private @Nullable TaskGroup startedBy;
+
+    private @Nullable Frame parent;
+    private boolean visiting;
+    private volatile boolean published;
+    private boolean takesSteps;
+
+    /** How many tasks the call has given out that may hold parts of the state. */
+    private int given;
+
+    private FrameTasks() {}
+
+    private static FrameTasks inflate(Frame frame) {
+        return LazyPart.of(frame, PART, FrameTasks::new);
+    }
+
+    // The task that the frame runs
+
+    /** Ties a new frame to its object's hold, if the calling thread runs a step or a task of that. Under the lock. */
+    static void begin(Frame frame) {
+        TaskGroup joined = TaskGroup.joinedIn(frame.resident);
+        if (joined != null) {
+            inflate(frame).group = joined;
+            frame.resident.frames.list(frame);
+        }
+        TaskGroup starter = TaskGroup.starterIn(frame.resident);
+        if (starter != null) {
+            inflate(frame).startedBy = starter;
+        }
+    }
+
+    /** The hold that the frame is part of, if it runs a step of the holder's parallel stream. */
+    public @Nullable TaskGroup group() {
+        return group;
+    }
+
+    boolean isInOpenHold() {
+        return group != null && group.state == TaskGroup.State.OPEN;
+    }
+
+    boolean isUnreleased() {
+        return group != null && group.state != TaskGroup.State.RELEASED;
+    }
+
+    /** Whether the frame runs a stream's step whose hold has been undone. */
+    public boolean isUndone() {
+        return group != null && group.state == TaskGroup.State.UNDONE;
+    }
+
+    /** Whether the frame runs a step of that hold, or a task that the hold has given to another thread. */
+    public static boolean stemsFrom(Frame frame, @Nullable TaskGroup hold) {
+        FrameTasks part = frame.tasks();
+        return hold != null
+                && (part.group == hold || (part.startedBy == hold && frame.segment != frame.resident.holder));
+    }
+
+    /** The frame runs a step of the waiting frame's parallel stream, if there is one. */
+    public static void runFor(Frame frame, @Nullable Frame waiting) {
+        inflate(frame).parent = waiting != null && waiting.resident == frame.resident ? waiting : null;
+    }
+
+    /** The frame that waits for this one, if this runs one step of its parallel stream. */
+    public @Nullable Frame parent() {
+        return parent;
+    }
+
+    public static void markVisiting(Frame frame) {
+        inflate(frame).visiting = true;
+    }
+
+    /** Whether the frame runs a task, lambda or inner object of the body for another thread, and is no call. */
+    public boolean isVisiting() {
+        return visiting;
+    }
+
+    /** The frame runs a task, which is about to store into a volatile field or a concurrent part of the state. */
+    public static void publish(Frame frame) {
+        if (!frame.tasks().published) {
+            frame.resident.frames.anyPublished = true;
+            inflate(frame).published = true;
+        }
+    }
+
+    /** Whether the task has made a change since it last saved that other threads can poll for. */
+    public boolean hasPublished() {
+        return published;
+    }
+
+    void saved() {
+        if (published) {
+            published = false;
+        }
+    }
+
+    // The tasks that the frame gives out
+
+    /** The call may start a parallel stream. */
+    public static void fork(Frame frame) {
+        inflate(frame).takesSteps = true;
+    }
+
+    /** Whether the steps of the call's parallel streams may still leave their saves to it. */
+    public boolean hasForked() {
+        return takesSteps;
+    }
+
+    /** The call is about to return, so the steps of its parallel streams must save for themselves. Under the lock. */
+    public static void refuseSteps(Frame frame) {
+        inflate(frame).takesSteps = false;
+    }
+
+    /** The call gives out a task that may hold parts of the state. Returns how many it has given. */
+    public static int countTask(Frame frame) {
+        return ++inflate(frame).given;
+    }
+}

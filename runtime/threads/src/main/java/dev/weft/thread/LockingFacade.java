@@ -9,7 +9,7 @@ import dev.weft.thread.jvm.ClassInits;
 import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.state.Frame;
-import dev.weft.thread.state.Snapshots;
+import dev.weft.thread.state.ResidentLocks;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.wire.Out;
 import java.util.Objects;
@@ -69,7 +69,7 @@ interface LockingFacade extends Locking, Calling, Facade {
         Frame frame = frame();
         if (frame != null) {
             frame.segment.checkStack();
-            if (frame.resident.mayHaveOldLocks()) {
+            if (frame.resident.locks().mayHaveOldLocks()) {
                 CallParts.of(frame.segment).fencing().awaitOldLocks(frame);
             }
             frame.locks().locksPrivately();
@@ -81,7 +81,7 @@ interface LockingFacade extends Locking, Calling, Facade {
         ThreadSegment segment = process().segments().get();
         if (segment != null && segment.frame() != null) {
             segment.frame().locks().endPrivateWait();
-            Snapshots.notePrivateLock(segment.frame());
+            ResidentLocks.noteUse(segment.frame().resident);
         }
         // An initialiser's locks guard none of the call's changes, and its save would wait for threads that wait for
         // the class.

@@ -6,9 +6,9 @@ import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.migration.Migration;
 import dev.weft.thread.save.Saves;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.ResidentBody.Making;
+import dev.weft.thread.state.ResidentEntrants;
 import dev.weft.thread.state.ResidentObject;
-import dev.weft.thread.state.ResidentObject.Making;
-import dev.weft.thread.state.TaskGroup;
 import dev.weft.thread.state.ThreadSegment;
 import java.util.Arrays;
 import java.util.ConcurrentModificationException;
@@ -70,7 +70,7 @@ public final class BodyMaker {
                 frame.segment.kill(reason);
             }
         }
-        if (resident.hasLetIn() && resident.holder() != null && resident.holder() != maker) {
+        if (resident.entrants().hasLetIn() && resident.holder() != null && resident.holder() != maker) {
             resident.holder().kill(reason);
         }
         resident.dropBody();
@@ -108,14 +108,16 @@ public final class BodyMaker {
     void returning(Frame call, byte @Nullable [] unfinished) {
         ResidentObject resident = call.resident;
         ThreadSegment segment = call.segment;
-        if (resident.maker() == null || call.touched() == 0 || TaskGroup.helpsToMake(resident)) {
+        if (resident.maker() == null
+                || call.touched() == 0
+                || resident.entrants().helpsToMake()) {
             return;
         }
         boolean savesNow;
         try (var _ = local.loop.lock()) {
             savesNow = resident.making() == Making.CONSTRUCTING && !(resident.isDeletedInHold() && call.isInHold());
             if (resident.making() == Making.LOADING) {
-                resident.markLetIn();
+                ResidentEntrants.markLetIn(resident);
                 if (resident.maker() != segment && (call.written != 0 || !segment.isInsideLoad())) {
                     segment.kill("it may have changed " + resident.ref + ", whose state could not be read to the end"
                             + " before this thread went on");
@@ -159,7 +161,7 @@ public final class BodyMaker {
             boolean mayHaveChanged = app.lifecycle().hasComputedFields(body);
             try (var _ = local.loop.lock()) {
                 resident.setBody(body);
-                mayHaveChanged |= resident.hasLetIn();
+                mayHaveChanged |= resident.entrants().hasLetIn();
                 if (!mayHaveChanged) {
                     resident.beginFinishing();
                 }
@@ -233,7 +235,10 @@ public final class BodyMaker {
 
     /** A constructor that throws leaves no object, unless another thread has used that. */
     private void unmake(ThreadSegment segment, ResidentObject resident) {
-        if (resident.exists() && !resident.isDeletedInHold() && !resident.hasLetIn() && segment.death() == null) {
+        if (resident.exists()
+                && !resident.isDeletedInHold()
+                && !resident.entrants().hasLetIn()
+                && segment.death() == null) {
             saves.delete(segment, resident);
         }
     }

@@ -8,8 +8,8 @@ import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.call.CallMessages.Probe;
 import dev.weft.thread.head.Outcall;
 import dev.weft.thread.message.Inbox;
+import dev.weft.thread.state.ResidentEntrants;
 import dev.weft.thread.state.ResidentObject;
-import dev.weft.thread.state.TaskGroup;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
 import java.util.HashMap;
@@ -104,9 +104,9 @@ public final class BodyWaits {
         Wait wait = waits.get(segment);
         if (wait == null || wait.awaited != awaited) {
             end(segment);
-            wait = new Wait(segment, awaited, TaskGroup.isMakersTask(resident));
+            wait = new Wait(segment, awaited, resident.entrants().isMakersTask());
             waits.put(segment, wait);
-            resident.beginBodyWait(segment);
+            ResidentEntrants.beginBodyWait(resident, segment);
             segment.monitors.startClock(local.loop.nanoTime());
             wait.probe();
         }
@@ -117,7 +117,7 @@ public final class BodyWaits {
     void end(ThreadSegment segment) {
         ResidentObject resident = segment.monitors.awaitedBody();
         if (resident != null) {
-            resident.endBodyWait(segment);
+            resident.entrants().endBodyWait(segment);
             Objects.requireNonNull(Objects.requireNonNull(waits.remove(segment)).timer)
                     .cancel();
         }

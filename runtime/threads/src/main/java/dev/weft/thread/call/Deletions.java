@@ -6,6 +6,7 @@ import dev.weft.thread.base.Limits;
 import dev.weft.thread.monitor.Monitors;
 import dev.weft.thread.save.Saves;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.ResidentBody;
 import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.ThreadSegment;
 import java.util.function.BooleanSupplier;
@@ -76,9 +77,9 @@ public final class Deletions {
                 && resident.saver() == null
                 && resident.frames.areAllOf(segment)
                 && !resident.hasWaiters()
-                && !resident.isPinnedBeside(segment, Frame.ALL_FIELDS);
+                && !resident.locks().isPinnedBeside(segment, Frame.ALL_FIELDS);
         if (alone) {
-            resident.beginMaking(segment, ResidentObject.Making.DELETING);
+            resident.beginMaking(segment, ResidentBody.Making.DELETING);
         }
         return alone;
     }

@@ -6,6 +6,8 @@ import dev.weft.thread.causality.Causality;
 import dev.weft.thread.monitor.Monitors;
 import dev.weft.thread.save.UnlockedWrites;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.ResidentBody;
+import dev.weft.thread.state.ResidentEntrants;
 import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.TaskGroup;
 import dev.weft.thread.state.ThreadSegment;
@@ -123,17 +125,18 @@ public final class Entries {
                 throw new RefusedError(
                         resident.ref + " was called before the constructor of its superclass had begun.");
             }
-            boolean mayEnter = maker == segment || maker == letInBy || TaskGroup.helpsToMake(resident);
+            boolean mayEnter =
+                    maker == segment || maker == letInBy || resident.entrants().helpsToMake();
             if (!mayEnter && bodyWaits.closesCycle(segment, resident) && hasUsableBody()) {
                 mayEnter = true;
                 letInBy = maker;
-                resident.markLetIn();
+                ResidentEntrants.markLetIn(resident);
             }
             return (mayEnter && resident.body() != null) || resident.sleep(segment);
         }
 
         private boolean hasUsableBody() {
-            return resident.body() != null && resident.making() != ResidentObject.Making.DELETING;
+            return resident.body() != null && resident.making() != ResidentBody.Making.DELETING;
         }
 
         /** Always false: the thread has work to do, or waits. */
@@ -146,7 +149,7 @@ public final class Entries {
             }
             bodyWaits.end(segment);
             resident.beginMaking(
-                    segment, resident.exists() ? ResidentObject.Making.LOADING : ResidentObject.Making.CONSTRUCTING);
+                    segment, resident.exists() ? ResidentBody.Making.LOADING : ResidentBody.Making.CONSTRUCTING);
             makesBody = true;
             return false;
         }

@@ -12,6 +12,7 @@ import dev.weft.thread.save.UnlockedWrites;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FrameFailure;
 import dev.weft.thread.state.ResidentObject;
+import dev.weft.thread.state.ResidentRefusal;
 import dev.weft.thread.state.ThreadSegment;
 
 /** Pauses a frame while its thread uses another object, and ends it. {@link Entries} makes frames. */
@@ -49,7 +50,7 @@ public final class Frames {
             return;
         }
         if (saves) {
-            frame.resident.refuseAgain(segment);
+            ResidentRefusal.refuseAgain(frame.resident, segment);
             unlocked.calling(segment);
         }
         try {

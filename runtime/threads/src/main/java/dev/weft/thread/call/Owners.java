@@ -115,7 +115,7 @@ public final class Owners {
 
     /** A waiter may need a newcomer to wake it, so nobody gives way to an object that has one. */
     private boolean givesWay(Route route, ResidentObject found) {
-        if (!found.isBorrowed() || found.hasWaiters()) {
+        if (!found.loan().isBorrowed() || found.hasWaiters()) {
             return false;
         }
         boolean atGate = isGateClosed(route);
@@ -133,7 +133,7 @@ public final class Owners {
     private boolean isGateClosed(Route route) {
         ThreadSegment segment = route.segment;
         for (Frame frame = segment.frame(); frame != null; frame = frame.outer) {
-            if (frame.resident.isBorrowed()) {
+            if (frame.resident.loan().isBorrowed()) {
                 return false;
             }
         }

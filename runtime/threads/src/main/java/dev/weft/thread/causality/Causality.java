@@ -8,6 +8,7 @@ import dev.weft.thread.change.History;
 import dev.weft.thread.message.Deps;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.ResidentObject;
+import dev.weft.thread.state.ResidentRefusal;
 import dev.weft.thread.state.ThreadSegment;
 import java.util.function.Consumer;
 
@@ -118,7 +119,10 @@ public final class Causality {
         ResidentObject resident = frame.resident;
         ThreadSegment segment = frame.segment;
         return !(frame.hasRead || frame.keepsPart || frame.touched() != 0)
-                && !(resident.isExposed() || resident.isBorrowed() || resident.isRepairing() || resident.isDiscarded())
+                && !(resident.isExposed()
+                        || resident.loan().isBorrowed()
+                        || resident.isRepairing()
+                        || resident.isDiscarded())
                 && !(resident.holder() == segment || resident.maker() == segment || resident.saver() == segment);
     }
 
@@ -129,13 +133,13 @@ public final class Causality {
 
     /** A step: done once the segment may run in the object, each having taken on the other's dependencies. */
     public boolean exchangeDeps(ThreadSegment segment, ResidentObject resident) {
-        if (resident.isDiscarded() && !resident.wasDiscardedBy(segment)) {
-            segment.kill(resident.whyDiscarded());
+        if (resident.isDiscarded() && !resident.refusal().wasDiscardedBy(segment)) {
+            segment.kill(ResidentRefusal.whyDiscarded(resident));
             segment.checkAlive();
         }
         if (resident.isExposed()
-                && resident.unstamped() != null
-                && !resident.unstamped().isStamped(segment)) {
+                && resident.loan().unstamped() != null
+                && !resident.loan().unstamped().isStamped(segment)) {
             return false;
         }
         Deps there = resident.deps().union(resident.runningDeps());
@@ -251,7 +255,8 @@ public final class Causality {
 
     private boolean hasNothingOpen(ThreadSegment segment, ResidentObject resident) {
         try (var _ = local.loop.lock()) {
-            return resident.unstamped() == null && !seenIn(segment, resident).any(saveTracker.unsaved);
+            return resident.loan().unstamped() == null
+                    && !seenIn(segment, resident).any(saveTracker.unsaved);
         }
     }
 
@@ -281,7 +286,7 @@ public final class Causality {
             return History.of(state);
         }
         // A log survives as a prefix, so a record need not name the earlier ones of its own.
-        int term = resident.isBorrowed() ? -1 : local.shards().term(resident.shard);
+        int term = resident.loan().isBorrowed() ? -1 : local.shards().term(resident.shard);
         Deps deps = resident.deps().without(resident.shard, term);
         return history.then(state, deps, saveTracker.unsaved);
     }

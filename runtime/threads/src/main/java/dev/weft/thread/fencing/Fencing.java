@@ -297,7 +297,7 @@ public final class Fencing implements TerminationEcho.Cluster {
                 && segment.snapshots() == 0
                 && segment.locks().held() <= 0) {
             segment.await(() -> {
-                if (!frame.resident.isOldLockInUse()) {
+                if (!frame.resident.locks().isOldLockInUse()) {
                     return true;
                 }
                 local.retryLater(segment);

@@ -60,7 +60,7 @@ public final class Repairs {
         Deps[] undone = {Deps.NONE};
         Runnable first = () -> {
             undone[0] = resident.deps().filter(saveTracker.lost);
-            if (resident.isBorrowed() && undone[0].any((shard, _) -> shard == resident.shard)) {
+            if (resident.loan().isBorrowed() && undone[0].any((shard, _) -> shard == resident.shard)) {
                 // No patch undoes the object's own record, so only its primary knows the state.
                 residents.discard(
                         resident, "a write to " + resident.ref + " was lost when the node of its shard failed");
@@ -91,7 +91,7 @@ public final class Repairs {
         if (kept.versions().length == history.versions().length || resident.isDiscarded()) {
             return;
         }
-        if (resident.isBorrowed()) {
+        if (resident.loan().isBorrowed()) {
             loans.write(resident);
         } else if (local.serves(resident.shard)) {
             causality.saw(resident, writer.write(resident.shard, resident.ref, kept.encode()));

@@ -11,6 +11,7 @@ import dev.weft.thread.resident.ResidentObjects;
 import dev.weft.thread.save.Saves;
 import dev.weft.thread.save.UnlockedWrites;
 import dev.weft.thread.state.FrameUpdates;
+import dev.weft.thread.state.Monitor;
 import dev.weft.thread.state.Monitor.Place;
 import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.ThreadSegment;
@@ -195,7 +196,7 @@ public final class Monitors {
                 if (!interrupted && !timedOut) {
                     return false;
                 }
-                segment.leaveLine();
+                Monitor.leaveLine(segment);
             }
             if (!take(segment, resident) || !causality.exchangeDeps(segment, resident)) {
                 return false;
@@ -247,7 +248,7 @@ public final class Monitors {
     public void forgetDeadWaiter(ThreadSegment segment) {
         DeadWaiter waiter = deadWaiters.remove(segment);
         if (waiter != null) {
-            segment.leaveLine();
+            Monitor.leaveLine(segment);
             waiter.resident.countDeadWaiters(-1);
             residents.leave(waiter.resident);
         }
@@ -262,7 +263,7 @@ public final class Monitors {
         if (resident.holder() == segment) {
             free(segment, resident);
         }
-        segment.leaveLine();
+        Monitor.leaveLine(segment);
         if (notified) {
             signal(resident, false);
         }

@@ -14,6 +14,7 @@ import dev.weft.thread.resident.LoanMessages.LoanClaimed;
 import dev.weft.thread.resident.LoanMessages.LoanWrite;
 import dev.weft.thread.resident.LoanMessages.LoanWritten;
 import dev.weft.thread.state.LoanedWrite;
+import dev.weft.thread.state.ResidentLoan;
 import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.wire.In;
@@ -143,7 +144,7 @@ public final class Loans {
     private Out borrowed(int shard) {
         Out note = new Out();
         for (ResidentObject resident : residents.of(shard)) {
-            if (resident.isBorrowed()) {
+            if (resident.loan().isBorrowed()) {
                 resident.ref.write(note);
                 note.varint(local.self).varint(resident.term);
             }
@@ -205,14 +206,14 @@ public final class Loans {
 
     /** Sends the object's value to the primary, together with any other writes that come before its turn. */
     public void write(ResidentObject resident) {
-        Request last = (Request) resident.unstamped();
+        Request last = (Request) resident.loan().unstamped();
         if (last != null && last.sentTo == 0) {
             last.value = resident.history();
             return;
         }
         Request request = new Request(++lastRequest, resident, false, local.loop.nanoTime());
         request.value = resident.history();
-        resident.setUnstamped(request);
+        ResidentLoan.setUnstamped(resident, request);
         residents.use(resident);
         if (last == null) {
             post(request);
@@ -223,12 +224,12 @@ public final class Loans {
 
     /** Comes before the segment takes what it has seen out of an object that it uses. Call without the lock. */
     public void awaitStamp(ThreadSegment segment, ResidentObject resident) {
-        if (!resident.isBorrowed() || segment.death() != null) {
+        if (!resident.loan().isBorrowed() || segment.death() != null) {
             return;
         }
         LoanedWrite request;
         try (var _ = local.loop.lock()) {
-            request = resident.unstamped();
+            request = resident.loan().unstamped();
             segment.dependOn(resident.deps());
         }
         segment.block(() -> {
@@ -301,7 +302,7 @@ public final class Loans {
         causality.saw(resident, request.stamp());
         request.wakeWaiters();
         if (request.next == null) {
-            resident.setUnstamped(null);
+            ResidentLoan.setUnstamped(resident, null);
         } else {
             post(request.next);
         }
@@ -359,7 +360,7 @@ public final class Loans {
     public boolean isBorrowing() {
         return !requests.isEmpty()
                 || !claims.isEmpty()
-                || residents.all().stream().anyMatch(resident -> resident.isBorrowed());
+                || residents.all().stream().anyMatch(resident -> resident.loan().isBorrowed());
     }
 
     private int generation(int shard) {

@@ -12,6 +12,8 @@ import dev.weft.thread.change.History;
 import dev.weft.thread.jvm.HeapUse;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.IdleObjects;
+import dev.weft.thread.state.ResidentLoan;
+import dev.weft.thread.state.ResidentLocks;
 import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.wire.In;
@@ -126,7 +128,10 @@ public final class ResidentObjects {
         if (!resident.removeUser()) {
             return;
         }
-        if (resident.isBorrowed() || resident.isDiscarded() || resident.body() == null || resident.history() == null) {
+        if (resident.loan().isBorrowed()
+                || resident.isDiscarded()
+                || resident.body() == null
+                || resident.history() == null) {
             leaveForGood(resident);
         } else if (resident.retention() != Retention.ALWAYS) {
             keepOrDrop(resident, resident.history().state().length);
@@ -136,7 +141,7 @@ public final class ResidentObjects {
     /** The segment leaves a frame while it holds an application lock, which may be in that object. */
     public void pin(ThreadSegment segment, ResidentObject resident) {
         Frame frame = Objects.requireNonNull(segment.frame());
-        resident.addPinner(segment, frame.touched() | frame.readOnly);
+        ResidentLocks.addPinner(resident, segment, frame.touched() | frame.readOnly);
         if (segment.ownLocks().pin(resident)) {
             use(resident);
         }
@@ -145,7 +150,7 @@ public final class ResidentObjects {
     /** Only its Java thread could unlock an application lock, so an object that is left locked is loaded afresh. */
     public void unpinAll(ThreadSegment segment) {
         for (ResidentObject resident : segment.locks().takePinned()) {
-            resident.removePinner(segment);
+            resident.locks().removePinner(segment);
             if (segment.locks().held() > 0) {
                 discard(resident, "thread " + segment.id + " ended holding a lock inside " + resident.ref);
                 if (resident.body() != null) {
@@ -170,7 +175,7 @@ public final class ResidentObjects {
 
     private void leaveForGood(ResidentObject resident) {
         boolean keptOthersOut = resident.isDiscarded();
-        if (drop(resident) && resident.isBorrowed()) {
+        if (drop(resident) && resident.loan().isBorrowed()) {
             giveBack.accept(resident);
         }
         if (keptOthersOut) {
@@ -226,7 +231,7 @@ public final class ResidentObjects {
             drop(resident);
             return false;
         }
-        resident.borrow();
+        ResidentLoan.begin(resident);
         return true;
     }
 

@@ -114,7 +114,7 @@ public final class VersionSweep {
         History inHeap = resident.history();
         if (history.hasVersions()
                 || inHeap == null
-                || resident.isBorrowed()
+                || resident.loan().isBorrowed()
                 || resident.isRepairing()
                 || !Arrays.equals(inHeap.state(), history.state())) {
             return false;

@@ -10,7 +10,9 @@ import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FrameLocks;
 import dev.weft.thread.state.FrameSaves;
 import dev.weft.thread.state.FrameTasks;
+import dev.weft.thread.state.ResidentLocks;
 import dev.weft.thread.state.ResidentObject;
+import dev.weft.thread.state.ResidentRefusal;
 import dev.weft.thread.state.Snapshots;
 import dev.weft.thread.state.TaskGroup;
 import dev.weft.thread.state.ThreadSegment;
@@ -223,10 +225,11 @@ public final class Restorer {
                     .toList();
             failAll(saver, users);
             // A private lock that has been replaced is free, whoever had it.
-            resident.addHoldersOfOldLocks(
-                    users.stream().map(frame -> frame.segment).toList());
-            if (resident.isPinnedBeside(
-                    saver, replaced.movable() || replaced.unmarked() ? Frame.ALL_FIELDS : replaced.fields())) {
+            ResidentLocks.addHoldersOfOldLocks(
+                    resident, users.stream().map(frame -> frame.segment).toList());
+            if (resident.locks()
+                    .isPinnedBeside(
+                            saver, replaced.movable() || replaced.unmarked() ? Frame.ALL_FIELDS : replaced.fields())) {
                 giveUp(resident, saver, "with a private lock that a thread held between its calls");
             }
             // The monitor's waiters have seen nothing of the hold, but may have seen anything else.
@@ -326,11 +329,11 @@ public final class Restorer {
     /** The object is loaded afresh, as after a failover. The saver has an error of its own to throw. */
     private void giveUp(ResidentObject resident, ThreadSegment saver, String detail) {
         try (var _ = local.loop.lock()) {
-            resident.discardBy(saver);
+            ResidentRefusal.discardBy(resident, saver);
             // A saver that swallows its error and stays would keep the object out of service.
             local.loop.schedule(Limits.STUCK_NANOS, () -> {
                 if (resident.occupants().contains(saver)) {
-                    saver.kill(resident.whyDiscarded());
+                    saver.kill(ResidentRefusal.whyDiscarded(resident));
                 }
             });
             for (ThreadSegment occupant : resident.occupants()) {

@@ -10,6 +10,7 @@ import dev.weft.thread.resident.Loans;
 import dev.weft.thread.resident.ShardWriter;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.ResidentObject;
+import dev.weft.thread.state.ResidentRefusal;
 import dev.weft.thread.state.Snapshots;
 import dev.weft.thread.state.TaskGroup;
 import dev.weft.thread.state.ThreadSegment;
@@ -200,7 +201,7 @@ public final class Saves {
     }
 
     void save(ThreadSegment segment, ResidentObject resident, Kind kind) {
-        resident.refuseAgain(segment);
+        ResidentRefusal.refuseAgain(resident, segment);
         restorer.lateChanges.saving(resident);
         while (true) {
             try {
@@ -264,7 +265,7 @@ public final class Saves {
             segment.checkAlive();
             kind.refused(segment, resident);
             try (var _ = segment.loop().lock()) {
-                resident.noteRefusal(e);
+                ResidentRefusal.note(resident, e);
             }
             throw e;
         }
@@ -299,7 +300,7 @@ public final class Saves {
             if (!isReady()) {
                 return false;
             }
-            if (resident.isBorrowed() || (local.serves(resident.shard) && writer.takesWrites(resident.shard))) {
+            if (resident.loan().isBorrowed() || (local.serves(resident.shard) && writer.takesWrites(resident.shard))) {
                 send();
                 Causality.exchangeDepsOnExit(segment, resident);
                 return true;
@@ -336,12 +337,14 @@ public final class Saves {
         private void send() {
             History history = state == null ? null : causality.nextHistory(resident, state);
             byte[] patch = null;
-            if (history != null && resident.history() != null && !resident.isBorrowed()) {
+            if (history != null
+                    && resident.history() != null
+                    && !resident.loan().isBorrowed()) {
                 patch = history.patchFrom(resident.history());
             }
             resident.setHistory(history);
             resident.frames.countSave();
-            if (resident.isBorrowed()) {
+            if (resident.loan().isBorrowed()) {
                 loans.write(resident);
             } else if (history != null && patch != null) {
                 causality.saw(resident, writer.patch(resident.shard, resident.ref, patch, history));

@@ -3,59 +3,71 @@ package dev.weft.thread.state;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The objects that nobody uses and that may be dropped from the heap, oldest first. The objects themselves are its
- * links.
- */
+/** The objects that nobody uses and that may be dropped from the heap, oldest first. Guarded by the loop lock. */
 public final class IdleObjects {
-    /** The weight of an object that has left the list. One that has never been in it has 0. */
-    private static final int LEFT = -1;
+    /**
+     * The part of a {@link ResidentObject} that has ever been kept while idle. It is made under the lock, and used again each
+     * time. Most objects are dropped as soon as they are idle, and never have one.
+     */
+    static final class Link {
+        private final ResidentObject resident;
+        private int weight;
+        private @Nullable IdleObjects list;
+        private @Nullable Link before;
+        private @Nullable Link after;
 
-    private @Nullable ResidentObject oldest;
-    private @Nullable ResidentObject newest;
+        private Link(ResidentObject resident) {
+            this.resident = resident;
+        }
+    }
+
+    private @Nullable Link oldest;
+    private @Nullable Link newest;
     private long bytes;
 
-    /** The weight is what the object is taken to cost, and is above 0. Returns whether it is new to the list. */
+    /** The weight is what the object is taken to cost, and is above 0. Returns whether the object was never in such a list. */
     public boolean add(ResidentObject resident, int weight) {
-        boolean isNew = resident.idleBytes != LEFT;
-        resident.idleIn = this;
-        resident.idleBytes = weight;
+        Link known = resident.idleLink;
+        Link link = known == null ? new Link(resident) : known;
+        resident.idleLink = link;
+        link.list = this;
+        link.weight = weight;
         bytes += weight;
-        resident.idleBefore = newest;
+        link.before = newest;
         if (newest == null) {
-            oldest = resident;
+            oldest = link;
         } else {
-            newest.idleAfter = resident;
+            newest.after = link;
         }
-        newest = resident;
-        return isNew;
+        newest = link;
+        return known == null;
     }
 
     /** Does nothing if the object is not in the list. */
     public void remove(ResidentObject resident) {
-        if (resident.idleIn != this) {
+        Link link = resident.idleLink;
+        if (link == null || link.list != this) {
             return;
         }
-        bytes -= resident.idleBytes;
-        resident.idleIn = null;
-        resident.idleBytes = LEFT;
-        if (resident.idleBefore == null) {
-            oldest = resident.idleAfter;
+        bytes -= link.weight;
+        link.list = null;
+        if (link.before == null) {
+            oldest = link.after;
         } else {
-            resident.idleBefore.idleAfter = resident.idleAfter;
+            link.before.after = link.after;
         }
-        if (resident.idleAfter == null) {
-            newest = resident.idleBefore;
+        if (link.after == null) {
+            newest = link.before;
         } else {
-            resident.idleAfter.idleBefore = resident.idleBefore;
+            link.after.before = link.before;
         }
-        resident.idleBefore = null;
-        resident.idleAfter = null;
+        link.before = null;
+        link.after = null;
     }
 
     /** The list must not be empty. */
     public ResidentObject oldest() {
-        return Objects.requireNonNull(oldest);
+        return Objects.requireNonNull(oldest).resident;
     }
 
     public long bytes() {

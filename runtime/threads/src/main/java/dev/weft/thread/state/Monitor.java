@@ -1,19 +1,18 @@
 package dev.weft.thread.state;
 
-import dev.weft.thread.change.SharedHold;
+import dev.weft.thread.base.MonitorNames;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An object's monitor: its holder, its queue and its waiters. {@code Monitors} runs the protocol. Guarded by the loop
- * lock.
+ * An object's monitor: its holder, its queue and its waiters. {@code Monitors} runs the protocol. This is a layer of every {@link ResidentObject}, and {@link ResidentHold} has what a holder has done. Guarded by the loop lock.
  *
  * <p>Both lines are first come, first served. They are rings of the segments themselves, so standing in one allocates
  * nothing. Invariant: the queue is empty while there is no holder.
  */
-public abstract class Monitor {
+public abstract sealed class Monitor permits ResidentHold {
     /**
      * Where a segment stands. It is in at most one line of one monitor.
      *
@@ -40,31 +39,20 @@ public abstract class Monitor {
     ThreadSegment holder;
 
     /** The holder was woken by a notify, which must pass on if its hold is undone. */
-    boolean holderNotified;
+    private boolean holderNotified;
 
     /** The holder had to queue, and left others in the queue. */
-    boolean holderQueued;
+    private boolean holderQueued;
 
-    /** This hold's fencing token, or 0 if nobody has asked. */
-    long token;
+    /** The monitor that the holder took on this member before this one. Only {@link MonitorUse} writes it. */
+    @Nullable
+    ResidentObject heldBelow;
 
-    /** The marks of the frames that the holder and its streams have left since it took the monitor. */
-    long heldTouched;
+    /** The monitor's name in call chains, or 0 until it is first asked for. */
+    private long name;
 
-    /** Code of the hold has reached outside the saved state, as any use of a transient field does. */
-    boolean holdIsExposed;
-
-    /** The hold is being undone, so nothing of it may be saved. */
-    boolean holdIsVoid;
-
-    /** Null until a call without the monitor changes the object during this hold. */
-    volatile @Nullable SharedHold sharedHold;
-
-    /** What an undoing of the hold must take back, though no state shows it. Null for nothing. Grows under the lock. */
-    private volatile @Nullable List<Runnable> takeBacks;
-
-    /** How many of those the save under way has made needless. Only the saver uses this. */
-    private int takeBacksInSave;
+    /** How many threads have died in {@code wait}, and may yet take the monitor back for their handlers. */
+    private int deadWaiters;
 
     private @Nullable ThreadSegment firstQueued;
     private @Nullable ThreadSegment firstWaiter;
@@ -76,6 +64,10 @@ public abstract class Monitor {
 
     private long movingSinceNanos;
 
+    private ResidentObject resident() {
+        return (ResidentObject) this;
+    }
+
     /** The monitor passes to a thread in its queue. Returns how long that has moved with no gap of the given length. */
     public final long notePassedOn(long now, long stillNanos) {
         if (Math.abs(now - passedNanos) > stillNanos) {
@@ -85,72 +77,67 @@ public abstract class Monitor {
         return now - movingSinceNanos;
     }
 
-    public final void giveToken(long fencingToken) {
-        token = fencingToken;
+    /** Moves the segment to the end of the queue, or of the waiters. */
+    public final void putInLine(ThreadSegment segment, Place place) {
+        move(segment, place);
+        segment.monitors.awaited = resident();
     }
 
-    /** A frame of the holder or of one of its streams ends, with these marks. */
-    public final void addToHold(long marks) {
-        heldTouched |= holder == null ? 0 : marks;
-    }
-
-    /** The holder has run no code under this hold yet. */
-    public final void holdBegun() {
-        holdIsExposed = false;
-        forgetTakeBacks();
-        holdMovedParts();
-    }
-
-    /**
-     * The hold has changed one of these fields in a way that no comparison shows. The action runs under the lock if the hold is
-     * undone before it is next saved.
-     */
-    public final void whenUndone(long fields, Runnable takeBack) {
-        SharedHold hold = shareHold();
-        if (hold != null) {
-            hold.addChanged(fields);
-        }
-        List<Runnable> all = Objects.requireNonNullElseGet(takeBacks, ArrayList::new);
-        all.add(takeBack);
-        takeBacks = all;
-    }
-
-    /** Under the lock, while the object is frozen: a call's snapshot has all that the hold has changed so far. */
-    public final void savingHoldSoFar() {
-        List<Runnable> all = takeBacks;
-        takeBacksInSave = all == null ? 0 : all.size();
-    }
-
-    public final boolean hasTakeBacks() {
-        return takeBacks != null;
-    }
-
-    /** Under the lock: that save is over. If it was written, no undoing takes those changes back. */
-    public final void savedHoldSoFar(boolean written) {
-        List<Runnable> all = takeBacks;
-        if (written && all != null) {
-            all.subList(0, Math.min(takeBacksInSave, all.size())).clear();
-        }
-        takeBacksInSave = 0;
-    }
-
-    private void forgetTakeBacks() {
-        if (takeBacks != null) {
-            takeBacks = null; // it is volatile, and the test spares nearly every hold a fence
+    /** Takes the segment out of the queue or the waiters of a monitor, if it is in one. */
+    public static void leaveLine(ThreadSegment segment) {
+        if (segment.monitors.awaited != null) {
+            segment.monitors.awaited.move(segment, Place.NONE);
+            segment.monitors.awaited = null;
         }
     }
 
-    /** A holder that has kept a part from before its hold can change that in whatever field it has moved to. */
-    private void holdMovedParts() {
-        for (Frame frame = holder == null ? null : holder.frame; frame != null; frame = frame.outer) {
-            if (frame.resident == this && frame.held() != 0 && frame.mayHoldMovedPart()) {
-                heldTouched = Frame.ALL_FIELDS;
-            }
-        }
+    /** The monitor must be free. */
+    public final void beginHold(ThreadSegment segment) {
+        holder = segment;
+        holderNotified = segment.monitors.place == Place.NOTIFIED;
+        segment.monitors.add(resident());
+        leaveLine(segment);
     }
 
-    public final void exposeHold() {
-        holdIsExposed = holder != null;
+    /** Frees the monitor. Returns the first in the queue, which the caller must make the next holder. */
+    public final @Nullable ThreadSegment endHold(ThreadSegment segment) {
+        segment.monitors.remove(resident());
+        holder = null;
+        holderNotified = false;
+        resident().holdEnded(segment);
+        resident().wakeSleepers();
+        if (holderQueued && segment.monitors.contended > 0) {
+            segment.monitors.contended--;
+        }
+        ThreadSegment next = firstQueued;
+        holderQueued = queueLength > 1;
+        if (next != null && holderQueued) {
+            next.monitors.contended++;
+        }
+        return next;
+    }
+
+    final void changeHolder(ThreadSegment from, ThreadSegment to) {
+        from.monitors.remove(resident());
+        to.monitors.add(resident());
+        holder = to;
+    }
+
+    public final void countDeadWaiters(int change) {
+        deadWaiters += change;
+    }
+
+    /** Whether a thread holds the monitor or may take it back. */
+    final boolean isMonitorInUse() {
+        return holder != null || hasWaiters() || deadWaiters > 0;
+    }
+
+    /** Needs no lock, since every thread works out the same name. */
+    final long monitorName(MonitorNames names) {
+        if (name == 0) {
+            name = names.of(resident().ref);
+        }
+        return name;
     }
 
     /** Returns whether the holder was notified, once. The caller passes that on. */
@@ -158,39 +145,6 @@ public abstract class Monitor {
         boolean notified = holderNotified;
         holderNotified = false;
         return notified;
-    }
-
-    /** All that the hold has changed so far is saved. */
-    public final void holdSaved() {
-        heldTouched = 0;
-        forgetTakeBacks();
-    }
-
-    /** That thread begins to undo a hold, which is its own unless it constructs the object. */
-    public final void beginUndoingHold(ThreadSegment saver) {
-        holdIsVoid = holder == saver;
-        List<Runnable> all = takeBacks;
-        if (holdIsVoid && all != null) {
-            takeBacks = null;
-            all.forEach(Runnable::run);
-        }
-    }
-
-    /** The holder's changes are undone, and it goes on holding. */
-    public final void holdUndone() {
-        heldTouched = 0;
-        sharedHold = null;
-        token = 0; // the old one names a hold that is void
-        holdIsVoid = false;
-        holdMovedParts();
-    }
-
-    /** A call without the monitor is about to change the object. Null if nobody holds the monitor. */
-    public final @Nullable SharedHold shareHold() {
-        if (sharedHold == null && holder != null) {
-            sharedHold = new SharedHold();
-        }
-        return sharedHold;
     }
 
     public final @Nullable ThreadSegment firstQueued() {
@@ -280,23 +234,7 @@ public abstract class Monitor {
         return holderNotified;
     }
 
-    public boolean holdIsExposed() {
-        return holdIsExposed;
-    }
-
-    public long token() {
-        return token;
-    }
-
-    public long heldTouched() {
-        return heldTouched;
-    }
-
-    public boolean holdIsVoid() {
-        return holdIsVoid;
-    }
-
-    public @Nullable SharedHold sharedHold() {
-        return sharedHold;
+    public @Nullable ResidentObject heldBelow() {
+        return heldBelow;
     }
 }

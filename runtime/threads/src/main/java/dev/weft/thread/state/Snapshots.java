@@ -53,13 +53,6 @@ public final class Snapshots {
                 || className.startsWith(JdkClass.QUICKSORT.className());
     }
 
-    /** Code in the frame is about to leave a private lock. */
-    public static void notePrivateLock(Frame frame) {
-        if (!frame.resident.usesPrivateLocks) {
-            frame.resident.usesPrivateLocks = true;
-        }
-    }
-
     /** Whether the calling thread is a saver that would wait for ever if it asked for a private lock that is held. */
     public static boolean isBesidePrivateLocks() {
         return BESIDE_LOCKS.get() != null;
@@ -101,9 +94,9 @@ public final class Snapshots {
         if (first != null && (first != saver || saver.nextActive != null)) {
             stopOthers(saver, resident, harmless);
         }
-        if (resident.usesPrivateLocks && !isBesidePrivateLocks()) {
+        if (resident.locks().areUsed() && !isBesidePrivateLocks()) {
             try (var _ = saver.loop().lock()) {
-                if (resident.frames.anyBeside(saver) || resident.isPinnedBeside(saver, Frame.ALL_FIELDS)) {
+                if (resident.frames.anyBeside(saver) || resident.locks().isPinnedBeside(saver, Frame.ALL_FIELDS)) {
                     BESIDE_LOCKS.set(resident);
                 }
             }
@@ -223,7 +216,7 @@ public final class Snapshots {
     public static void finish(ResidentObject resident) {
         ThreadSegment saver = Objects.requireNonNull(resident.saver);
         thaw(resident);
-        if (resident.usesPrivateLocks && BESIDE_LOCKS.get() == resident) {
+        if (resident.locks().areUsed() && BESIDE_LOCKS.get() == resident) {
             BESIDE_LOCKS.remove();
         }
         try (var _ = saver.loop().lock()) {

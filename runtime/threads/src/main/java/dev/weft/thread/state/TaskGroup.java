@@ -119,7 +119,7 @@ public final class TaskGroup {
         /** Whether what it writes in this frame of its thread would be saved or undone as its own writes are. */
         public boolean mayUse(Frame frame) {
             ResidentObject resident = frame.resident;
-            if (resident == null || resident.holder == frame.segment || resident.maker == frame.segment) {
+            if (resident == null || resident.holder == frame.segment || resident.maker() == frame.segment) {
                 return true;
             }
             List<TaskGroup> groups = ties.joined;
@@ -220,13 +220,8 @@ public final class TaskGroup {
                     groups.add(of(resident));
                 }
                 ResidentObject here = segment.frame == null ? null : segment.frame.resident;
-                if (here != null && here.maker == segment && (joinsConstructor || here.holder == segment)) {
-                    here.helpers = here.helpers == null ? new TaskGroup(here.ref, null, true) : here.helpers;
-                    groups.add(here.helpers);
-                } else if (here != null && here.maker == segment) {
-                    here.makersTasks =
-                            here.makersTasks == null ? new TaskGroup(here.ref, null, true) : here.makersTasks;
-                    groups.add(here.makersTasks);
+                if (here != null && here.maker() == segment) {
+                    groups.add(ResidentEntrants.forNewTask(here, joinsConstructor || here.holder == segment));
                 }
             }
         }
@@ -255,17 +250,12 @@ public final class TaskGroup {
     /** The open group of the object, if the calling thread is in it. */
     public static @Nullable TaskGroup joinedIn(ResidentObject resident) {
         TaskGroup group = resident.tasks;
-        return group != null && current().joined.contains(group) ? group : null;
+        return isJoined(group) ? group : null;
     }
 
-    /** Whether the calling thread is a task of the object's maker, and none of its helpers. */
-    public static boolean isMakersTask(ResidentObject resident) {
-        return resident.makersTasks != null && current().joined.contains(resident.makersTasks);
-    }
-
-    /** Whether the calling thread is a task of the object's maker that may hold parts of the body. */
-    public static boolean helpsToMake(ResidentObject resident) {
-        return resident.helpers != null && current().joined.contains(resident.helpers);
+    /** Whether there is such a group, and the calling thread is in it. */
+    static boolean isJoined(@Nullable TaskGroup group) {
+        return group != null && current().joined.contains(group);
     }
 
     /** Comes before the calling thread uses the object. */

@@ -590,10 +590,7 @@ public final class ThreadSegment implements Loop.Gate, SocketWaits.Waiter, Local
     }
 
     public long monitorName(ResidentObject resident) {
-        if (resident.monitorName == 0) {
-            resident.monitorName = local.monitorNames.of(resident.ref);
-        }
-        return resident.monitorName;
+        return resident.monitorName(local.monitorNames);
     }
 
     /** The incarnation on which the thread holds the monitor, or 0. */
@@ -612,14 +609,6 @@ public final class ThreadSegment implements Loop.Gate, SocketWaits.Waiter, Local
         }
     }
 
-    /** Takes it out of the queue or the waiters of a monitor, if it is in one. */
-    public void leaveLine() {
-        if (monitors.awaited != null) {
-            monitors.awaited.move(this, Monitor.Place.NONE);
-            monitors.awaited = null;
-        }
-    }
-
     /** Its application locks, to add to. */
     public AppLocks ownLocks() {
         if (locks == AppLocks.NONE) {
@@ -634,8 +623,9 @@ public final class ThreadSegment implements Loop.Gate, SocketWaits.Waiter, Local
     public void resume() {
         if (frame == null
                 ? !deps.isEmpty()
-                : deps != frame.resident.deps
-                        || (frame.resident.exposed && (!deps.isEmpty() || frame.resident.borrowed))) {
+                : deps != frame.resident.deps()
+                        || (frame.resident.isExposed()
+                                && (!deps.isEmpty() || frame.resident.loan().isBorrowed()))) {
             await(() -> frame != null || upcalls.allSaved(this));
         }
         awaitSaver(); // a saver may have begun while the segment was in another object
@@ -656,7 +646,7 @@ public final class ThreadSegment implements Loop.Gate, SocketWaits.Waiter, Local
      * runs. Exposed code cannot, and neither can the thread's own, outside all shared objects.
      */
     public boolean canInherit() {
-        return frame == null ? lifetime == null : !frame.resident.exposed;
+        return frame == null ? lifetime == null : !frame.resident.isExposed();
     }
 
     /** An interrupt has brought its sender's unsaved records. */

@@ -214,7 +214,7 @@ public final class ThreadQueries {
     private static LockState lockState(ResidentObject resident) {
         ThreadSegment holder = holderOrMaker(resident);
         List<ThreadSegment> queue = Stream.concat(
-                        resident.queued(LockState.NAMED).stream(), resident.bodyWaiters().stream())
+                        resident.queued(LockState.NAMED).stream(), resident.entrants().bodyWaiters().stream())
                 .limit(LockState.NAMED)
                 .toList();
         return new LockState(
@@ -243,7 +243,7 @@ public final class ThreadQueries {
     }
 
     private static int queueLength(ResidentObject resident) {
-        return resident.queueLength() + resident.bodyWaiters().size();
+        return resident.queueLength() + resident.entrants().bodyWaiters().size();
     }
 
     private static Presence presence(ThreadSegment segment, boolean withStack) {

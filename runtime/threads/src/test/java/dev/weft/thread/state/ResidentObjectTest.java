@@ -67,7 +67,7 @@ class ResidentObjectTest {
         assertThat(resident.hasWaiters()).isFalse();
         assertThat(resident.endHold(first)).isSameAs(second);
         resident.beginHold(second);
-        assertThat(resident.holderNotified).isTrue();
+        assertThat(resident.wasHolderNotified()).isTrue();
     }
 
     @Test
@@ -87,7 +87,7 @@ class ResidentObjectTest {
         resident.transferHold(first, second);
         assertThat(resident.touchedBy(second)).isEqualTo(0b101);
         assertThat(resident.touchedBy(first)).isZero();
-        assertThat(resident.holdIsVoid).isTrue();
+        assertThat(resident.holdIsVoid()).isTrue();
     }
 
     @Test

@@ -1,0 +1,136 @@
+package dev.weft.thread.state;
+
+import dev.weft.thread.base.Retention;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An object's <em>body</em>, which is the application's instance, and the thread that is making or deleting it. This is a layer of
+ * every {@link ResidentObject}, since a small object that is seldom used is loaded for each call. Guarded by the loop lock, but the
+ * maker names the body without it.
+ */
+public abstract sealed class ResidentBody extends ResidentHold permits ResidentRecords {
+    /**
+     * What the object's {@link #maker()} is doing. Others wait to enter meanwhile; see {@link ResidentEntrants}. The rules are in {@code
+     * docs/internals/lifecycle.md}.
+     *
+     * <pre>
+     * NOTHING -> CONSTRUCTING, LOADING, DELETING -> NOTHING
+     *            CONSTRUCTING, LOADING -> FINISHING -> NOTHING
+     * </pre>
+     */
+    public enum Making {
+        NOTHING,
+        /** Nothing of the body is saved. */
+        CONSTRUCTING,
+        /** Its state is being read. Code that this runs may call back into the body, and nothing is saved meanwhile. */
+        LOADING,
+        /** The body is saved like any other, while its hook or the rest of its constructor runs. */
+        FINISHING,
+        DELETING
+    }
+
+    private @Nullable Object body;
+    private Making making = Making.NOTHING;
+    private @Nullable ThreadSegment maker;
+    private Retention retention = Retention.NOT_AT_ALL;
+    private boolean costlyToLoad;
+    private boolean deletedInHold;
+
+    private ResidentObject resident() {
+        return (ResidentObject) this;
+    }
+
+    /** Null until it has been loaded or constructed, and once the object is deleted. */
+    public final @Nullable Object body() {
+        return body;
+    }
+
+    public final void setBody(@Nullable Object made) {
+        body = made;
+    }
+
+    /** The object has been deleted, or could not be made. Its body and the changes in that no longer count. */
+    public final void dropBody() {
+        body = null;
+        holdLostBody(deletedInHold);
+        retention = Retention.NOT_AT_ALL;
+    }
+
+    /** Whether the object exists, as its holder sees it. */
+    public final boolean exists() {
+        return resident().history() != null && !(deletedInHold && (body == null || making == Making.CONSTRUCTING));
+    }
+
+    // Making
+
+    public final Making making() {
+        return making;
+    }
+
+    /** Null exactly while nothing is being made. */
+    public final @Nullable ThreadSegment maker() {
+        return maker;
+    }
+
+    public final void beginMaking(ThreadSegment segment, Making what) {
+        maker = segment;
+        making = what;
+        costlyToLoad = false;
+        resident().entrants().makingBegun();
+    }
+
+    public final void beginFinishing() {
+        making = Making.FINISHING;
+    }
+
+    public final void endMaking() {
+        resident().entrants().makingEnded(body != null);
+        maker = null;
+        making = Making.NOTHING;
+        resident().wakeSleepers();
+    }
+
+    /** Whom a thread waits for that has no body to enter: the maker, or else the holder, who is to become that. */
+    public final @Nullable ThreadSegment awaitedForBody() {
+        return maker != null || body != null ? maker : holder;
+    }
+
+    // Staying in the heap
+
+    public final Retention retention() {
+        return retention;
+    }
+
+    public final void setRetention(Retention retention) {
+        this.retention = retention;
+    }
+
+    /** The body's load has called other objects, so the body is worth keeping. */
+    public final void markCostlyToLoad() {
+        costlyToLoad = true;
+    }
+
+    public final boolean isCostlyToLoad() {
+        return costlyToLoad;
+    }
+
+    // Deleting
+
+    /** Comes before {@link #dropBody}. */
+    public final void deleteInHold() {
+        deletedInHold = resident().history() != null;
+    }
+
+    /**
+     * Whether the holder has deleted the object, and not released it since. The last saved state is then what an undoing brings back,
+     * any body is a new one, and the hold counts as having changed every field.
+     */
+    public final boolean isDeletedInHold() {
+        return deletedInHold;
+    }
+
+    /** The hold that deleted the object is saved, or is being undone. */
+    public final void settleDeletion() {
+        deletedInHold = false;
+    }
+}

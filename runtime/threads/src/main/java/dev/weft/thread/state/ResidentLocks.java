@@ -1,0 +1,98 @@
+package dev.weft.thread.state;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Who may hold the application's own locks in a {@link ResidentObject}, such as a {@code ReentrantLock} in one of its fields.
+ * {@link AppLocks} is the thread's side.
+ *
+ * <p>This is a {@link LazyPart}, since any thread in the object may make it without the loop lock, in {@link #noteUse}. All other
+ * writes are under the lock.
+ */
+public final class ResidentLocks {
+    /** Stands in for a missing part. Nothing writes to it. */
+    static final ResidentLocks NONE = new ResidentLocks();
+
+    private static final AtomicReferenceFieldUpdater<ResidentObject, @Nullable ResidentLocks> PART =
+            AtomicReferenceFieldUpdater.newUpdater(ResidentObject.class, ResidentLocks.class, "locks");
+
+    private volatile boolean used;
+
+    /** The threads that may hold a private lock in the object between their calls, with the fields that it may be in. */
+    private Map<ThreadSegment, Long> pinners = Map.of();
+
+    /** Dead threads that may hold a private lock or monitor which an undoing has replaced with a free one. */
+    private volatile List<ThreadSegment> holdersOfOldLocks = List.of();
+
+    private ResidentLocks() {}
+
+    private static ResidentLocks inflate(ResidentObject resident) {
+        return LazyPart.of(resident, PART, ResidentLocks::new);
+    }
+
+    /** Code in the object is about to leave a private lock. */
+    public static void noteUse(ResidentObject resident) {
+        if (!resident.locks().used) {
+            inflate(resident).used = true;
+        }
+    }
+
+    /** Whether code in the object has left a private lock. Entering a plain object's method is not reported. Needs no lock. */
+    boolean areUsed() {
+        return used;
+    }
+
+    public static void addPinner(ResidentObject resident, ThreadSegment segment, long fields) {
+        ResidentLocks part = inflate(resident);
+        if (part.pinners.isEmpty()) {
+            part.pinners = new LinkedHashMap<>(2);
+        }
+        part.pinners.merge(segment, fields, (some, more) -> some | more);
+    }
+
+    /** The segment must be a pinner. */
+    public void removePinner(ThreadSegment segment) {
+        pinners.remove(segment);
+    }
+
+    Set<ThreadSegment> pinners() {
+        return pinners.keySet();
+    }
+
+    /** Whether another thread than that one may hold a private lock in one of those fields between its calls. */
+    public boolean isPinnedBeside(ThreadSegment segment, long fields) {
+        return pinners.entrySet().stream().anyMatch(pin -> pin.getKey() != segment && (pin.getValue() & fields) != 0);
+    }
+
+    public static void addHoldersOfOldLocks(ResidentObject resident, List<ThreadSegment> segments) {
+        inflate(resident).refreshHoldersOfOldLocks(segments);
+    }
+
+    /** Forgets the holders that have stopped, and adds these. */
+    private void refreshHoldersOfOldLocks(List<ThreadSegment> segments) {
+        List<ThreadSegment> all = new ArrayList<>(holdersOfOldLocks);
+        all.removeIf(known -> known.frame == null && known.locks.held() <= 0);
+        all.addAll(segments);
+        holdersOfOldLocks = all;
+    }
+
+    /** Needs no lock. */
+    public boolean mayHaveOldLocks() {
+        return !holdersOfOldLocks.isEmpty();
+    }
+
+    /** Whether a dead thread may run under its old lock. One that queues for a JVM monitor may be waiting for the asker. */
+    public boolean isOldLockInUse() {
+        if (mayHaveOldLocks()) {
+            refreshHoldersOfOldLocks(List.of());
+        }
+        return holdersOfOldLocks.stream()
+                .anyMatch(segment -> segment.thread == null || segment.thread.getState() != Thread.State.BLOCKED);
+    }
+}

@@ -1,0 +1,59 @@
+package dev.weft.thread.state;
+
+import dev.weft.thread.change.History;
+import dev.weft.thread.jvm.WriteBarrier;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The thread that is turning an object's state into bytes or back, and how far it has stopped the others. This is a layer of every
+ * {@link ResidentObject}. Only {@link Snapshots} writes it.
+ */
+public abstract sealed class ResidentSaver extends ResidentRecords permits ResidentObject {
+    /** There is one at a time. Written under the loop lock. */
+    @Nullable
+    ThreadSegment saver;
+
+    /** Whether the saver's thread was inside a load when it began. */
+    boolean saverWasLoading;
+
+    /** While set, no other thread runs in the object. Those threads read it without the lock. */
+    volatile @Nullable ThreadSegment frozenBy;
+
+    /** While set, a thread that is in a static initialiser runs on. The saver has not begun to look. */
+    volatile boolean sparesInitialisers;
+
+    /** The threads that the saver has armed in the {@link WriteBarrier}. Only the saver uses it. */
+    @Nullable
+    List<Thread> stopping;
+
+    ResidentSaver(@Nullable History history) {
+        super(history);
+    }
+
+    private ResidentObject resident() {
+        return (ResidentObject) this;
+    }
+
+    public final @Nullable ThreadSegment saver() {
+        return saver;
+    }
+
+    /** False while the object is under construction or deleted, and for a thread that was called back from its own save or load. */
+    public final boolean maySave(ThreadSegment segment) {
+        ThreadSegment busy = saver;
+        if (history() == null && busy != null && busy != segment) {
+            // A constructor's task may be just too late for the constructor's save.
+            segment.await(() -> saver == null || resident().sleep(segment));
+        }
+        return history() != null
+                && body() != null
+                && busy != segment
+                && making() != Making.CONSTRUCTING
+                && making() != Making.LOADING;
+    }
+
+    public final boolean maySave(Frame frame) {
+        return frame.body == body() && maySave(frame.segment);
+    }
+}

@@ -2,6 +2,7 @@ package dev.weft.thread;
 
 import dev.weft.loop.Loop;
 import dev.weft.thread.base.Limits;
+import dev.weft.thread.state.Death;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
 import java.util.concurrent.locks.LockSupport;
@@ -38,7 +39,7 @@ public final class Closing {
         try (var _ = loop.lock()) {
             current.failThreads(segment -> segment.lifetime() != null && segment.calls.outcall() != null);
         }
-        awaitNone(ThreadSegment::isDeathUntold);
+        awaitNone(Death::isUntold);
     }
 
     /** Waits briefly, and returns whether every thread is out of all shared calls and monitors. */

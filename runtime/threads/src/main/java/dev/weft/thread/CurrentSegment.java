@@ -112,7 +112,7 @@ final class CurrentSegment {
                 death.forgetError();
                 return false;
             }
-            segment.takeBackWakingInterrupt(death);
+            death.takeBackWakingInterrupt(segment);
             return true;
         }
     }

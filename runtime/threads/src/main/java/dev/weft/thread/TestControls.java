@@ -25,10 +25,11 @@ public final class TestControls {
     /** Declares the calling thread dead, as a fault would, and gives the error for it to throw. */
     public ThreadFailedError fail(String reason) {
         ThreadSegment segment = runtime.segment();
-        return segment.failure(current.await(_ -> {
-            segment.kill(reason);
-            return Objects.requireNonNull(segment.death());
-        }));
+        return current.await(_ -> {
+                    segment.kill(reason);
+                    return Objects.requireNonNull(segment.death());
+                })
+                .failure(segment);
     }
 
     /**

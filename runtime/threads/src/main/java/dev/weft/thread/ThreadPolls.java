@@ -57,7 +57,7 @@ public final class ThreadPolls {
             return;
         }
         try (var _ = segment.loop().lock()) {
-            segment.takeBackWakingInterrupt(death); // it would close a channel
+            death.takeBackWakingInterrupt(segment); // it would close a channel
         }
         if (segment.hasLeaseLapsed()) {
             stopIfDue(segment);
@@ -117,7 +117,7 @@ public final class ThreadPolls {
                 death.renewGrace(now);
             }
             death.forgetError();
-            throw again ? cutShort(segment, death) : segment.failure(death);
+            throw again ? cutShort(segment, death) : death.failure(segment);
         }
         requireMonitors(segment, death);
     }
@@ -146,6 +146,6 @@ public final class ThreadPolls {
                 }
             }
         }
-        return segment.failure(death);
+        return death.failure(segment);
     }
 }

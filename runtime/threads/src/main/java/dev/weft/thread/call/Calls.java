@@ -10,6 +10,7 @@ import dev.weft.thread.deadline.Deadlines;
 import dev.weft.thread.head.Outcall;
 import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
+import dev.weft.thread.state.Death;
 import dev.weft.thread.state.TaskGroup;
 import dev.weft.thread.state.ThreadSegment;
 import java.util.Objects;
@@ -228,7 +229,7 @@ public final class Calls {
         ThreadSegment segment = call.segment;
         try {
             if (call.away != null) {
-                segment.block(() -> !segment.isDeathUntold());
+                segment.block(() -> !Death.isUntold(segment));
                 try (var _ = local.loop.lock()) {
                     unstack(call, false);
                 }

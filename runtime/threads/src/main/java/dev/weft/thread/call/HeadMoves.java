@@ -105,7 +105,7 @@ public final class HeadMoves {
                 progressMillis,
                 segment.monitors.contended(),
                 segment.interrupts().raised(),
-                segment.trail.count(),
+                segment.trail().count(),
                 segment.deps(),
                 segment.locks().anchors(),
                 segment.calls.context(),

@@ -73,7 +73,7 @@ public final class TaskFrames {
         // A task that has died has saved nothing, so it must not end normally.
         Death death = segment.death();
         if (death != null && !death.wasThrown()) {
-            throw segment.failure(death);
+            throw death.failure(segment);
         }
     }
 

@@ -141,7 +141,7 @@ final class DeadThreads {
                 && thread.death.mustStop(segment, local.loop.nanoTime())
                 && isParked(java)
                 && !ClassInits.isRunning(java)) {
-            segment.wakeWithInterrupt(thread.death);
+            thread.death.wakeWithInterrupt(segment);
         }
     }
 

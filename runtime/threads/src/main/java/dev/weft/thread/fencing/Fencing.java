@@ -127,7 +127,7 @@ public final class Fencing implements TerminationEcho.Cluster {
 
     private DeadThread declareDead(ThreadSegment segment, String reason) {
         LOG.debug("thread {} failed: {}", segment.id, reason);
-        Death death = segment.markDead(reason);
+        Death death = Death.mark(segment, reason);
         DeadThread thread = new DeadThread(segment, death, this);
         interrupts.died(segment);
         segment.wake();

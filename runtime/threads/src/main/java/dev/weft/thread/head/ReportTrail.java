@@ -5,6 +5,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What one member knows of the reports that a thread's head has made to its tracker. Their numbers rise. */
 public final class ReportTrail {
+    /** Shared by the segments of threads whose head has never rested, which is most. Nothing may be added to it. */
+    public static final ReportTrail NONE = new ReportTrail();
+
     /** How many the thread has made, on all members. It travels with the head. */
     private int count;
 
@@ -45,10 +48,15 @@ public final class ReportTrail {
     }
 
     /** Cancels the timer for the next report, if there is one, and keeps this one instead. */
-    public void setTimer(Loop.@Nullable Timer next) {
+    public void setTimer(Loop.Timer next) {
+        cancelTimer();
+        timer = next;
+    }
+
+    public void cancelTimer() {
         if (timer != null) {
             timer.cancel();
+            timer = null;
         }
-        timer = next;
     }
 }

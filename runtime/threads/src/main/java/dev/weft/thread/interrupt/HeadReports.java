@@ -62,7 +62,9 @@ public final class HeadReports {
 
     /** The head has come to this member, having made that many reports so far. */
     public void arrived(ThreadSegment segment, int count) {
-        segment.trail.arrived(count);
+        if (count != segment.trail().count()) {
+            segment.ownTrail().arrived(count);
+        }
         if (isUnreported(segment)) {
             if (arrivals.isEmpty()) {
                 loop.atBatchEnd(setTimers);
@@ -76,7 +78,7 @@ public final class HeadReports {
         return segment.hasHead()
                 && segment.death() == null
                 && segment.id.origin() != self
-                && !segment.trail.isNewestHere();
+                && !segment.trail().isNewestHere();
     }
 
     private void setTimers() {
@@ -89,7 +91,7 @@ public final class HeadReports {
     }
 
     private void checkAfter(ThreadSegment segment, long nanos) {
-        segment.trail.setTimer(loop.schedule(nanos, () -> {
+        segment.ownTrail().setTimer(loop.schedule(nanos, () -> {
             if (segment.progress.isInApplication() && !loop.isOverloaded()) {
                 report(segment);
             } else {
@@ -100,7 +102,7 @@ public final class HeadReports {
 
     /** The head leaves this member, or the thread has died. A report stands while the head is in a call from here. */
     public void left(ThreadSegment segment) {
-        segment.trail.setTimer(null);
+        segment.trail().cancelTimer();
         if (segment.calls.outcall() == null || segment.death() != null) {
             retract(segment);
         }
@@ -111,7 +113,10 @@ public final class HeadReports {
         long tracker = trackers.of(segment.id);
         sendRetractions(tracker, olderRetractions.remove(tracker));
         sendRetractions(tracker, newerRetractions.remove(tracker));
-        messenger.send(tracker, Links.Lane.URGENT, new Report(segment.id, segment.trail.reportTo(tracker)));
+        messenger.send(
+                tracker,
+                Links.Lane.URGENT,
+                new Report(segment.id, segment.ownTrail().reportTo(tracker)));
     }
 
     private void sendRetractions(long tracker, @Nullable LongArrayList triples) {
@@ -121,14 +126,14 @@ public final class HeadReports {
     }
 
     private void retract(ThreadSegment segment) {
-        long tracker = segment.trail.tracker();
+        long tracker = segment.trail().tracker();
         if (tracker == 0) {
             return;
         }
         LongArrayList triples = newerRetractions.computeIfAbsent(tracker, (long _) -> new LongArrayList());
         triples.add(segment.id.origin());
         triples.add(segment.id.number());
-        triples.add(segment.trail.retract());
+        triples.add(segment.ownTrail().retract());
         if (!periodRuns) {
             periodRuns = true;
             loop.schedule(RETRACT_NANOS, this::endPeriod);
@@ -150,7 +155,7 @@ public final class HeadReports {
      */
     void nodesChanged(Collection<ThreadSegment> segments) {
         for (ThreadSegment segment : segments) {
-            long tracker = segment.trail.tracker();
+            long tracker = segment.trail().tracker();
             if (tracker != 0 && tracker != trackers.of(segment.id)) {
                 retract(segment);
                 if (isUnreported(segment)) {

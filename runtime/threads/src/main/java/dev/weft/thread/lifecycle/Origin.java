@@ -211,7 +211,11 @@ public final class Origin {
     public void failed(ThreadSegment segment) {
         Lifetime lifetime = Objects.requireNonNull(segment.lifetime());
         if (!lifetime.isDone()) {
-            end(lifetime, null, new ThreadFailedError(segment.describe(Objects.requireNonNull(segment.death()))));
+            end(
+                    lifetime,
+                    null,
+                    new ThreadFailedError(
+                            Objects.requireNonNull(segment.death()).describe(segment.id)));
         }
     }
 

@@ -1,11 +1,14 @@
 package dev.weft.thread.state;
 
 import dev.weft.ThreadFailedError;
+import dev.weft.model.ThreadId;
 import dev.weft.thread.base.Limits;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Why a thread is dead on one member, and how its Java thread there is made to stop. {@code DeadThread} has its states.
+ *
+ * <p>This is a part of a {@link ThreadSegment}. It is made once, under the loop lock, and published through a volatile field.
  */
 public final class Death {
     /** A dead thread that swallows its error is stopped after this, unless the grace applies. */
@@ -23,29 +26,69 @@ public final class Death {
     private long waitingOn;
 
     /** The thread has had its error. Written by its own Java thread. */
-    volatile boolean thrown;
+    private volatile boolean thrown;
 
     /**
      * The error that is unwinding the thread. The runtime throws it again on the way out, since stack traces are most
      * of what a death costs. Each new operation clears it: a resource's {@code close} must not throw what is already
      * thrown.
      */
-    @Nullable
-    ThreadFailedError error;
+    private @Nullable ThreadFailedError error;
 
     /** The thread is inside a monitor that is not, or may no longer be, its own. */
     private volatile boolean skipHandlers;
 
     /** The Java thread was interrupted only to wake it. */
-    boolean interruptedToWake;
+    private boolean interruptedToWake;
 
     /** Later segments may still take the thread for alive, so no caller here may have its error yet. */
     private boolean untold;
 
-    Death(String reason, long atNanos) {
+    private Death(String reason, long atNanos) {
         this.reason = reason;
         this.atNanos = atNanos;
         graceSinceNanos = atNanos;
+    }
+
+    /** Only for the protocol behind {@link ThreadSegment#kill}. A death is for ever. */
+    public static Death mark(ThreadSegment segment, String reason) {
+        Death death = new Death(reason, segment.loop().nanoTime());
+        segment.death = death;
+        return death;
+    }
+
+    /** Wakes a dead thread that sleeps or blocks in the application's code. Only an interrupt can. */
+    public void wakeWithInterrupt(ThreadSegment segment) {
+        interruptedToWake = true;
+        segment.interruptJavaThread();
+    }
+
+    /** The application must not see that interrupt. For the segment's own thread, under the lock. */
+    public void takeBackWakingInterrupt(ThreadSegment segment) {
+        if (interruptedToWake) {
+            interruptedToWake = false;
+            segment.clearInterrupt();
+        }
+    }
+
+    /** For the segment's own thread to throw. */
+    public ThreadFailedError failure(ThreadSegment segment) {
+        boolean retried;
+        try (var _ = segment.loop().lock()) {
+            retried = thrown && segment.isStarted() && !segment.isInside();
+            thrown = true;
+            takeBackWakingInterrupt(segment);
+        }
+        if (error != null && !retried) {
+            return error;
+        }
+        String advice = retried ? ". A thread from Weft.start stays dead: to retry, start a new one." : "";
+        error = new ThreadFailedError(describe(segment.id) + advice);
+        return error;
+    }
+
+    public String describe(ThreadId thread) {
+        return "thread " + thread + " failed: " + reason;
     }
 
     /** Whether a poll on the dead segment's own thread is to throw. */
@@ -59,7 +102,7 @@ public final class Death {
 
     /** Whether the Java thread is the application's own. It keeps its thread-locals and all that it has open, so no handler is skipped. */
     public static boolean livesOn(ThreadSegment segment) {
-        return segment.lifetime != null && segment.lifetime.ordinary;
+        return segment.isOrdinary();
     }
 
     /** For a thread of the runtime's. */
@@ -101,6 +144,12 @@ public final class Death {
     /** The next error will be a new one. */
     public void forgetError() {
         error = null;
+    }
+
+    /** Whether the segment is the origin of a failed thread, and must not tell of that yet. */
+    public static boolean isUntold(ThreadSegment segment) {
+        Death death = segment.death;
+        return death != null && death.untold;
     }
 
     public boolean isUntold() {

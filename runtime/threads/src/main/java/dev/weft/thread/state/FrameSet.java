@@ -220,9 +220,9 @@ public final class FrameSet {
     public void setAside(List<Frame> covered) {
         for (Frame frame : covered) {
             ThreadSegment segment = frame.segment;
-            if (Activity.isOffItsCarrier(segment)
+            if (segment.isOffItsCarrier()
                     && segment.frame == frame
-                    && segment.activeIn == frame.resident
+                    && segment.activeIn() == frame.resident
                     && segment != frame.resident.saver
                     && frame.tasks().group() == null
                     && frame.updates().innermost() == null

@@ -22,6 +22,6 @@ public final class SaveWait {
 
     /** The fate of one of the records is known. Returns whether that ends the segment's wait. */
     public boolean decided(boolean lost) {
-        return (--undecided == 0 || lost) && segment.saveWait == this;
+        return (--undecided == 0 || lost) && segment.saveWait() == this;
     }
 }

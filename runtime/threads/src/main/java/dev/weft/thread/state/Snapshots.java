@@ -65,10 +65,10 @@ public final class Snapshots {
         }
         resident.saver = segment;
         resident.frozenBy = segment;
-        segment.snapshots++;
+        segment.countSnapshots(1);
         // It may read a copy of the state, and so asks its keys as a load does.
-        resident.saverWasLoading = segment.insideLoad;
-        segment.insideLoad = true;
+        resident.saverWasLoading = segment.isInsideLoad();
+        segment.setInsideLoad(true);
         countIfElsewhere(segment, resident, 1);
         return true;
     }
@@ -110,7 +110,7 @@ public final class Snapshots {
         try (var _ = saver.loop().lock()) {
             for (ThreadSegment other = resident.frames.active; other != null; other = other.nextActive) {
                 // The scheduler keeps a thread of its own off the carriers.
-                if (other != saver && (other.mounted || isOrdinary(other))) {
+                if (other != saver && (other.isMounted() || other.isOrdinary())) {
                     others.add(other);
                     threads.add(Objects.requireNonNull(other.thread));
                 }
@@ -185,14 +185,10 @@ public final class Snapshots {
     }
 
     private static boolean isRunning(ThreadSegment segment, Thread thread, ResidentObject resident) {
-        return segment.activeIn == resident
-                && !segment.keptOut
-                && (segment.mounted || isOrdinary(segment))
+        return segment.activeIn() == resident
+                && !segment.isKeptOut()
+                && (segment.isMounted() || segment.isOrdinary())
                 && thread.getState() == Thread.State.RUNNABLE;
-    }
-
-    private static boolean isOrdinary(ThreadSegment segment) {
-        return segment.lifetime != null && segment.lifetime.ordinary;
     }
 
     public static void thaw(ResidentObject resident) {
@@ -221,8 +217,8 @@ public final class Snapshots {
         }
         try (var _ = saver.loop().lock()) {
             countIfElsewhere(saver, resident, -1);
-            saver.snapshots--;
-            saver.insideLoad = resident.saverWasLoading;
+            saver.countSnapshots(-1);
+            saver.setInsideLoad(resident.saverWasLoading);
             resident.saver = null;
             resident.wakeSleepers();
         }
@@ -231,7 +227,7 @@ public final class Snapshots {
     private static void countIfElsewhere(ThreadSegment saver, ResidentObject resident, int change) {
         if (saver.frame != null && saver.frame.resident != resident) {
             saver.frame.savesElsewhere += change;
-            Activity.update(saver);
+            saver.updateActivity();
         }
     }
 }

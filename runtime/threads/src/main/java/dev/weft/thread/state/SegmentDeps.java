@@ -1,0 +1,81 @@
+package dev.weft.thread.state;
+
+import dev.weft.thread.message.Deps;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The unsaved records that a thread has made, seen or followed, and its wait for them; see {@code Causality}. This is a layer of every
+ * {@link ThreadSegment}. It is written under the loop lock, and the segment's own thread reads it without in {@link #resume}.
+ */
+public abstract sealed class SegmentDeps extends SegmentParking permits SegmentInterrupts {
+    private Deps deps = Deps.NONE;
+    private @Nullable SaveWait saveWait;
+
+    private ThreadSegment segment() {
+        return (ThreadSegment) this;
+    }
+
+    public final Deps deps() {
+        return deps;
+    }
+
+    public final void dependOn(Deps records) {
+        deps = deps.union(records);
+    }
+
+    /** Any record that this drops must be saved. */
+    public final void setDeps(Deps records) {
+        deps = records;
+    }
+
+    /** Comes before application code goes on after anything that may have brought the segment new dependencies. */
+    public final void resume() {
+        ThreadSegment segment = segment();
+        ResidentObject resident = segment.frame == null ? null : segment.frame.resident;
+        if (resident == null
+                ? !deps.isEmpty()
+                : deps != resident.deps()
+                        || (resident.isExposed()
+                                && (!deps.isEmpty() || resident.loan().isBorrowed()))) {
+            await(() -> segment.frame != null || segment.upcalls.allSaved(segment));
+        }
+        awaitSaver(); // a saver may have begun while the segment was in another object
+    }
+
+    /** A step: done once the thread may go on in its innermost frame, as far as unsaved records are concerned. */
+    final boolean mayResume() {
+        Frame frame = segment().frame;
+        return frame == null || frame.savesElsewhere > 0 || segment().upcalls.mayResume(frame);
+    }
+
+    /**
+     * Whether the runtime stands between the head and the outside, so that the head can take on unsaved records while it
+     * runs. Exposed code cannot, and neither can the thread's own, outside all shared objects.
+     */
+    public final boolean canInherit() {
+        Frame frame = segment().frame;
+        return frame == null ? segment().lifetime == null : !frame.resident.isExposed();
+    }
+
+    /** An interrupt has brought its sender's unsaved records. */
+    public final void inherit(Deps records) {
+        dependOn(records);
+        ResidentObject resident = activeIn();
+        if (resident != null) {
+            resident.addRunningDeps(records);
+        }
+    }
+
+    /** Null unless the segment is parked until some records are saved. */
+    public final @Nullable SaveWait saveWait() {
+        return saveWait;
+    }
+
+    public final void beginSaveWait(SaveWait wait) {
+        saveWait = wait;
+    }
+
+    public final void endSaveWait() {
+        saveWait = null;
+    }
+}

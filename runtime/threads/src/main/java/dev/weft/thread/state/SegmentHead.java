@@ -1,0 +1,143 @@
+package dev.weft.thread.state;
+
+import dev.weft.model.Ref;
+import dev.weft.thread.head.OpenCalls;
+import dev.weft.thread.head.Outcall;
+import dev.weft.thread.message.Baggage;
+import dev.weft.thread.message.Call;
+import dev.weft.thread.message.CallChain;
+
+/**
+ * Where a thread's <em>head</em> is, which is the place where it runs, and the call chain that leads there. This is a layer of every
+ * {@link ThreadSegment}. {@code HeadMoves} runs the protocol, under the loop lock.
+ */
+public abstract sealed class SegmentHead extends SegmentLease permits ThreadSegment {
+    /**
+     * A thread has one head, so one of its segments at most is HERE. Only that one raises an interrupt.
+     *
+     * <pre>
+     * BEHIND -> HERE     the thread begins here, or a call arrives
+     * HERE   -> AHEAD    it calls another member, or a callback returns to that call
+     * AHEAD  -> HERE     that call returns, or calls back
+     * HERE   -> BEHIND   the outermost call here returns. The segment stays only if it holds a monitor or a lock
+     * </pre>
+     */
+    private enum Head {
+        BEHIND,
+        HERE,
+        AHEAD
+    }
+
+    public final OpenCalls calls = new OpenCalls();
+
+    private Head head = Head.BEHIND;
+    private CallChain callChain;
+    private boolean named;
+
+    SegmentHead(CallChain callChain, long nowNanos) {
+        super(nowNanos);
+        this.callChain = callChain;
+    }
+
+    private ThreadSegment segment() {
+        return (ThreadSegment) this;
+    }
+
+    public final boolean hasHead() {
+        return head == Head.HERE;
+    }
+
+    final void headBegins() {
+        head = Head.HERE;
+    }
+
+    /** A call has come from that member. {@link #headArrives} follows. */
+    public final void receive(long from, Call call) {
+        callChain = call.callChain();
+        calls.receive(from, call, segment().loop().heldNanos());
+    }
+
+    /** The head is about to leave in a call. The call chain then names this member. */
+    public final Outcall pushOutcall(long target, boolean entersMonitor) {
+        long self = segment().member();
+        int before = callChain.size();
+        if (!callChain.names(self)) {
+            callChain.push(self, 0);
+        }
+        return calls.push(target, callChain.size(), before, entersMonitor);
+    }
+
+    public final void headLeaves() {
+        ThreadSegment segment = segment();
+        head = calls.outcall() == null ? Head.BEHIND : Head.AHEAD;
+        segment.locks.updateAnchors(segment.member(), segment.local.monitorNames);
+    }
+
+    /** Gives each concern its share of what the head has brought. */
+    public final void headArrives(Baggage baggage, boolean returning) {
+        ThreadSegment segment = segment();
+        head = Head.HERE;
+        interruptsArrive(baggage.raised(), returning);
+        setDeps(baggage.deps());
+        setInsideLoad(baggage.loading());
+        if (baggage.named()) {
+            markNamed();
+        }
+        segment.monitors.contended = baggage.contended();
+        calls.setContext(baggage.context());
+        if (baggage.anchors().length > 0 || segment.locks != AppLocks.NONE) {
+            segment.ownLocks().arrive(baggage.anchors());
+        }
+    }
+
+    /** See {@link Lifetime#markNamed}. For whoever has the head. */
+    public final void markNamed() {
+        named = true;
+        Lifetime lifetime = segment().lifetime;
+        if (lifetime != null) {
+            lifetime.markNamed();
+        }
+    }
+
+    /** Whether the thread has asked for its own handle, on any member. It travels with the head. */
+    public final boolean isNamed() {
+        return named;
+    }
+
+    // The call chain
+
+    /** The whole chain while the head is here, and otherwise a prefix of it. */
+    public final CallChain callChain() {
+        return callChain;
+    }
+
+    /** The monitor's name in the call chain. */
+    @SuppressWarnings("ReferenceEquality") // only a short cut
+    public final long monitorName(Ref ref) {
+        Frame frame = segment().frame;
+        ResidentObject own = frame == null ? null : frame.resident;
+        return own != null && own.ref == ref
+                ? monitorName(own)
+                : segment().local.monitorNames.of(ref);
+    }
+
+    public final long monitorName(ResidentObject resident) {
+        return resident.monitorName(segment().local.monitorNames);
+    }
+
+    /** The incarnation on which the thread holds the monitor, or 0. */
+    public final long holdingMember(Ref ref) {
+        return callChain.size() == 0 ? 0 : callChain.holder(monitorName(ref));
+    }
+
+    /** Leaves a hold, and the entry that a remote block made for this member when it took the monitor. */
+    public final void popHold(Ref ref) {
+        callChain.pop(monitorName(ref));
+        int top = callChain.size() - 1;
+        if (top >= (calls.outcall() == null ? 0 : calls.outcall().chainSize)
+                && callChain.member(top) == segment().member()
+                && callChain.monitor(top) == 0) {
+            callChain.truncate(top);
+        }
+    }
+}

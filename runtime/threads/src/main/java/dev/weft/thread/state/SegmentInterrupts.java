@@ -1,0 +1,177 @@
+package dev.weft.thread.state;
+
+import dev.weft.loop.SocketWaits;
+import dev.weft.thread.head.InterruptLog;
+import dev.weft.thread.head.ReportTrail;
+import java.util.Arrays;
+import java.util.Objects;
+
+/**
+ * A thread's interrupt status on one member, and the waits outside the runtime during which that is kept off its Java thread. This is a
+ * layer of every {@link ThreadSegment}. Its two parts are made and written under the loop lock, once the thread has something to put there.
+ */
+public abstract sealed class SegmentInterrupts extends SegmentDeps implements SocketWaits.Waiter permits SegmentLease {
+    /** The interrupt status, while it is taken off the Java thread so that the thread can park. */
+    private boolean interrupted;
+
+    /** The head has come back from a call in which it was interrupted. It only steers the scheduler. */
+    private boolean hurried;
+
+    private InterruptLog interrupts = InterruptLog.NONE;
+    private ReportTrail trail = ReportTrail.NONE;
+
+    private ThreadSegment segment() {
+        return (ThreadSegment) this;
+    }
+
+    /** The interrupts that the thread has had, to read. */
+    public final InterruptLog interrupts() {
+        return interrupts;
+    }
+
+    /** The same, to add to. */
+    public final InterruptLog ownInterrupts() {
+        if (interrupts == InterruptLog.NONE) {
+            interrupts = new InterruptLog();
+        }
+        return interrupts;
+    }
+
+    /** The head's reports to its tracker, to read. */
+    public final ReportTrail trail() {
+        return trail;
+    }
+
+    /** The same, to change. */
+    public final ReportTrail ownTrail() {
+        if (trail == ReportTrail.NONE) {
+            trail = new ReportTrail();
+        }
+        return trail;
+    }
+
+    /** The head has come here, and has had these interrupts so far. */
+    final void interruptsArrive(long[] raised, boolean returning) {
+        hurried = returning && !Arrays.equals(interrupts.raised(), raised);
+        if (raised.length > 0) {
+            ownInterrupts().arrive(raised);
+        }
+    }
+
+    @Override
+    public final boolean takeHurry() {
+        boolean was = hurried;
+        hurried = false;
+        return was;
+    }
+
+    // The interrupt status
+
+    public final void interruptJavaThread() {
+        ThreadSegment segment = segment();
+        segment.voucher.interruptRaised();
+        if (waitsForLock()) {
+            interrupted = true;
+            return;
+        }
+        Thread running = Objects.requireNonNull(segment.thread);
+        running.interrupt();
+        segment.loop().hurry(running);
+    }
+
+    public final boolean isInterrupted() {
+        return interrupted || Objects.requireNonNull(segment().thread).isInterrupted();
+    }
+
+    public final boolean clearInterrupt() {
+        boolean was = Thread.interrupted() || interrupted;
+        interrupted = false;
+        return was;
+    }
+
+    /**
+     * Takes the status off a Java thread that has woken in the runtime. A status that appears while the head is elsewhere was set by
+     * {@code Thread.interrupt()}, and must follow the head.
+     */
+    final void collectInterrupt() {
+        if (Thread.interrupted()) {
+            if (segment().hasHead() || isDead()) {
+                interrupted = true;
+            } else {
+                segment().upcalls.interruptHead(segment());
+            }
+        }
+    }
+
+    /** Puts the status back on a Java thread whose wait in the runtime is over. */
+    final void restoreInterrupt() {
+        if (interrupted) {
+            interrupted = false;
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    // Waits outside the runtime
+
+    @Override
+    public final void beginSocketWait() {
+        beginWait(Wait.SOCKET);
+    }
+
+    @Override
+    public final void endSocketWait() {
+        endWait();
+    }
+
+    /** Until {@link #endWait}, interrupts are kept for the thread, since each would cost it its place in the lock's queue. */
+    public final void beginLockWait() {
+        beginWait(Wait.LOCK);
+    }
+
+    /** As {@link #beginLockWait}. */
+    public final void beginUninterruptibleWait() {
+        beginWait(Wait.JDK);
+    }
+
+    private void beginWait(Wait wait) {
+        try (var _ = segment().loop().lock()) {
+            waiting = wait;
+            interrupted |= Thread.interrupted();
+        }
+    }
+
+    public final void endWait() {
+        try (var _ = segment().loop().lock()) {
+            waiting = Wait.NOTHING;
+            if (clearInterrupt()) {
+                Thread.currentThread().interrupt();
+            }
+        }
+    }
+
+    /** Whether interrupts are kept for the thread until {@link #endWait}. */
+    public final boolean waitsForLock() {
+        return waiting == Wait.LOCK ? !isDead() : waiting == Wait.JDK && (!isDead() || !isInDiscarded());
+    }
+
+    private boolean isInDiscarded() {
+        for (Frame next = segment().frame; next != null; next = next.outer) {
+            if (next.resident.isDiscarded()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    public final boolean waitsOnSocket() {
+        return waiting == Wait.SOCKET;
+    }
+
+    @Override
+    public final boolean mustStop() {
+        Death dead = segment().death;
+        return dead != null
+                && dead.skipsHandlers(segment().loop().nanoTime())
+                && Thread.currentThread().isInterrupted();
+    }
+}

@@ -1,0 +1,95 @@
+package dev.weft.thread.state;
+
+import dev.weft.ThreadFailedError;
+import dev.weft.thread.base.LocalMember;
+import dev.weft.thread.head.Progress;
+import dev.weft.thread.head.Voucher;
+import java.util.Objects;
+
+/**
+ * The time limits on a thread: it is held back while its member's lease or its own {@link Voucher} has lapsed, and its waits for service
+ * count towards its deadline. This is a layer of every {@link ThreadSegment}.
+ */
+public abstract sealed class SegmentLease extends SegmentInterrupts permits SegmentHead {
+    public final Progress progress;
+    public final Voucher voucher;
+
+    /** The thread is in {@link #holdAtPoll}. Own thread only. */
+    private boolean atPoll;
+
+    SegmentLease(long nowNanos) {
+        progress = new Progress(nowNanos);
+        voucher = new Voucher(nowNanos);
+    }
+
+    private ThreadSegment segment() {
+        return (ThreadSegment) this;
+    }
+
+    /** Needs no lock. */
+    public final boolean hasLeaseLapsed() {
+        return segment().local.hasLeaseLapsed();
+    }
+
+    /** A step: done while both the voucher and the lease let the thread run. */
+    final boolean hasLeaseAndVoucher() {
+        LocalMember local = segment().local;
+        segment().upcalls.expireVouchers();
+        if (needsVoucher()) {
+            return false;
+        }
+        if (local.membership.leasedAt(local.loop.heldNanos())) {
+            return true;
+        }
+        stall();
+        return false;
+    }
+
+    /** An interrupted thread may pass a poll, and take back the monitor that it has waited on. */
+    private boolean needsVoucher() {
+        return (atPoll || segment().monitors.released() != null) ? voucher.holdsAtPolls() : voucher.hasLapsed();
+    }
+
+    /** Has the segment woken when this member's circumstances change. The wait counts towards the call's deadline. */
+    public final void stall() {
+        LocalMember local = segment().local;
+        local.retryLater(this);
+        progress.stall(local.loop.nanoTime());
+    }
+
+    /** The segment waits for the shard. If that is out of service, the thread's origin is told. */
+    public final void waitsFor(int shard) {
+        segment().upcalls.waitsFor(segment(), shard);
+    }
+
+    /**
+     * Comes before a change. Waits while the voucher has lapsed, or another thread has frozen the object that this one runs
+     * in. Returns whether it had to.
+     */
+    public final boolean keepOut() {
+        if (voucher.hasLapsed() && !isDead() && snapshots() == 0) {
+            hold();
+            return true;
+        }
+        return awaitSaver();
+    }
+
+    /** Waits at a poll until the thread may run. There an interrupt ends the wait for a voucher. */
+    public final void holdAtPoll() {
+        atPoll = true;
+        try {
+            hold();
+        } finally {
+            atPoll = false;
+        }
+    }
+
+    /** Waits until the thread may run. If it dies meanwhile, its next poll or call throws the error. */
+    private void hold() {
+        try {
+            await(() -> true);
+        } catch (ThreadFailedError _) {
+            Objects.requireNonNull(segment().death).postponeError();
+        }
+    }
+}

@@ -1,0 +1,167 @@
+package dev.weft.thread.state;
+
+import dev.weft.ThreadFailedError;
+import dev.weft.loop.Loop;
+import dev.weft.thread.base.LocalMember;
+import dev.weft.thread.jvm.OutOfMemory;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a thread waits in the runtime. It does so in one way, {@link #await}. This is a layer of every {@link ThreadSegment}.
+ */
+public abstract sealed class SegmentParking extends SegmentActivity implements LocalMember.Sleeper permits SegmentDeps {
+    /**
+     * What the Java thread waits for. {@link SegmentInterrupts} begins and ends the last three.
+     *
+     * <pre>
+     * NOTHING -> STEP -> NOTHING     a step of {@link #await} is not done, and then is
+     * NOTHING -> SOCKET -> NOTHING   the application's code blocks on a socket
+     * NOTHING -> LOCK -> NOTHING     it queues for a private lock, where only its death may interrupt it
+     * NOTHING -> JDK -> NOTHING      it is in a wait that no interrupt ends, but for that of its death in a discarded object
+     * </pre>
+     */
+    enum Wait {
+        NOTHING,
+        STEP,
+        SOCKET,
+        LOCK,
+        JDK
+    }
+
+    /** Written by the segment's own thread, under the loop lock. */
+    Wait waiting = Wait.NOTHING;
+
+    /** What the Java thread is to run before its next step; see {@link #ask}. */
+    private @Nullable Runnable question;
+
+    private ThreadSegment segment() {
+        return (ThreadSegment) this;
+    }
+
+    /**
+     * Runs the step under the lock, while the lease and the voucher run, until it gives true; parks between tries. Whoever changes
+     * what the step looks at calls {@link #wake}. Interrupts do not end the wait, and are not lost. Before each try the
+     * segment exchanges dependencies with the object of its innermost frame, which it may be about to run in.
+     *
+     * @throws ThreadFailedError if the thread is dead
+     */
+    public final void await(BooleanSupplier step) {
+        parkUntil(step, true);
+    }
+
+    /** One try of {@link #await}. After a false one, the thread must {@link #park} and try again. */
+    public final boolean attempt(BooleanSupplier step) {
+        return tryStep(step, true);
+    }
+
+    public final void park() {
+        segment().stack.parked();
+        LockSupport.park(this);
+    }
+
+    /** As {@link #await}, whether or not the thread is alive and the lease runs. */
+    public final void block(BooleanSupplier step) {
+        parkUntil(step, false);
+    }
+
+    /** Waits that long, whatever interrupts come. */
+    public final void pause(long nanos) {
+        long until = segment().loop().nanoTime() + nanos;
+        await(() -> wakeAt(until));
+    }
+
+    /** A step that gives true from that time on. */
+    public final boolean wakeAt(long untilNanos) {
+        Loop loop = segment().loop();
+        long left = untilNanos - loop.nanoTime();
+        if (left > 0) {
+            loop.schedule(left, this::wake);
+        }
+        return left <= 0;
+    }
+
+    @Override
+    public final void wake() {
+        ThreadSegment segment = segment();
+        Thread parked = isBlocked() ? segment.thread : null;
+        if (parked != null && segment.isOrdinary()) {
+            segment.loop().wakeOutsiders(() -> LockSupport.unpark(parked));
+        } else {
+            LockSupport.unpark(parked);
+        }
+    }
+
+    /** If the Java thread is parked in the runtime, has it run this under the lock, for what only that thread can tell. */
+    public final void ask(Runnable asked) {
+        if (isBlocked()) {
+            Runnable earlier = question;
+            question = earlier == null
+                    ? asked
+                    : () -> {
+                        earlier.run();
+                        asked.run();
+                    };
+            wake();
+        }
+    }
+
+    private void answer() {
+        Runnable asked = question;
+        if (asked != null) {
+            question = null;
+            asked.run();
+        }
+    }
+
+    public final boolean isBlocked() {
+        return waiting == Wait.STEP;
+    }
+
+    private void parkUntil(BooleanSupplier step, boolean alive) {
+        while (!tryStep(step, alive)) {
+            park();
+        }
+    }
+
+    private boolean tryStep(BooleanSupplier step, boolean alive) {
+        boolean done = tryLocked(step, alive);
+        if (done) {
+            awaitSaver();
+        }
+        return done;
+    }
+
+    private boolean tryLocked(BooleanSupplier step, boolean alive) {
+        ThreadSegment segment = segment();
+        try (var _ = segment.local.loop.lock()) {
+            boolean done = true;
+            try {
+                if (isBlocked()) {
+                    segment.collectInterrupt();
+                    answer();
+                }
+                done = (!alive || mayRun(segment)) && step.getAsBoolean();
+                return done;
+            } catch (OutOfMemoryError e) {
+                OutOfMemory.inRuntime(e);
+                throw e;
+            } finally {
+                waiting = done ? Wait.NOTHING : Wait.STEP;
+                if (segment.hasHead()) {
+                    segment.upcalls.stepped(segment);
+                }
+                updateActivity();
+                if (done) {
+                    segment.restoreInterrupt();
+                }
+            }
+        }
+    }
+
+    private static boolean mayRun(ThreadSegment segment) {
+        segment.checkAlive();
+        return segment.hasLeaseAndVoucher() && segment.mayResume();
+    }
+}

@@ -5,6 +5,7 @@ import dev.weft.model.ThreadId;
 import dev.weft.spi.TimerClock;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.lifecycle.Origin;
+import dev.weft.thread.state.Death;
 import dev.weft.thread.state.ThreadSegment;
 import java.time.Duration;
 import java.util.List;
@@ -25,11 +26,11 @@ public final class TestControls {
     /** Declares the calling thread dead, as a fault would, and gives the error for it to throw. */
     public ThreadFailedError fail(String reason) {
         ThreadSegment segment = runtime.segment();
-        return current.await(_ -> {
-                    segment.kill(reason);
-                    return Objects.requireNonNull(segment.death());
-                })
-                .failure(segment);
+        Death death = current.await(_ -> {
+            segment.kill(reason);
+            return Objects.requireNonNull(segment.death());
+        });
+        return death.failure(segment);
     }
 
     /**

@@ -105,8 +105,8 @@ public final class ChangeReports {
                     report(frame, backing, done);
                 }
             }
-            FrameReports.changing(
-                    frame, target); // the thread may stop here, so what lies behind the target has been judged first
+            // The thread may stop here, so what lies behind the target has been judged first.
+            FrameReports.changing(frame, target);
         }
     }
 

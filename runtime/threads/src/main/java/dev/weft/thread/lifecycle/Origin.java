@@ -211,11 +211,8 @@ public final class Origin {
     public void failed(ThreadSegment segment) {
         Lifetime lifetime = Objects.requireNonNull(segment.lifetime());
         if (!lifetime.isDone()) {
-            end(
-                    lifetime,
-                    null,
-                    new ThreadFailedError(
-                            Objects.requireNonNull(segment.death()).describe(segment.id)));
+            String message = Objects.requireNonNull(segment.death()).describe(segment.id);
+            end(lifetime, null, new ThreadFailedError(message));
         }
     }
 

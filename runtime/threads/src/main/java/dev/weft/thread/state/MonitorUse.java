@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The monitors that one thread holds on one member, and the one that it waits for there. Guarded by the loop lock. */
 public final class MonitorUse {
-    /** The newest monitor held here. The others follow through {@link ResidentObject#heldBelow}. */
+    /** The newest monitor held here. The others follow through {@link Monitor#heldBelow}. */
     @Nullable
     ResidentObject held;
 

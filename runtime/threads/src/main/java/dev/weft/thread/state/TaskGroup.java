@@ -130,7 +130,7 @@ public final class TaskGroup {
                     return group == frame.tasks().group();
                 }
             }
-            return frame.tasks().group() == null || frame.tasks().group().state == State.RELEASED;
+            return !frame.tasks().isUnreleased();
         }
     }
 

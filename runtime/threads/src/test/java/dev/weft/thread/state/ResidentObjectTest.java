@@ -13,6 +13,7 @@ import dev.weft.thread.message.CallChain;
 import dev.weft.thread.state.Monitor.Place;
 import java.lang.reflect.Proxy;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
 import org.junit.jupiter.api.Test;
 
 /** An object's monitor, frames and status, with no protocol above them. */
@@ -101,6 +102,41 @@ class ResidentObjectTest {
         resident.frames.uncover(false);
         assertThat(frame.touched()).isEqualTo(0b10);
         assertThat(resident.frames.anyWatchedOrUnsaved()).isTrue();
+    }
+
+    @Test
+    void anOrdinaryCallMakesNoLazyPart() {
+        resident.beginMaking(first, ResidentBody.Making.LOADING);
+        resident.setBody(new Object());
+        resident.endMaking();
+        resident.beginHold(first);
+        resident.holdBegun();
+        Frame frame = resident.push(first);
+        frame.reach(0b01);
+        frame.fill(0b10);
+        FrameReports.assigned(frame, 0b100);
+        frame.pause();
+        frame.unpause();
+        frame.markSaved();
+        resident.pop(frame);
+        resident.endHold(first);
+
+        assertThat(new Object[] {frame.saves, frame.updates, frame.tasks, frame.locks, frame.failure})
+                .containsOnlyNulls();
+        assertThat(new Object[] {resident.loan, resident.entrants, resident.locks, resident.refusal, resident.idleLink})
+                .containsOnlyNulls();
+    }
+
+    @Test
+    void theLoserOfARaceToMakeAPartGetsTheWinners() {
+        Frame frame = resident.push(first);
+        var field = AtomicReferenceFieldUpdater.newUpdater(Frame.class, FrameTasks.class, "tasks");
+        FrameTasks part = LazyPart.of(frame, field, () -> {
+            FrameTasks.fork(frame); // another writer comes between the check and the store
+            return FrameTasks.NONE;
+        });
+        assertThat(part).isSameAs(frame.tasks());
+        assertThat(part.hasForked()).isTrue();
     }
 
     @Test

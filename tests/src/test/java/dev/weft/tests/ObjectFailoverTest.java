@@ -416,7 +416,25 @@ class ObjectFailoverTest {
         COLLECTOR,
         SET_ALL,
         TO_ARRAY,
-        READ_THAT_READS
+        READ_THAT_READS,
+        INHERITED_READ
+    }
+
+    @SuppressWarnings("InputStreamSlowMultibyteRead") // the JDK's own loop is to fill the array
+    static final class FetchedBytes extends InputStream {
+        private final InputStream source = new ByteArrayInputStream(new byte[2]);
+        private final byte[] buffer = new byte[1];
+        private final IntFunction<String> fetch;
+        private int reads;
+
+        FetchedBytes(IntFunction<String> fetch) {
+            this.fetch = fetch;
+        }
+
+        @Override
+        public int read() throws IOException {
+            return source.read(buffer) + fetch.apply(reads++).length();
+        }
     }
 
     @Shared
@@ -437,24 +455,14 @@ class ObjectFailoverTest {
                     var _ = Stream.of(0, 1).map(fetch::apply).toArray(_ -> array);
                 }
                 case READ_THAT_READS -> {
-                    return bytes(fetch).read(code);
+                    InputStream input = new FetchedBytes(fetch);
+                    return input.read(code);
+                }
+                case INHERITED_READ -> {
+                    return new FetchedBytes(fetch).read(code);
                 }
             }
             return 0;
-        }
-
-        @SuppressWarnings("InputStreamSlowMultibyteRead") // the JDK's own loop is to fill the array
-        private static InputStream bytes(IntFunction<String> fetch) {
-            return new InputStream() {
-                private final InputStream source = new ByteArrayInputStream(new byte[2]);
-                private final byte[] buffer = new byte[1];
-                private int reads;
-
-                @Override
-                public int read() throws IOException {
-                    return source.read(buffer) + fetch.apply(reads++).length();
-                }
-            };
         }
 
         /** Returns what it has replaced. */

@@ -30,6 +30,7 @@ public final class Contested {
     @Shared
     @SuppressWarnings({"UnusedVariable", "UnusedMethod"})
     static class Depot {
+        private int visits;
         // Each of these is changed both ways.
         private int count;
         private final Map<String, String> cache = new ConcurrentHashMap<>();
@@ -43,6 +44,14 @@ public final class Contested {
         private final List<Order> legs = new ArrayList<>();
         private int inBlock;
         private int inHelper;
+
+        synchronized void visit() {
+            countVisit();
+        }
+
+        protected void countVisit() {
+            visits++;
+        }
 
         synchronized void plan() {
             count++;

@@ -219,6 +219,15 @@ public final class Delegating {
             routes.forEach((_, route) -> POOL.execute(route::clear));
         }
 
+        synchronized void byAWrapper() {
+            List<Leg> safe = Collections.synchronizedList(legs);
+            POOL.execute(safe::clear);
+        }
+
+        synchronized void byACollector(List<Leg> more) {
+            POOL.submit(() -> more.stream().collect(Collectors.toCollection(() -> legs)));
+        }
+
         synchronized void byAView() {
             POOL.execute(() -> routes.keySet().remove("north"));
         }

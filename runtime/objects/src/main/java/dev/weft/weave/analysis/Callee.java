@@ -29,6 +29,8 @@ record Callee(Opcode opcode, String owner, String name, MethodTypeDesc type) {
 
     private static final Pattern COPYING = Pattern.compile("(to[A-Z]|copy).*|clone|collect|stream|parallelStream");
 
+    private static final Pattern WRAPPING = Pattern.compile("(as|checked|synchronized)[A-Z].*|wrap|newSetFromMap");
+
     static Callee of(InvokeInstruction call) {
         String owner =
                 call.owner().asSymbol().isArray() ? Names.OBJECT : call.owner().asInternalName();
@@ -76,6 +78,18 @@ record Callee(Opcode opcode, String owner, String name, MethodTypeDesc type) {
     /** Whether its result is surely no view of its receiver. */
     boolean givesCopy() {
         return COPYING.matcher(name).matches();
+    }
+
+    /** Whether it is a static method whose result is a view of its first argument. */
+    boolean wraps() {
+        return isStatic() && type.parameterCount() > 0 && WRAPPING.matcher(name).matches();
+    }
+
+    /** Whether that operand supplies the container that a stream will fill. */
+    boolean suppliesContainer(int operand) {
+        return JdkEffects.fillsSupplied(owner, type)
+                && !name.equals("generate")
+                && operands().parameterType(operand).descriptorString().equals("Ljava/util/function/Supplier;");
     }
 
     boolean changes(Hierarchy hierarchy, int operand) {

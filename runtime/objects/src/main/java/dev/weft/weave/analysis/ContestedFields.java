@@ -54,7 +54,7 @@ public final class ContestedFields {
                 String name = code.name();
                 if (ClassInfo.hasAnnotation(code.method(), OnTimer.class)) {
                     survey.visit(code, true, name);
-                } else if (!code.is(ClassFile.ACC_PRIVATE | ClassFile.ACC_STATIC)
+                } else if (!code.is(ClassFile.ACC_PRIVATE | ClassFile.ACC_PROTECTED | ClassFile.ACC_STATIC)
                         && !name.equals(Names.CONSTRUCTOR)
                         && !ClassInfo.hasAnnotation(code.method(), OnLoad.class)) {
                     survey.visit(code, false, name);

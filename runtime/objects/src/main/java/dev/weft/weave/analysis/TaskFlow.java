@@ -351,7 +351,11 @@ final class TaskFlow {
             boolean handsOver = callee.handsOver(hierarchy, i);
             if (handsOver || callee.takesFunction(hierarchy, i)) {
                 Role runner = handsOver && role == Role.HOLDER ? Role.TASK : role;
-                given.addAll(runAll(at, runner, operands.get(i), elements, new HashSet<>()));
+                Set<Node> results = runAll(at, runner, operands.get(i), elements, new HashSet<>());
+                if (role == Role.TASK && callee.suppliesContainer(i) && anyInState(results)) {
+                    report(at, "collects into a part");
+                }
+                given.addAll(results);
             }
         }
         if (callee.constructs() || (!callee.isStatic() && callee.changes(hierarchy, 0))) {
@@ -363,7 +367,7 @@ final class TaskFlow {
         }
         Set<Node> made = Set.of(heap.made(at, null));
         heap.store(made, CONTENTS, given);
-        return callee.givesCopy() ? made : union(List.of(made, receivers));
+        return callee.givesCopy() ? made : union(List.of(made, callee.wraps() ? operands.getFirst() : receivers));
     }
 
     /** Runs objects as functions or tasks, along with what the JDK's or a library's wrappers among them hold. */

@@ -491,10 +491,12 @@ final class ChangeSites {
         site.loadArguments(type, slots);
     }
 
-    /** Where the JDK may block between its stores, a save must know what it is filling. */
+    /** Where the JDK may block between its stores, a save must know what it is filling. An inherited method may call an override. */
     private String hookOfCall(InvokeInstruction call, Operand operand) {
         boolean fills = operand.hook.equals(ARGUMENT)
-                && (reachesOutside(call) || call.type().stringValue().contains("Ljava/util/function/"));
+                && (reachesOutside(call)
+                        || site.owner.hierarchy.isWoven(call.owner().asInternalName())
+                        || call.type().stringValue().contains("Ljava/util/function/"));
         return fills ? "readingInto" : operand.hook;
     }
 

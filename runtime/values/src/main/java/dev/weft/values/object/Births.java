@@ -1,8 +1,8 @@
 package dev.weft.values.object;
 
+import dev.weft.values.identity.NewObjectMap;
 import dev.weft.values.reflect.FieldSlot;
 import dev.weft.values.reflect.Fields;
-import dev.weft.values.reflect.WeakIdentityMap;
 import java.lang.ref.WeakReference;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -45,9 +45,9 @@ public final class Births {
      * The constructors that are running. Each keeps its own entry alive in a local variable, since the notes may lead to the object,
      * and a constructor that throws removes nothing.
      */
-    private static final WeakIdentityMap<WeakReference<Birth>> OPEN = new WeakIdentityMap<>();
+    private static final NewObjectMap<WeakReference<Birth>> OPEN = new NewObjectMap<>();
 
-    private static final WeakIdentityMap<List<Change>> CHANGES = new WeakIdentityMap<>();
+    private static final NewObjectMap<List<Change>> CHANGES = new NewObjectMap<>();
 
     private Births() {}
 
@@ -60,7 +60,7 @@ public final class Births {
 
     /** Any code is about to read or assign the field. */
     public static void using(Object object, String field, boolean assigns) {
-        WeakReference<Birth> open = OPEN.isEmpty() ? null : OPEN.get(object);
+        WeakReference<Birth> open = OPEN.get(object);
         Birth birth = open == null ? null : open.get();
         if (birth == null) {
             return;
@@ -96,7 +96,7 @@ public final class Births {
     }
 
     static List<Change> changesOf(Object object) {
-        List<Change> changes = CHANGES.isEmpty() ? null : CHANGES.get(object);
+        List<Change> changes = CHANGES.get(object);
         return changes == null ? List.of() : changes;
     }
 }

@@ -90,7 +90,8 @@ final class FieldContents {
             return false;
         }
         IdentityIndex saved = new IdentityIndex();
-        Reachable.walk(owner, part -> saved.numberOrAdd(part) < 0);
+        int[] visits = {0}; // the owner may become a constant, and so must not be hashed
+        Reachable.walk(owner, part -> part == owner ? visits[0]++ == 0 : saved.numberOrAdd(part) < 0);
         return changed.stream().anyMatch(part -> saved.find(part) < 0);
     }
 

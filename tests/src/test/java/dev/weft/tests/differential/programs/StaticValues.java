@@ -28,6 +28,7 @@ import io.vavr.collection.Vector;
 import java.io.File;
 import java.net.InetSocketAddress;
 import java.time.DayOfWeek;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -200,6 +201,36 @@ public final class StaticValues {
 
     public static Object aSaveMayHashAConstantThatKeepsItsHash(Run run) {
         return run.get(Grades.class).give();
+    }
+
+    static final class Watched {
+        static final Watched READ = new Watched(false);
+        static final Watched FILLED = new Watched(true);
+
+        final transient List<String> cache = new ArrayList<>();
+
+        Watched(boolean fills) {
+            if (cache.isEmpty() && fills) {
+                cache.add("warm");
+            }
+        }
+    }
+
+    enum WatchedKind {
+        ONLY;
+
+        final transient int[] cache = {0};
+
+        WatchedKind() {
+            cache[0]++;
+        }
+    }
+
+    public static Object aConstantWhoseConstructorUsesATransientHashesAlikeEverywhere(Run run) throws Exception {
+        return List.of(
+                run.box(1).call(() -> Watched.READ.hashCode()) == Watched.READ.hashCode(),
+                run.box(1).call(() -> Watched.FILLED.hashCode()) == Watched.FILLED.hashCode(),
+                run.box(1).call(() -> WatchedKind.ONLY.hashCode()) == WatchedKind.ONLY.hashCode());
     }
 
     interface Discount {

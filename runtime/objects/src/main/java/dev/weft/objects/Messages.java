@@ -40,7 +40,7 @@ final class Messages {
     private static final byte EXISTING = Byte.MAX_VALUE - 1;
 
     /** The same, for what a migration asks in place of a call. It is a probe that a large key does not answer. */
-    private static final byte GLANCE = Byte.MAX_VALUE - 2;
+    private static final byte MIGRATION_PROBE = Byte.MAX_VALUE - 2;
 
     private static final byte[] NOTHING_REPLY = {NOTHING};
 
@@ -104,7 +104,7 @@ final class Messages {
         out.i64(id);
         KeyUse use = KeyUse.current();
         if (use != KeyUse.NONE) {
-            out.u8(use != KeyUse.PROBE && StateUpgrades.isUnderWay() ? GLANCE : markOf(use));
+            out.u8(use != KeyUse.PROBE && StateUpgrades.isUnderWay() ? MIGRATION_PROBE : markOf(use));
         }
     }
 
@@ -137,7 +137,7 @@ final class Messages {
                 ? KeyUse.NONE
                 : switch (request.array()[request.position()]) {
                     case FOR_KEYS -> KeyUse.SEARCH;
-                    case PROBE, GLANCE -> KeyUse.PROBE;
+                    case PROBE, MIGRATION_PROBE -> KeyUse.PROBE;
                     case EXISTING -> KeyUse.EXISTING;
                     default -> KeyUse.NONE;
                 };
@@ -145,11 +145,11 @@ final class Messages {
 
     /** A request that is no operation's may have any byte after its ID. */
     static boolean mayBeProbe(byte[] request) {
-        return request.length > Long.BYTES && (request[Long.BYTES] == PROBE || isGlance(request));
+        return request.length > Long.BYTES && (request[Long.BYTES] == PROBE || isMigrationProbe(request));
     }
 
-    static boolean isGlance(byte[] request) {
-        return request.length > Long.BYTES && request[Long.BYTES] == GLANCE;
+    static boolean isMigrationProbe(byte[] request) {
+        return request.length > Long.BYTES && request[Long.BYTES] == MIGRATION_PROBE;
     }
 
     byte[] returned(@Nullable Object value, String what) {

@@ -103,7 +103,7 @@ final class Peeks {
                 || !(reads.only() || must)
                 || (type.callbacks.hasOnLoad()
                         && (reads.transients() || !(rather || Reads.isKeyMethod(operation.member()))))
-                || (state.length >= LARGE_BYTES && Messages.isGlance(request))
+                || (state.length >= LARGE_BYTES && Messages.isMigrationProbe(request))
                 || (!rather && (state.length >= LARGE_BYTES || type.hasTransients()))) {
             return null;
         }

@@ -105,6 +105,15 @@ class CallbacksTest {
             return counts -> Counts.add(counts, 0, items.size() + 1);
         }
 
+        Consumer<int[]> adderUnder(Dock lock, Box.Code<?> next) {
+            return counts -> {
+                synchronized (lock) {
+                    counts[0] += items.size() + 1;
+                }
+                counter(next).accept(new ArrayList<>());
+            };
+        }
+
         /** A callback that runs in this dock, and adds to a list the size that it has seen. */
         Consumer<List<Integer>> counter(Box.Code<?> next) {
             return list -> {
@@ -201,6 +210,25 @@ class CallbacksTest {
                     .as("%s", counts.getClass())
                     .containsExactly(kept, 1000);
         }
+    }
+
+    /** In one process the count would be 11. */
+    @Test
+    void aThirdObjectsMonitorThatOnlyTheCallbackTakesDoesNotGuardTheOriginal() throws Exception {
+        Scene scene = Scene.create();
+        int[] count = {0};
+        LogicalThread<?> callback = Weft.start(() -> {
+            scene.borrower.adderUnder(scene.lender, scene.pause()).accept(count);
+            return null;
+        });
+        scene.signals.awaitCount(1);
+        synchronized (scene.lender) {
+            int seen = count[0];
+            scene.signals.add(1);
+            callback.join();
+            count[0] = seen + 10;
+        }
+        assertThat(count).containsExactly(10);
     }
 
     @Test

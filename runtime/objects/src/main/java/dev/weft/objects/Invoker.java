@@ -20,7 +20,6 @@ import dev.weft.thread.state.FrameFailure;
 import dev.weft.values.Values;
 import dev.weft.values.codec.DeferredOrders;
 import dev.weft.values.lending.BorrowedValues;
-import dev.weft.values.lending.LockedCopies;
 import dev.weft.wire.In;
 import java.lang.reflect.Field;
 import java.util.List;
@@ -105,11 +104,9 @@ final class Invoker implements Invoking {
     private byte[] runBorrowing(Frame frame, Identity identity, Operation operation, BorrowedValues borrowed)
             throws Throwable {
         Runnable endOfLoan = KeptCallbacks.borrow(borrowed.innerObjects());
-        LockedCopies.beginWatching();
-        try {
+        try (var _ = borrowed.watchLocks()) {
             return run(frame, identity, operation, borrowed.values(), borrowed);
         } finally {
-            LockedCopies.endWatching();
             endOfLoan.run();
         }
     }

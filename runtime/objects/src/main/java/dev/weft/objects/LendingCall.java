@@ -40,6 +40,9 @@ final class LendingCall implements LentValues.Lender {
     /** The lent objects that are parts of the lender. Listed when the thread first comes back, before it can remove any. */
     private @Nullable Predicate<Object> partsAtReentry;
 
+    /** The same, listed after the call if the callback has taken the lender's monitor. */
+    private @Nullable Predicate<Object> partsAtReturn;
+
     /** What kept callbacks have captured. Listed when a change first comes back. */
     private @Nullable Set<Object> keptValues;
 
@@ -84,6 +87,17 @@ final class LendingCall implements LentValues.Lender {
     @Override
     public @Nullable Ref maybeReenteredOwner(Object original) {
         return lender != null && partsAtReentry != null && partsAtReentry.test(original) ? lender.ref : null;
+    }
+
+    @Override
+    public @Nullable Ref maybeUnlockedOwner(Object original, Set<Long> lockedMeanwhile) {
+        if (lender == null || !lockedMeanwhile.contains(lender.ref.hash()) || threads.holds(lender.ref)) {
+            return null;
+        }
+        if (partsAtReturn == null) {
+            partsAtReturn = PartPaths.partsAmong(lender, lent.changeable());
+        }
+        return partsAtReturn.test(original) ? lender.ref : null;
     }
 
     /** An iterator is there to be used up. */

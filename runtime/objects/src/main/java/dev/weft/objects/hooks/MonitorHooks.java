@@ -9,7 +9,7 @@ import dev.weft.thread.jvm.ClassInits;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FrameLocks;
 import dev.weft.thread.state.ThreadSegments;
-import dev.weft.values.lending.LockedCopies;
+import dev.weft.values.lending.LockWatch;
 import java.lang.reflect.Proxy;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +28,7 @@ public final class MonitorHooks {
             if (lock instanceof SharedObject || lock instanceof Proxy) {
                 Proxies.refuseAsLock(lock);
             }
-            LockedCopies.locking(lock);
+            LockWatch.locking(lock);
             locking();
             ThreadSegments.entering(lock);
             LockHooks.countPlainMonitors(1);
@@ -38,6 +38,7 @@ public final class MonitorHooks {
             return lock; // no other thread has it
         }
         ClassInits.requireNone();
+        LockWatch.lockingShared(identity.ref.hash());
         Hold hold = new Hold(CurrentThreads.require(), identity.ref);
         hold.threads().enter(identity.ref);
         return hold;

@@ -47,7 +47,11 @@ public final class TableChecksum {
      */
     private record Plan(int code, boolean isTimed, boolean listsPlainly, List<FieldSlot> fields) {}
 
-    /** @param misses zero for none, and if the save has not looked */
+    /**
+     * What a table's head records of its keys.
+     *
+     * @param misses zero for none, and if the save has not looked
+     */
     public record Sums(int checksum, int misses) {
         public void write(Out head) {
             head.i32(checksum);

@@ -11,9 +11,11 @@ import dev.weft.values.registry.CodecRegistry;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +31,9 @@ public final class BorrowedValues {
     private final Shadow shadow;
     private final IdentityIndex changed = new IdentityIndex();
 
+    /** The hashes of the refs that the call has locked. */
+    private final Set<Long> sharedLocks = new HashSet<>();
+
     public BorrowedValues(GraphCodec graphs, CodecRegistry codecs, In in) {
         this.graphs = graphs;
         this.codecs = codecs;
@@ -40,7 +45,7 @@ public final class BorrowedValues {
             lent.add(received.get(in.count()));
         }
         shadow = new Shadow(graphs, codecs, lent);
-        received.forEach(LockedCopies::prepare);
+        received.forEach(LockWatch::prepare);
     }
 
     public @Nullable Object[] values() {
@@ -50,6 +55,11 @@ public final class BorrowedValues {
     /** The lambdas and inner objects among the borrowed values. */
     public List<Object> innerObjects() {
         return shadow.innerObjects();
+    }
+
+    /** The result is kept open while the call runs. */
+    public LockWatch watchLocks() {
+        return new LockWatch(sharedLocks::add);
     }
 
     /** Comes once, when the call has ended. Returns whether it has changed any, and refuses a change that cannot go back. */
@@ -139,6 +149,10 @@ public final class BorrowedValues {
         for (int change = 0; change < changed.size(); change++) {
             out.varint(numbersInRequest[change])
                     .varint((long) received.size() + numbersInReply.find(received.get(numbersInRequest[change])));
+        }
+        out.varint(changed.size() == 0 ? 0 : sharedLocks.size());
+        if (changed.size() > 0) {
+            sharedLocks.forEach(out::i64);
         }
         out.raw(graph.array(), 0, graph.size());
     }

@@ -59,7 +59,7 @@ final class Guards {
         if (entry.codec() instanceof ObjectCodec codec && codec.dropsFields()) {
             return type.getTypeName() + " has transient fields, which would not follow it";
         }
-        return SYNCHRONIZES.get(type) || LockedCopies.includes(entry.object()) || hasALock(entry)
+        return SYNCHRONIZES.get(type) || LockWatch.includes(entry.object()) || hasALock(entry)
                 ? "a lock guards the " + type.getTypeName() + ", and that of a copy excludes nobody"
                 : null;
     }
@@ -69,7 +69,7 @@ final class Guards {
             if (part instanceof Lock
                     || part instanceof ReadWriteLock
                     || part instanceof StampedLock
-                    || (part != null && part.getClass() == Object.class && LockedCopies.includes(part))) {
+                    || (part != null && part.getClass() == Object.class && LockWatch.includes(part))) {
                 return true;
             }
         }

@@ -12,17 +12,20 @@ import dev.weft.wire.Out;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.ConcurrentModificationException;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The caller's side of a call whose changes to some values come back. {@link BorrowedValues} is the other side.
  *
  * <p>The request is a graph, and then the numbers of the objects from which all lent ones are reached. The reply has the count of its
- * objects, the count of the changed ones, each one's numbers in the request and in the reply, and a graph. That graph's numbers
+ * objects, the count of the changed ones, each one's numbers in the request and in the reply, the count and the hashes of
+ * the refs that the callback has locked, and a graph. That graph's numbers
  * go on from the request's, and its roots are the outcome and the changed objects.
  */
 public final class LentValues {
@@ -34,6 +37,10 @@ public final class LentValues {
         /** The shared object that has the original in its state, if the thread has come back into that during the call. */
         @Nullable
         Object maybeReenteredOwner(Object original);
+
+        /** The shared object that has the original in its state, if its ref's hash is among those, and the thread lacks its monitor now. */
+        @Nullable
+        Object maybeUnlockedOwner(Object original, Set<Long> lockedMeanwhile);
 
         /** Whether the original is itself a copy, which a callback has captured whose loan is over. */
         boolean isCapturedByKeptCallback(Object original);
@@ -52,6 +59,9 @@ public final class LentValues {
 
     /** All objects of the request, lent or not, by their numbers. */
     private final List<Object> sent;
+
+    /** The hashes of the refs that the callback has locked. */
+    private final Set<Long> lockedMeanwhile = new HashSet<>();
 
     private LentValues(GraphCodec graphs, CodecRegistry codecs, Shadow shadow, List<Object> sent) {
         this.codecs = codecs;
@@ -130,6 +140,10 @@ public final class LentValues {
             changed.add(sent.get(in.count()));
             reuse.put(in.count(), changed.getLast(), true);
         }
+        for (int left = in.count(); left > 0; left--) {
+            lockedMeanwhile.add(in.i64());
+        }
+        lockedMeanwhile.forEach(LockWatch::lockingShared); // the originals may be borrowed in their turn
         // Copies are read first, so that a reply which cannot be read leaves no original half filled.
         int start = in.position();
         @Nullable Object[] roots = graphs.readAfter(sent, null, in);
@@ -176,6 +190,7 @@ public final class LentValues {
                 && (copy.getClass() == original.getClass()
                         || (entry != null && entry.codec().isJdkObject()));
         Object owner = lender.maybeReenteredOwner(original);
+        Object unlocked = lender.maybeUnlockedOwner(original, lockedMeanwhile);
         String reason;
         if (!isAlike) {
             reason = "that is copied as an object of another class. Return the new value instead";
@@ -185,6 +200,9 @@ public final class LentValues {
         } else if (owner != null) {
             reason = "that is in the state of " + owner + ", which the thread entered again meanwhile. Make the change"
                     + " in a method of that object";
+        } else if (unlocked != null) {
+            reason = "that is in the state of " + unlocked + ", whose monitor it released before the change could be"
+                    + " stored. Hold the monitor around the whole call";
         } else if (entry == null || refill.isTaken(original) || shadow.hasChanged(entry)) {
             reason = CHANGED_MEANWHILE;
         } else {

@@ -179,11 +179,9 @@ final class Shadow {
     /** Equal URIs and addresses can still differ in their text. */
     private boolean isSameValue(Object then, Object now) {
         Class<?> type = then.getClass();
-        return Scalars.isScalarType(type)
-                        || (JdkValues.contains(type.getName())
-                                && !type.getPackageName().equals("java.net"))
-                ? type == now.getClass() && then.equals(now)
-                : codecs.isSameShared(then, now);
+        boolean hasExactEquals = Scalars.isScalarType(type)
+                || (JdkValues.contains(type.getName()) && !type.getPackageName().equals("java.net"));
+        return hasExactEquals ? then.equals(now) : codecs.isSameShared(then, now);
     }
 
     private static boolean isCache(TypeCodec codec, int part) {

@@ -109,6 +109,11 @@ public final class Borrowing {
             return berth.number;
         }
 
+        int offerWithoutTheMonitor(Consumer<Berth> action) {
+            action.accept(berth);
+            return berth.number;
+        }
+
         synchronized void leak() {
             escaped = berth;
         }
@@ -164,6 +169,14 @@ public final class Borrowing {
             return berth -> {
                 if (berth.number < size) {
                     throw new TooSmallException(berth);
+                }
+            };
+        }
+
+        Consumer<Berth> assignerUnder(Dock lock) {
+            return berth -> {
+                synchronized (lock) {
+                    berth.number = size;
                 }
             };
         }
@@ -352,6 +365,15 @@ public final class Borrowing {
     @Differs({"RefusedError", "int[]", "lock"})
     public static Object aValueThatTheCallbackLocks(Run run) {
         return addTo(run, new int[1]);
+    }
+
+    @Differs({"IllegalStateException", "Berth.number", "Hold the monitor around the whole call"})
+    public static Object aPartWhoseMonitorOnlyTheCallbackTakes(Run run) {
+        return dock(run).offerWithoutTheMonitor(carrier(run).assignerUnder(dock(run)));
+    }
+
+    public static Object aPartWhoseMonitorItsLenderHoldsToo(Run run) {
+        return dock(run).offer(carrier(run).assignerUnder(dock(run)));
     }
 
     @Differs({"RefusedError", "Dock.berth", "would not be saved"})

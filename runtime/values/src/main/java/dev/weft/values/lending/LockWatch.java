@@ -1,0 +1,56 @@
+package dev.weft.values.lending;
+
+import dev.weft.values.identity.IdentityHashes;
+import dev.weft.values.reflect.WeakIdentityMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Notes the locks that {@code synchronized} blocks take while a call has borrowed values. Its changes are stored only after it has
+ * released those, so none of them guards the originals.
+ */
+public final class LockWatch implements AutoCloseable {
+    private static final AtomicInteger BORROWERS = new AtomicInteger();
+    private static final WeakIdentityMap<Boolean> LOCKED = new WeakIdentityMap<>();
+    private static final ThreadLocal<@Nullable LockWatch> INNERMOST = new ThreadLocal<>();
+
+    private final @Nullable LockWatch outer = INNERMOST.get();
+    private final LongConsumer onSharedLock;
+
+    LockWatch(LongConsumer onSharedLock) {
+        this.onSharedLock = onSharedLock;
+        INNERMOST.set(this);
+        BORROWERS.incrementAndGet();
+    }
+
+    @Override
+    public void close() {
+        BORROWERS.decrementAndGet();
+        INNERMOST.set(outer);
+    }
+
+    /** Only objects with an identity hash code are noted, which spares most other locks. */
+    static void prepare(Object copy) {
+        var _ = System.identityHashCode(copy);
+    }
+
+    /** The calling thread locks the shared object whose ref has this hash. */
+    public static void lockingShared(long hash) {
+        LockWatch watch = BORROWERS.get() > 0 ? INNERMOST.get() : null;
+        if (watch != null) {
+            watch.onSharedLock.accept(hash);
+        }
+    }
+
+    /** Any thread is about to lock a plain object. */
+    public static void locking(@Nullable Object lock) {
+        if (BORROWERS.get() > 0 && lock != null && IdentityHashes.mayHaveOne(lock) && !includes(lock)) {
+            LOCKED.put(lock, true);
+        }
+    }
+
+    static boolean includes(Object copy) {
+        return !LOCKED.isEmpty() && LOCKED.get(copy) != null;
+    }
+}

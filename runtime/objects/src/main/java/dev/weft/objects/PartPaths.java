@@ -35,6 +35,12 @@ final class PartPaths {
         }
     };
 
+    /** After so many walks of one body in a row, its parts get claims. Those cost about one walk at each later save. */
+    private static final int MOST_WALKS = 4;
+
+    /** How many walks of the same body the thread had made just before this one. */
+    private int earlierWalks;
+
     /** Number 0 is the body. */
     private final IdentityIndex objects = new IdentityIndex();
 
@@ -64,8 +70,7 @@ final class PartPaths {
      */
     static Predicate<Object> partsAmong(Identity identity, List<Object> candidates) {
         Object body = Objects.requireNonNull(identity.body());
-        WeakReference<PartPaths> reference = LAST.get();
-        PartPaths last = reference == null ? null : reference.get();
+        PartPaths last = maybeLast();
         if (last == null) {
             return walk(body, candidates)::contains;
         }
@@ -73,6 +78,9 @@ final class PartPaths {
                 .filter(one -> identity.owner() == null || last.includes(one) || Parts.isClaimed(one))
                 .toList();
         if (!last.stillLeadToAll(body, likely)) {
+            if (last.includes(body) && last.earlierWalks + 1 >= MOST_WALKS) {
+                Parts.watch(identity);
+            }
             return walk(body, candidates)::contains;
         }
         Set<Object> parts = last.among(likely);
@@ -100,8 +108,15 @@ final class PartPaths {
                         .toArray();
     }
 
+    private static @Nullable PartPaths maybeLast() {
+        WeakReference<PartPaths> last = LAST.get();
+        return last == null ? null : last.get();
+    }
+
     private static Set<Object> walk(Object body, List<Object> candidates) {
         PartPaths paths = new PartPaths(body);
+        PartPaths last = maybeLast();
+        paths.earlierWalks = last != null && last.includes(body) ? last.earlierWalks + 1 : 0;
         LAST.set(new WeakReference<>(paths));
         return paths.among(candidates);
     }

@@ -98,6 +98,7 @@ public final class Borrowing {
     @Shared
     static class Dock {
         private final Berth berth = new Berth(0);
+        private final Map<Integer, Berth> spares = new HashMap<>();
         private Runnable listener;
 
         synchronized <T> T call(Function<Dock, T> code) {
@@ -112,6 +113,18 @@ public final class Borrowing {
         int offerWithoutTheMonitor(Consumer<Berth> action) {
             action.accept(berth);
             return berth.number;
+        }
+
+        /** So many scratch values come first that a re-entry no longer walks the state. */
+        synchronized void offerScratchAndThenANewPart(Consumer<Berth> action) {
+            for (int i = 0; i < 10; i++) {
+                action.accept(new Berth(0));
+            }
+            action.accept(spares.computeIfAbsent(1, Berth::new));
+        }
+
+        synchronized void dropSpares() {
+            spares.clear();
         }
 
         synchronized void leak() {
@@ -179,6 +192,13 @@ public final class Borrowing {
                     berth.number = size;
                 }
             };
+        }
+
+        void changeAndDrop(Dock dock, int number) {
+            dock.offerScratchAndThenANewPart(berth -> {
+                berth.number = berth.number == number ? size : berth.number;
+                dock.dropSpares();
+            });
         }
 
         int countRecent(Dock dock) {
@@ -400,6 +420,15 @@ public final class Borrowing {
     @Differs({"IllegalStateException", "ArrayList", "entered again"})
     public static Object aTransientFieldsValueAndAReentry(Run run) {
         return carrier(run).countRecent(dock(run));
+    }
+
+    public static Object scratchValuesAndReentries(Run run) {
+        return Run.thrownBy(() -> carrier(run).changeAndDrop(dock(run), 0));
+    }
+
+    @Differs("IllegalStateException")
+    public static Object aNewPartAfterScratchValuesAndReentries(Run run) {
+        return Run.thrownBy(() -> carrier(run).changeAndDrop(dock(run), 1));
     }
 
     public static Object aReferenceInAnInnerClass(Run run) {

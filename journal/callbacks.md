@@ -34,6 +34,21 @@ These were found by reading it. Each but the last has a program in the different
 - The list inside a synchronized wrapper did not count as concurrent.
 - It filled originals while it read the reply, so an unreadable one left them half filled. Now copies are read first, which costs a second reading.
 
+## What a second reading found
+
+Each has a program in the differential suite's `Borrowing`, or a case in `CallbacksTest`.
+
+| find | now |
+| --- | --- |
+| A whole refill overwrote 23 of another thread's 1,000 writes to another element. It also detached a map's entries, so the lender's `setValue` was lost. | `Patch` stores only what differs, fields and elements by compare-and-set. A collection whose size or keys change is still filled whole, as Java does not allow that beside other users either. |
+| A kept listener changed only its keeper's copy, where 0.4.0 had refused it. | An error. The copy's handle to its maker is marked, except while a call borrows it. |
+| A refill passed every refusal of the write barrier, which took it for the codec's own store. | Refused. |
+| A change to a list left its holder's transient total stale. | Refused. The copy's cache was null before and after, so no comparison could show it. |
+| A callback's lock was released before its change was stored. | Refused, if the lock is the value's own or its owner's monitor. Taking the locks again at the refill could deadlock a holder that waits for its stream. |
+| Rehashing dropped a key that had become equal to another, and passed over subclasses. | All keys stay, or it is an error. |
+| `Outer.this::sign` and `clerk::sign` did not borrow, and an exception brought back a copy of an argument. | Right. |
+| A re-entry was not noticed for a transient field's value. | An error. |
+
 ## Cost
 
 Microseconds for one callback, with both objects on one of three nodes. Each range is of three runs in turn, on three cores of a busy machine, and each run is the best of six loops.
@@ -53,12 +68,17 @@ Microseconds for one callback, with both objects on one of three nodes. Each ran
 Values that cannot change are not lent, and so keep the codec's short cut. A callback that has changed nothing sends an ordinary reply.
 
 Listing the parts at each re-entry first took 1,620 µs for a dock of 10,000 bookings. `PartPaths` keeps one path to each part, and checks only the paths of what is lent.
-A loop that lends a new mutable value each time, and re-enters a large object, still pays for a walk each time. Claims would answer at once, but a claim outlasts its
-part's removal, so `action.accept(queue.poll())` would be an error.
+Claims alone cannot answer, since a claim outlasts its part's removal, and `action.accept(queue.poll())` would be an error. But they can rule a value out.
+
+A loop that lent a new mutable value each time, and re-entered that dock, still walked it each time: 990–1,010 µs a call, where 0.4.0 took 4.0–6.4.
+Skipping unclaimed values gained nothing at first, because such a dock has no claims. It now gets them after four walks in a row, and a call takes 5.3–10.7 µs.
+A callback that also changes the new value still costs a walk, since some attachments are unseen. 0.4.0 refused that.
+Patches and their checks raised a change to one booking from 4.7 to 5.8 µs, and to 10,000 from 22 to 30 ms. These bookings had ten fields.
 
 A shadow first kept a copy of each array. With 48 callers that each lent 1 MB, a node of 256 MB then ran out of heap (`MemoryTest`). A large array of primitives is now noted by its SHA-256. That alone did not mend the test:
 a request that turns out to lend also had to be written again into the same buffer, not into a second one.
 
 ## What stays
 
-A callback reads its copy as it was sent. A plain write by another thread, with no lock in common with the lender, can fall between the last comparison and the refill.
+A callback reads its copy as it was sent. A static lock or a third object's monitor that only the callback takes does not guard the original: such a lock is far more often
+there for the callback's own data. A [kept listener that never leaves its keeper](bugs/kept-listener.md) changes its copy.

@@ -30,7 +30,11 @@ These were found by reading it, and are now cases in the scenario `Constructing`
 - It spared a field that was empty at the save, so a constructor could empty what the initialiser had filled.
 - It missed a setter that replaces the field's value.
 
+A second reading found that it missed a change by the constructor's task, in a part's own transient field, and inside a `PropertyChangeSupport` or a `StringWriter`.
+0.4.0 had refused the second and the third.
+
 ## What stays
 
-The comparison does not look past the own fields and arrays of the JDK's classes outside `java.util`, nor into a part's own transient fields.
+The comparison does not look past the own fields and arrays of the JDK's other classes outside `java.util`, which may lead to what the whole process shares.
+Nor does it count a primitive field that a constructor's helper changes, such as a count of changes, or a saved part's transient field that its holder's constructor fills.
 A field that only stores a constructor's argument loads as null: that is how Java programs leave out a service or a listener. Kotlin's default for such a parameter is an argument too.

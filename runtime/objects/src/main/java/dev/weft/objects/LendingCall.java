@@ -66,7 +66,7 @@ final class LendingCall implements LentValues.Lender {
 
     /** Returns the reply. */
     byte[] perform(byte[] request) throws Throwable {
-        if (lender == null || !lender.type.hasParts || !lent.canChange()) {
+        if (lender == null || !lent.canChange()) {
             return threads.call(target.ref, request);
         }
         lender.markHasLent();

@@ -74,8 +74,9 @@ final class PartPaths {
         if (last == null) {
             return walk(body, candidates)::contains;
         }
+        boolean lacksClaims = identity.type.hasParts && identity.owner() == null;
         List<Object> likely = candidates.stream()
-                .filter(one -> identity.owner() == null || last.includes(one) || Parts.isClaimed(one))
+                .filter(one -> lacksClaims || last.includes(one) || Parts.isClaimed(one))
                 .toList();
         if (!last.stillLeadToAll(body, likely)) {
             if (last.includes(body) && last.earlierWalks + 1 >= MOST_WALKS) {

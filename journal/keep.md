@@ -1,0 +1,179 @@
+# Unsaved records travel with the thread
+
+This is a design. It has been modelled, and **has never run in the product**. [The plan](keep-plan.md) says how to build it.
+
+## The problem
+
+On 400 nodes a plan of `peak` waits for a backup at each of its nine saves. On one machine, leaving out dependencies, notices and stored undo
+patches saved a fifth of its CPU. Both costs have one cause: a write can be stored without a write that it followed, so somebody must find that out and undo it.
+That also gives the bug `two-old-disks`.
+
+So let a thread carry the unsaved records themselves, and let each write log those that it follows. Then no release is ever undone, and nobody is told or asked
+about a save. Earlier work of this kind is causal message logging, CURP and COCO.
+
+## Words
+
+| word | means |
+| --- | --- |
+| record | a change to one key, with the stamp that its shard's log gave it. That log is its *home* |
+| guest | a record that a log stores without applying it |
+| saved | some log has saved it, at home or as a guest |
+| open | not known here to be saved |
+| set | the open records that a thread or an object has made, seen or followed |
+| round | the view's epoch, and then a count that grants raise four times a second. On one node it never falls |
+| node fence | an epoch that evicts a node or breaks off a shard's service. A client's eviction and `weft kill` are none |
+| closed | of a shard: its service was broken off, and the controllers have not yet *cleared* it |
+| read | of a log: its primary has saved its term's start, and has taken note of the guests in it |
+
+## The protocol
+
+1. **Carry.** Threads and objects exchange sets wherever they exchange `Deps` today. Calls, returns and interrupts carry them. A key keeps its set until its
+   last record is saved at home, even if its object has left the heap or is deleted. Nothing is taken from an evicted sender.
+2. **Keep.** A write appends the records of its set that the log lacks, and after them its own.
+3. **Expose.** Before a thread is exposed, or goes to a client, its node appends the set to any log that it has read, and awaits the save. If it has none, or that one is slow,
+   it sends `Keep(set)` to another log's primary, which answers once it is saved. **A client never holds a record.** It drops an interrupt that has any, and the sender repeats that
+   one after its save, as today.
+4. **Bound.** A thread whose set is too large saves it by rule 3 before it goes on; see [the bounds](#the-bounds). Safety does not depend on this.
+5. **Remember.** A node remembers each record that it has written, received or found in a log, until the *horizon* passes it or its home is known to have saved it.
+   Each record bears its round. In its renewals, the primary of an open shard *claims* the round below which that shard's records are saved at home.
+   Grants bring the horizon: a round, and the shards whose claims are below it. Logs then drop those guests too.
+   **A node uses a horizon only once it has the views of all the claims behind it.**
+6. **Rescue.** At each node fence, and on reading a log, a node looks for the records of closed shards that it remembers. It *owes* each shard those, with their open
+   ancestors, until that shard's log has answered its `Keep`. It reports, as of one moment, the newest node fence that it has dealt with, the shards that it owes, and the logs that it has read.
+7. **Clear.** The controllers clear a shard when every node has reported the newest node fence, none owes it anything, and the reports show its own log and every other as read in its present generation.
+   They skip another log that was last broken off at or before the epoch of the shard's last claim.
+8. **Open.** The primary takes its own shard's guests that are above both the true cut of their term and the log's *mark*. In one entry it applies them in the order of their stamps, and raises
+   the mark to its term's start. It saves that, and serves. It skips a record whose predecessor is missing, which needs two bad disks. A successor does the same unless its giver had opened.
+9. **Loans.** A borrower sends its object's whole value and set to the primary, which writes by rule 2. The answer has the key's new set, or is sent after the save and has none.
+   A thread waits for that answer before it takes anything out of the object, as it waits for the stamp today. Claims after a failover stay as they are.
+10. **Copies.** Guests are entries like any other. They are in tails, snapshots and full copies, and are saved by the same quorum. With zones, that quorum always spans two,
+    and no change leaves a log's voters in one.
+11. **Losses.** A log that is salvaged, or finds a quorum of its copies empty, notes that epoch. When the controllers clear a shard whose last claim is from before it,
+    they name the shard as one that may have lost its last writes. The note goes once every shard's claim has reached it.
+12. **Transactions.** Each object gets an *intent*, and one *decision* follows them all. Each release follows the decision. Whoever finds an abandoned intent goes to the decision's key, and writes "aborted" if there is none.
+    A decision is deleted only by a thread that has since visited every object, and only once the transaction's own thread has seen it or is fenced.
+
+## Why it is safe
+
+**A. Whoever has a record has its ancestors, or they are saved.** Sets are unions of such sets, and lose only saved records (1). A log gets the ancestors first, and survives as a prefix (2).
+`Keep` and a loan's write carry whole sets (3, 6, 9). A borrower's write has no descendant outside its object until it has a record (9).
+So a saved record has a saved past, and nothing is shown before its past is in two zones (3).
+
+**B. A record that is saved stays so.** Its guest is dropped only when its home has it (5), and replication keeps a guest as it keeps any entry (10).
+A closed shard makes no claim, so the horizon never passes the records that it may lack.
+
+**C. When a shard is cleared, its log has every record of it that a member holds or a log has saved.** Take the newest node fence.
+A member that had the record when it saw that fence has delivered it. One that got it later got it from a member, and so on back to one that had it at the fence or found it in a log.
+An evicted holder is not heard, and a client holds none. A log that may have it was either read since it was broken off, by a node whose same report says what that made it owe, or is skipped.
+A skipped log was broken off before the record was made. So the record came to it through a primary that remembered it, and each hand-over passed that on before the giver could go without another break.
+
+**D. The replay is exact.** A guest at or below its term's cut is in the log. One below the mark was replayed or given up by an earlier opening. By A and C, each of the others has its key's previous record before it.
+
+**E. What is lost was seen only by the dead.** By C no member holds it, and no log will give it up later. An evicted node may still hold it, but cannot call it saved.
+Any log of its own has been sealed by the reading that rule 7 waited for, and a horizon that passes the record comes with a view that evicts it (5).
+
+So P5 and the two ordering rules hold. P9 and P10 rest on replication as before: a power cut closes every shard, and each log recovers as today.
+
+## The cases
+
+| case | what happens | checked by |
+| --- | --- | --- |
+| changes of voters | Nothing new, given rule 10. Placement does not know of closed shards: it repairs and hands them over as soon as their logs have started | the model |
+| zones | *Saved* means on disk in two zones, in any log. While zones are being given to a cluster, or a second machine to a lone one, a guest is only as safe as its weakest log. So `weft status` says that a zone can be lost only once every log spans two, and the horizon has passed that epoch with no exception | the model, but the change by argument |
+| clients | They hold no record, so a silent client delays no clearing. Their code is always exposed, so the wait only moves to the node | the model |
+| making and deleting | They are ordinary records, and no longer wait for their dependencies. Whoever finds a key absent takes its set | as any write |
+| timers | A wake-up is a record in the setter's set, so no table survives without it. Its deletion follows the firing's release. The scheduler lists keys when service starts, which is after the replay | argument |
+| listing keys, `scan`, a restore's pages | They see a whole shard, so they wait until its home has saved all that is written | argument |
+| backups | While every shard is open, each record that anybody follows is applied at home, so the cut is closed. A page waits for its home's save, and leaves out guests and the mark. No version needs undoing | the model |
+| `accept-data-loss` | It salvages only logs that cannot start or save, and leaves alone those that are merely closed. With one zone missing after a power cut it loses nothing | the model |
+| one node | Each log's saves are witnessed by the controllers, guests too. A disk that has gone back is below that floor, so the log is not read and no shard is cleared. A plan waits for one witness, and not for one in each shard | argument |
+| controllers that forget | Claims and reports are only in memory, and without claims no log is skipped. A reminded shard is broken off, and so closed. Epochs jump up, so rounds still rise | the model for a new leader, else argument |
+| a transaction's ID | It is one more object with an intent | argument |
+
+**A rescue does not keep a log's order.** A record can survive without an earlier one of the same shard that it did not follow. Today `FormatMark` and the wake-ups' flag rely on that order; the plan deals with both.
+
+## Loans stay
+
+A loan is an object that stays on its old primary because a thread's frame is in it. `peak` has 30,000 such waiters at any time, and real ones park for minutes.
+
+| option | result |
+| --- | --- |
+| A hand-over waits until no object is in use | A shard of `peak` always has waiters, so no drain would end |
+| Fail the threads, or wake the waiters | A drain must fail none, and a woken waiter waits again in the same frame |
+| Move the frames | They are Java stacks. Heap frames would cover only methods that are never exposed |
+| The borrower numbers its own records | No wait at all. But each borrower must then claim for the horizon, and its eviction must close shards that have lost nothing |
+| The primary answers only after its save | Simplest, but a hot object's holder would wait for a disk before each onward call, and a hot object never goes home. Kept for large sets |
+| **The answer brings the record** | Chosen. It has today's messages and today's wait. A repeated request is a second record of the same value |
+
+## Two bad disks
+
+Let a write W of shard S be shown while it is saved only as a guest, on disks A and B. S's primary crashes before its own flush, and A and B go back. S has lost W, though none of its own disks was harmed.
+
+**That cannot be closed.** Stop the power just before A and B store W, in a second run. Now every disk is the same in both runs, and none has W. This holds for any protocol that shows a write once two
+disks have it. Today those are the object's own, and here they may be any log's. Waiting for each home gives that back, but that is option (a) or (c) below, with their costs.
+
+**With old disks it cannot be detected either,** since the second run is a plain power cut. With empty or missing disks it can, and rule 11 does.
+
+What is left is bounded, and the model checks each bound in every such seed:
+
+- A sound shard never loses or undoes what its own log has saved. So only the last 200 ms or so before its primary's crash are at risk. This ends the undoing of `two-old-disks`.
+- No delta is applied to a wrong base. A write may outlive its lost cause, as after any accepted loss.
+- After empty disks, every shard that lost a shown write is named.
+
+So the assumption on disks becomes: at most one copy of **any one shard** is lost, old or damaged at a time.
+Service weakens alike. A log that loses two copies blocks the shards that failed over with it, and after a power cut of everything one missing machine blocks all, until it returns or `weft accept-data-loss` is run.
+
+## The model
+
+@@MODEL@@
+
+## Sizes
+
+@@SIZES@@
+
+## A hot object
+
+A visitor inherits all that earlier visitors have left unsaved. Copying that set at each visit is quadratic once the node falls behind. So a set is a pointer into a graph of small *links*:
+
+| link | made by | has |
+| --- | --- | --- |
+| arrival | a message | its records, which point into one copy of its bytes |
+| union | entering an object | two sets |
+| write | a release | its record, the set that it followed, and its log and stamp |
+
+- **Entering** makes at most one link, and none if either set is saved.
+- **A write's link stands for all behind it,** since those are in the same log before it. One comparison of stamps says that they are all saved, and one of logs that none need be appended again.
+  So a write walks only what its own thread has brought.
+- **Leaving** walks the set to encode it, and gives up at the bound, counting links as well as bytes. The thread then waits for one stamp. So a visit costs at most the bound, whatever the backlog.
+- **A save** pops the log's queue of links, clears their pointers, and takes their keys out of the shard's map of sets. That is constant for each write.
+- **Duplicates** are found in a direct-mapped cache of 4,096 records. A miss only makes a record open again, which the model does at random.
+- **Remembering** is a queue of the messages' byte arrays, dropped by round. Nothing indexes it, since only a fence reads it.
+
+## The cheapest hot path
+
+@@HOT@@
+
+## Other designs
+
+These figures are from a queueing model of two-core machines that was fitted to `docs/scale.md`, with records of 60 bytes. They are for one plan of `peak` at 7,700 a second. Times are p50/p99 in ms.
+
+| design | messages | fsyncs | CPU, ms | 400 nodes | 4,000 | weakness |
+| --- | --- | --- | --- | --- | --- | --- |
+| the floor | 28 | 9 | 13.1 | 28/62 | 30/361 | It is unsafe |
+| today | 36 | 14 | 18.1 | 112/296 | 124/769 | |
+| (a) records travel, and one commit ends the plan | 27 | 8 | 16.3 | 100/435 | 110/491 | Hot objects multiply sets. It needs both undoing and rescue |
+| (b) one watermark for the cluster | 25 | 3 | 14.4 | 129/375 | 682/1,169 | One paused node stops all output, and a crash undoes everybody's recent writes |
+| (c) backups acknowledge to the origin | 71 | 4 | 17.3 | overload | | Questions about inherited records swamp hot nodes |
+| **(d) this one** | 24 | 5 | 14.8 | 46/219 | 54/723 | A failover needs every lost log |
+
+A bare program with only the messages and syncs ran on 400 nodes and 100 real machines, whose network had packets of 60,000 bytes:
+
+| saves | p50, ms | p99, ms | CPU a plan, ms | messages |
+| --- | --- | --- | --- | --- |
+| the floor | 41, 36, 40 | 139, 152, 131 | 10.1 | 27 |
+| this design | 43, 36, 36 | 203, 164, 122 | 9.3 | 23 |
+| a wait at each hop, about as today | 55 | 167 | 12.7 | 48 |
+
+## What failed, and wrong guesses
+
+@@WRONG@@

@@ -87,13 +87,16 @@ final class Faults {
                             > 1);
         }
         for (int zone : zones) {
-            damage(zone, scenario == Scenario.TWO_EMPTY_DISKS);
+            damage(zone, scenario != Scenario.TWO_OLD_DISKS);
             loseZone(zone);
         }
         if (world.chance(.5)) {
             cutAllPower();
         } else {
             world.kill(world.random.nextInt(world.nodes));
+        }
+        if (scenario == Scenario.TWO_ZONES_GIVEN_UP) {
+            world.controllers.acceptDataLoss();
         }
     }
 

@@ -43,7 +43,7 @@ final class Run {
         settle(() -> world.atRest() && world.allServed(), "guests, loans or threads are left for ever");
         world.judge.finish();
         if (scenario != Scenario.ASSUMED
-                && world.judge.finishAfterLoss(faults.unsound, scenario == Scenario.TWO_EMPTY_DISKS)) {
+                && world.judge.finishAfterLoss(faults.unsound, scenario != Scenario.TWO_OLD_DISKS)) {
             world.count(GUEST_LOST);
         }
     }

@@ -105,12 +105,12 @@ void writePrivately(int shard, Ref ref, byte @Nullable [] state);
 | a log's phases | `STARTING`, `READ`, `OPENING`, `SERVING`. It is read once its start is saved, so rescue runs beside the barrier. It reports to the placer, and may hand over, once it is read and the fence is stable. It opens once it is also cleared and `mayOpen` has come |
 | what counts as served | `Health`, `isRecovering` and so `Outages` need the shard cleared. The planner, and `salvage`, keep to `Entry.serving` |
 | the horizon | Each controller makes its own, and ignores a claim from an epoch that it has not applied. It excepts the shards whose claims have not risen for 2 s, and gives the least claim of the others. With none, the horizon is 0 |
-| arrivals | `arrive` is called in the hold of the lock in which the link found the sender to be a member, even if the call then queues or is redirected. Otherwise a fence could miss it. An interrupt that a node only passes on is no exception |
+| arrivals | `arrive` is called in the hold of the lock in which the link found the sender to be a member, even if the call then queues or is redirected. Otherwise a fence could miss it. An interrupt that a node only passes on is no exception. One whose set is over 1 KB is sent only after its save |
 | a head that returns | Its set replaces the segment's |
 | which log saves | The one that the set was last written to here, or else the local one that was last flushed. After the hedge's delay, or if the term ends, another local one, and then the primary of a record's home. The limit of 4 s stays with the thread |
 | a record over 16 KB | `save` awaits its home, and copies it only if that term ends. A change of over `Bytes.HUGE` is held by reference until then. So `large-change` pays for no copy |
 | a term that ends | Its unsaved write links are encoded as one set and remembered. A link names its log by an object for the term, never by the shard |
-| a rescue | One `Keep` for each shard, without duplicates. It has the shard's records, and the whole of each remembered set that has one of them and is not known to be saved. `Keep` is taken even by a congested log, or clearing would wait for load |
+| a rescue | One `Keep` for each shard, without duplicates. It has the shard's records, and the whole of each set that arrived with one of them. A congested log refuses `Keep`, unless its shard is closed |
 | flushes | Records gather for 200 ms instead of 20, and a return no longer hurries them |
 | private writes | They make no record, so they survive only as a prefix of their log. They are for a restore's pages, old versions, and each `FormatMark` but `UNKNOWN`. No thread may follow one that is unsaved |
 | `FormatMark.UNKNOWN` | It is an ordinary record, made by `put`. The write of an older state follows that key's set |
@@ -120,7 +120,59 @@ void writePrivately(int shard, Ref ref, byte @Nullable [] state);
 
 ## Five packages of work
 
-@@PACKAGES@@
+No file is in two. Each package writes a patch in `sim/mutants` for each flaw that it is given, named as in the model's `Flaw`. Package 4 keeps the lists of exports, and `ArchitectureTest`.
+
+### 1. Logs, and old data
+
+- **Files.** All of `runtime/storage`: chiefly `Change`, `Table`, `TableScan`, `TableBuilder`, `Store`, `LogStore`, `CopyState`, `Contents`, `FolderOwner`, `LogFrame`, `Cuts`, `Leader`, `Flusher`, `Replicator` and `Shards`,
+  with new `GuestBlocks` and `Opening`. New `model.Records`. `warmup.MemoryShard`, and the simulation's `WatchedShards`. New `thread.migration.OldVersions`, with its two messages and the reading half of `History`.
+  `FixturesTest` and its fixtures. The pages on storage, replication and formats.
+- **Invariants.** Two copies with one stamp have the same guests, also after a snapshot, a restart or a full copy. An opening is whole or absent. No delta meets a wrong base, whatever the disks do. No value is served with a version.
+- **Tests.** `RandomFaultsTest` checks guests as it does values. `andSoDoesWhatTwoOldDisksTook` gives way to package 5's scenario.
+- **Flaws.** `COPIES_WITHOUT_GUESTS`, `REPLAYS_BELOW_THE_CUT`, `REPLAYS_BELOW_THE_MARK`, `REPLAYS_ACROSS_A_GAP`, `SALVAGED_TERMS_COUNT_AS_WHOLE`, `EVERY_SUCCESSOR_SERVES`. Keeping a void version must fail the fixture.
+
+### 2. Clearing, and the operator
+
+- **Files.** All of `runtime/cluster` and `controller`: chiefly `Entry`, `Layout`, `Placer`, `Health`, `ShardMap`, `View`, `ClusterView`, `ViewDelta`, `ClusterStatus`, `ToController`, `FromController`, `Membership`, `InertMembership`,
+  `MembershipClient`, `ControllerSession`, `PendingRequests`, `ControllerCore`, `Grants`, `AdminDesk`, `Command`, `LogEntry` and `Step`, with new `lease.Horizons` and `lease.Clearing`. New `model.Horizon`. `warmup.MemoryCluster`.
+  `StatusCommand`, `AcceptDataLossCommand` and the console's `Overview`. The pages on membership and operations.
+- **Invariants.** A shard is cleared only under the node fence that all have reported. No grant has a claim from after its epoch. A shard that is merely closed is never salvaged. Stored logs give the placement that they gave.
+  An idle cluster sends no more messages, and a failover takes at most one more epoch.
+- **Flaws.** `TRUSTS_STALE_REPORTS`, `SKIPS_UNREAD_LOGS`, `SKIPS_ONE_EPOCH_MORE`, `SETTLED_COUNTS_AS_READ`, `HORIZON_WITHOUT_EXCEPTIONS`, `HORIZON_BEFORE_ITS_VIEW`, `NAMES_ONLY_THE_LOST_LOG`.
+
+### 3. Sets, and rescue
+
+- **Files.** Only the new package `thread.records`: `RecordSet`, `RecordSets` and its implementation, `CarriedRecord`, `SetWalk`, `RecordCache`, `TermLog` (a term's links, keys, waiters and claim), `Remembered`, `Keeper`, `KeepMessages` and `Rescue`.
+- **Invariants.** An encoded set has each open ancestor of its records. A record is forgotten only by the horizon or its home's save. A report is true of one moment. A visit makes no more steps with a backlog of 100,000 than with one of 1,000, which a test counts.
+  A node at rest remembers nothing.
+- **Flaws.** `LOGS_NO_GUESTS`, `KEPT_BEFORE_SAVED`, `CLAIMS_WHILE_CLOSED`, `FORGETS_SAVED_GUESTS`, `SUCCESSOR_IGNORES_GUESTS`, `RESCUES_ONLY_SAVED_RECORDS`, `RESCUES_WITHOUT_ANCESTORS`, `RESCUES_ONLY_AT_FENCES`.
+
+### 4. Threads
+
+- **Files,** under `dev.weft.thread`, with their unit tests and the page on saves:
+
+  | package | changed | deleted |
+  | --- | --- | --- |
+  | itself | `Wiring`, `ThreadRuntime`, `ShardEvents`, `MemberEvents`, `Ticks`, `CallParts`, `ThreadParts`, `CallingFacade`, `OtherThreads`, `ThreadPolls` | |
+  | `causality` | `Causality`; `SaveTracker`, which keeps only a thread's wait and its limit; `RecentWrites`, which keeps only the heat | `Fates`, `FateMessages`, `SaveMessages`, `SaveNotices`, `ExpectedNotices`, `LinkUse`, `LostRecords` |
+  | `message`, `change` | `Baggage`, `Interrupt` | `Deps`, `History` |
+  | `state` | `SegmentDeps`, `SegmentHead`, `ResidentRecords`, `ResidentObject`, `ResidentBody`, `ResidentSaver`, `FrameMarks`, `SaveWait` | |
+  | `call` | `HeadMoves`, `Arrivals`, `IncomingCalls`, `Calls`, `Entries`, `Frames`, `BodyMaker` | |
+  | `save` | `Saves`, `UnlockedWrites`, `KeptWrites` | |
+  | others | `LocalMember`, `Monitors`, `Interrupts`, `InterruptLog`, `Heartbeats`, `ResidentObjects` | `Repairs` |
+- **Invariants.** A segment's set has every open record that its thread has made, seen or followed. Exposed code runs only with a saved set. No call or return to a client has a record. No thread fails of a lost write.
+- **Flaws.** `INHERITS_NOTHING`, `HEARS_THE_EVICTED`, `CLIENT_TAKES_RECORDS`, `CLIENT_RELAYS_RECORDS`. The first replaces `no-inherit`; `no-undo` goes, and `no-wait-for-saves` is fitted.
+
+### 5. The other writers, and the judges
+
+- **Files.** In `thread.resident`: `ShardWriter`, `Loans`, `LoanMessages`, `BackupExports`, `FencingTokens` and `StoredKeys`; `VersionSweep` is deleted. `LoanedWrite`, `ResidentLoan`, `BackupOps`, `DirectoryOps`, `WakeUpOps`,
+  `SavedStates`, `FormatMark` and `OlderStates`. The rest of `sim`, all of `check`, and the rest of `tests`. The pages on threads, timers and the simulation, and the guarantees.
+- **Invariants,** as new classes in `sim.check`. No member holds a record that an open shard lacks. A saved guest's past is on two machines. No released write that a member has seen is undone. At rest no guest is left.
+- **Scenarios.** A power cut with one machine missing, and then the command: nothing is lost. Two old disks: no other shard undoes a write. A node that has reported gets a record from one that then dies.
+  A paused node wakes after its shard has opened elsewhere. The model meets the last two only once in 1,000 seeds, so script them.
+- **Flaws.** `LOGS_GUESTS_LAST`, `LEAVES_BEFORE_THE_STAMP`, `LOAN_WRITE_WITHOUT_SET`, `LOAN_ANSWER_WITHOUT_RECORD`, and a wake-up that is left out of its setter's set.
+
+Zones and transactions are built apart from this. They take rules 10 and 12, with their flaws.
 
 ## Order
 

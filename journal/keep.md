@@ -31,7 +31,7 @@ about a save. Earlier work of this kind is causal message logging, CURP and COCO
    last record is saved at home, even if its object has left the heap or is deleted. Nothing is taken from an evicted sender.
 2. **Keep.** A write appends the records of its set that the log lacks, and after them its own.
 3. **Expose.** Before a thread is exposed, or goes to a client, its node appends the set to any log that it has read, and awaits the save. If it has none, or that one is slow,
-   it sends `Keep(set)` to another log's primary, which answers once it is saved. **A client never holds a record.** It drops an interrupt that has any, and the sender repeats that
+   it sends `Keep(set)` to another log's primary, which answers once it is saved. **A client never holds a record.** It drops an interrupt that has any as it arrives, and the sender repeats that
    one after its save, as today.
 4. **Bound.** A thread whose set is too large saves it by rule 3 before it goes on; see [the bounds](#the-bounds). Safety does not depend on this.
 5. **Remember.** A node remembers each record that it has written, received or found in a log, until the *horizon* passes it or its home is known to have saved it.
@@ -79,7 +79,7 @@ So P5 and the two ordering rules hold. P9 and P10 rest on replication as before:
 | case | what happens | checked by |
 | --- | --- | --- |
 | changes of voters | Nothing new, given rule 10. Placement does not know of closed shards: it repairs and hands them over as soon as their logs have started | the model |
-| zones | *Saved* means on disk in two zones, in any log. While zones are being given to a cluster, or a second machine to a lone one, a guest is only as safe as its weakest log. So `weft status` says that a zone can be lost only once every log spans two, and the horizon has passed that epoch with no exception | the model, but the change by argument |
+| zones | *Saved* means on disk in two zones, in any log. While zones are being given to a cluster, or a second machine to a lone one, a guest is only as safe as its weakest log. So `weft status` says that a zone can be lost only once the voters and the target of every log are in three, and the horizon has passed that epoch with no exception | the model, but the change by argument |
 | clients | They hold no record, so a silent client delays no clearing. Their code is always exposed, so the wait only moves to the node | the model |
 | making and deleting | They are ordinary records, and no longer wait for their dependencies. Whoever finds a key absent takes its set | as any write |
 | timers | A wake-up is a record in the setter's set, so no table survives without it. Its deletion follows the firing's release. The scheduler lists keys when service starts, which is after the replay | argument |
@@ -94,7 +94,7 @@ So P5 and the two ordering rules hold. P9 and P10 rest on replication as before:
 
 ## Loans stay
 
-A loan is an object that stays on its old primary because a thread's frame is in it. `peak` has 30,000 such waiters at any time, and real ones park for minutes.
+A loan is an object that stays on its old primary because a thread's frame is in it. `peak` has about 30,000 such waiters at any time, and real ones park for minutes.
 
 | option | result |
 | --- | --- |
@@ -110,13 +110,13 @@ A loan is an object that stays on its old primary because a thread's frame is in
 Let a write W of shard S be shown while it is saved only as a guest, on disks A and B. S's primary crashes before its own flush, and A and B go back. S has lost W, though none of its own disks was harmed.
 
 **That cannot be closed.** Stop the power just before A and B store W, in a second run. Now every disk is the same in both runs, and none has W. This holds for any protocol that shows a write once two
-disks have it. Today those are the object's own, and here they may be any log's. Waiting for each home gives that back, but that is option (a) or (c) below, with their costs.
+disks have it. Today those are the object's own, and here they may be any log's. Waiting for each home gives that back, but that is option (a) or (c) [below](#other-designs), with their costs.
 
 **With old disks it cannot be detected either,** since the second run is a plain power cut. With empty or missing disks it can, and rule 11 does.
 
 What is left is bounded, and the model checks each bound in every such seed:
 
-- A sound shard never loses or undoes what its own log has saved. So only the last 200 ms or so before its primary's crash are at risk. This ends the undoing of `two-old-disks`.
+- A sound shard never loses or undoes what its own log has saved. So only writes that it had not flushed when its primary crashed are at risk: those of 200 ms, unless its own backups were down. This ends the undoing of `two-old-disks`.
 - No delta is applied to a wrong base. A write may outlive its lost cause, as after any accepted loss.
 - After empty disks, every shard that lost a shown write is named.
 
@@ -125,11 +125,78 @@ Service weakens alike. A log that loses two copies blocks the shards that failed
 
 ## The model
 
-@@MODEL@@
+```sh
+models/keep/run 60000        # about 17 minutes of CPU
+models/keep/run 2000 all     # every scenario, and every flaw until it is caught
+```
+
+It has 3 to 12 nodes in 3 to 6 zones, and a client. Any step may be put off for any time, and views may be skipped. Its replication follows the product's: seals, probes, intact copies,
+better copies, floors, empty quorums, moves under both quorums, dropped voters, stuck hand-overs and salvage. A commit may end between two entries.
+
+| scenario | seeds | faults | broke a promise or a bound | a sound shard lost a shown write |
+| --- | --- | --- | --- | --- |
+| within the assumptions | 60,000 | 860,358 | 0 | 0 |
+| two zones come back empty | 30,000 | 48,311 | 0 | 175, all named |
+| two zones are given up | 30,000 | 49,486 | 0 | 186, all named |
+| two zones come back old | 30,000 | 48,012 | 0 | 52 |
+
+The first row had 593,449 changes of voters, 373,308 hand-overs, 141,679 loans, 176,643 commits, 93,738 salvaged logs and 404,302 replayed records.
+
+`Flaw` has 37 ways to break one rule, and `ModelTest` pins a seed that catches each. Three show in only about one seed of 1,000: `HORIZON_BEFORE_ITS_VIEW`, `TRUSTS_STALE_REPORTS` and `SAVES_IN_ONE_ZONE`.
+So a flaw a hundred times rarer could be left in the protocol.
+
+It leaves out clocks, leases, monitors held across calls, the fencing of threads, vouchers, full disks, logs with one voter, and a node that joins again with its copies still in memory. A backup gets its primary's whole log in each message, so tails and staged copies are not in it.
 
 ## Sizes
 
-@@SIZES@@
+These are from a copy of 0.4.0 that traced each write and hop. It ran once for each load, at 500 plans a second on 8 nodes with 100,000 objects. Sizes are in bytes, and a record adds 15 for its header and framing to the key and the delta.
+
+| load | writes a plan | state | key | delta: mean, most | record | today's `Deps` a hop: mean, p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| `peak` | 9.4 | 229 | 32 | 24, 36 | **71** | 2.2, 10 |
+| `plan` | 6.6 | 290 | 33 | 29, 37 | **77** | 1.8, 7 |
+| `hot` | 6.6 | 290 | 33 | 29, 37 | **77** | 1.9, 7 |
+
+A third of a record is its class's name. The traces were then replayed through a throwaway version of [the links below](#a-hot-object), with flushes of 3 ms. Higher rates overlay parts of one trace,
+so they ignore queues for locks, and overstate `hot`'s sets. The time is the median of 15 replays, on one core with warm caches. It covers the sets and three copies of each guest, and no socket or disk.
+
+| load, plans a second | bound | records a hop: mean, p99 | guests a plan | waits on the way | µs a plan |
+| --- | --- | --- | --- | --- | --- |
+| `peak`, 7,700 | 0.5 KB | 2.0, 6 | 15 | 0.95 | 5.9 |
+| | **1 KB** | 2.9, 13 | 23 | 0.50 | 7.5 |
+| | 4 KB | 5.8, 42 | 44 | 0.08 | 10.6 |
+| `plan`, 500 | 16 KB | 1.7, 8 | 19 | 0 | 5.0 |
+| `plan`, 50,000 | **1 KB** | 2.8, 12 | 25 | 0.19 | 6.0 |
+| | 16 KB | 6.5, 120 | 65 | 0.03 | 11.4 |
+| `hot`, 500 | **16 KB** | 4.0, 20 | 31 | 0 | 7.0 |
+| | 8 KB, and no cache of duplicates | 7.2, 62 | 78 | 0.01 | 10.5 |
+| `hot`, 8,000 | **16 KB** | 31, 204 | 359 | 0.58 | 47 |
+| `hot`, 64,000 | **16 KB** | 30, 200 | 516 | 2.25 | 78 |
+| `hot`, 8,000 | none | it ran out of 2 GB | | | |
+
+### The bounds
+
+**A set over 1 KB starts a save, and its thread waits for that before it leaves. A thread that holds a contended monitor waits only above 16 KB.** A write, a loan's request and its answer also carry at most 16 KB.
+The [queueing model](#other-designs) chose these with the measured sizes. Its figures are medians of three seeds, in ms.
+
+| `peak` on 400 nodes, bound | p50/p99 | messages | waits on the way |
+| --- | --- | --- | --- |
+| 1 KB, with the guessed 60 bytes | 46/171 | 24.3 | 0.66 |
+| 0.5 KB | 50/174 | 25.0 | 0.97 |
+| **1 KB** | 49/167 | 24.4 | 0.70 |
+| 2 KB | 54/195 | 24.1 | 0.54 |
+| 4 KB | 74/538 | 23.7 | 0.45 |
+
+| p99 of `hot` on one large machine, with calls at half today's cost | 12,000 a second | 14,000 | 16,000 | 18,000 |
+| --- | --- | --- | --- | --- |
+| today's design | 9 | 10 | 20 | 788 |
+| 4 KB; 100 ns each time that any node handles a record | 161 | | 2,181 | |
+| 8 KB | 17 | | 1,161 | |
+| 16 KB | 17 | 72 | 1,204 | |
+| **16 KB; 50 ns, and nothing for each record on a backup** | | 10 | 26 | 572 |
+
+So real sizes change little. 8 KB would do, and 16 leaves room for larger deltas and slower disks. But **`hot` keeps today's ceiling only if a record costs about 50 ns**, since its sets
+are handled while the hottest lock is held. The replay took about 45 ns on `hot` at 8,000, where sets are large, and 80 ns on `peak`.
 
 ## A hot object
 
@@ -151,7 +218,22 @@ A visitor inherits all that earlier visitors have left unsaved. Copying that set
 
 ## The cheapest hot path
 
-@@HOT@@
+A plan is to cost 335 µs of CPU, of which 11 are for dependencies, notices and undo versions. The sets take the place of all three.
+
+| step | work |
+| --- | --- |
+| a head arrives | With an empty set, one byte. Otherwise one array, and a probe of the cache for each record. No key or delta is parsed |
+| it enters an object | One probe of the shard's map, unless the object is resident, and at most one link |
+| it releases | A copy of the lacking guests into one entry, the change as today, one copy of that as a record, and one link. No undo patch is made |
+| it leaves | A walk of about three links, and a copy for each record |
+| a backup gets guests | One copy of the block into a queue. There is no work for each record, and none in the table |
+| a log saves | One stamp is stored, its links are popped, and only threads that wait on it wake. Nothing is sent |
+| the horizon moves | Arrays and blocks are dropped from the heads of their queues |
+
+The replay puts all that at 7.5 µs for `peak`, which is a lower bound on what a busy node would take.
+
+**The price that is not measured is bytes.** By calculation, a plan of `peak` logs 1.6 KB of guests beside 0.6 KB of its own, on each of three copies. That is 51 MB a second at 7,700 plans, and 350 MB for `plan` at 50,000.
+Compaction can more than double both. If that shows, number the classes in keys first, which takes a third off each record. Then halve the bound, which logs 15 guests in place of 23.
 
 ## Other designs
 
@@ -176,4 +258,14 @@ A bare program with only the messages and syncs ran on 400 nodes and 100 real ma
 
 ## What failed, and wrong guesses
 
-@@WRONG@@
+- **A client was to save its own set with `Keep`.** Clearing does not hear clients, so one could bring back a lost record. That breaks 25 seeds of 200. Hearing them would let any silent client hold up every failover.
+- **A client then dropped an interrupt only if its records were still open.** The horizon had passed a lost one meanwhile, and the target ran after a write that never happened. It must drop the interrupt as it arrives.
+  The same reasoning gave the last sentence of rule 5, which the first model lacked and never missed in 20,000 seeds.
+- **A delta's check was to guard the replay.** It covers only a value's length and first 4 KB. So a record now names its predecessor. The first version of that took any replayed record with the right stamp,
+  also another key's, and corrupted a value in 4 seeds of 1,500 with two empty disks.
+- **`Shards.saved` looked like the cut that rule 8 needs.** After `accept-data-loss` it calls every earlier term whole. Nothing would be replayed, and the command that is to lose nothing loses writes in 24 seeds of 200.
+- **Two zones for each log looked enough.** For saved writes it is. But one log with two voters in a lost zone blocks every shard that was served there, so `weft status` must demand three, of targets too.
+- **The first model stored guests as keys.** At 23 guests a plan on three copies, that is 138 insertions and deletions beside 28 real writes.
+- **Records were guessed at 60 bytes,** and the delta was thought to be the risk. The key is the larger part.
+- **`hot` was thought to be no slower.** That held at today's rates only; see [the bounds](#the-bounds).
+- **`two-old-disks` was to end with its test passing.** That test asks the damaged shard to call its lost record saved, which no protocol can know. What ends is the undoing in other shards, and the new test must assert that.

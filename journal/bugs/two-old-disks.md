@@ -26,4 +26,6 @@ The third is the one to build on. It puts the controllers on the path of every w
 In one short run of `weft bench hot` on 8 nodes, on an overloaded machine, it took 20.6 s of CPU for 1,000 plans instead of 11.9 s, and the controllers 0.81 cores instead of 0.18.
 No larger real cluster was tried. Seeds 108 and 170 were not traced.
 
+[A design](../keep.md#two-bad-disks) in which no release is ever undone would end the undoing, though not the loss. It is not built.
+
 **Test.** `DisksTest.andSoDoesWhatTwoOldDisksTook`, expected to fail.

@@ -12,7 +12,7 @@ record = length shard term index gap epoch count change     gap = index - after;
 set    = record*                                            in any order; it is always sent and stored whole
 ```
 
-`after` is the index of the key's previous record if that is in the key's set, and otherwise the home's saved index. In memory a round is `epoch << 28 | count`.
+`after` is the index of the key's previous record, even if that is saved as a guest, or the home's saved index if that is higher. In memory a round is `epoch << 28 | count`.
 A controller's count is the quarter seconds since it applied its epoch. The leader commits an empty epoch when it reaches 2^27, which takes a year.
 
 | format | version | change |

@@ -187,6 +187,26 @@ class TasksWritesTest {
             spoil();
         }
 
+        /** The state cannot be saved while the task prints, so a save would show as a refusal. */
+        void printInATask() throws Exception {
+            List<String> part = legs;
+            CountDownLatch printed = new CountDownLatch(1);
+            CompletableFuture<Void> mended = new CompletableFuture<>();
+            Local.OUT.println("legs");
+            spoil();
+            CompletableFuture<Void> reader = CompletableFuture.runAsync(
+                    () -> {
+                        Local.OUT.println(part);
+                        printed.countDown();
+                        mended.join();
+                    },
+                    POOL);
+            printed.await();
+            spoiler = null;
+            mended.complete(null);
+            reader.get();
+        }
+
         int countLegs() {
             return legs.toString().length();
         }
@@ -537,6 +557,14 @@ class TasksWritesTest {
     void tasksThatOnlyReadTheHoldersPartsSaveNothing() {
         Yard yard = fresh();
         assertThatThrownBy(yard::changeBesideReaders).hasMessageContaining("Yard.spoiler");
+        assertThat(yard.show()).isEqualTo("[] []");
+    }
+
+    /** A report of a long list would else save that list once for each line. */
+    @Test
+    void norDoesSuchATaskSaveBeforeItsOutput() throws Exception {
+        Yard yard = fresh();
+        yard.printInATask();
         assertThat(yard.show()).isEqualTo("[] []");
     }
 

@@ -133,6 +133,7 @@ public final class BarrierHooks {
     public static void changingUnseen() {
         if (WriteBarrier.isOn()) {
             Parts.changingUnseen();
+            TaskSignals.changingUnseen();
             ChangeReports.changingUnseen();
         }
     }

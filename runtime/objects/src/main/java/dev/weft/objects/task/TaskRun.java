@@ -43,6 +43,9 @@ final class TaskRun {
     /** Whether its code may have started a parallel stream. */
     boolean forked;
 
+    /** Whether, since it last saved, its code has made a call that may change a part with no barrier, as a native one may. */
+    boolean changesUnseen;
+
     private Ties outerTies = Ties.NONE;
 
     /** The frame that it has entered, and that frame's body. */
@@ -66,6 +69,19 @@ final class TaskRun {
 
     boolean hasTies() {
         return !member.ties().isEmpty();
+    }
+
+    /** Whether it has this frame only since it was handed a part, and has changed nothing that is unsaved. */
+    boolean onlyReadsIn(Frame current) {
+        return current == frame
+                && scope.borrowed != 0
+                && scope.borrowedAreClaimed
+                && !changesUnseen
+                && (current.fresh() | current.saves().owed() | current.saves().saving()) == 0;
+    }
+
+    void saved(Frame current) {
+        changesUnseen &= current != frame;
     }
 
     /** Begins a run within this one. The caller must {@link #end} what it returns. */
@@ -112,6 +128,7 @@ final class TaskRun {
             scope = TaskScope.FOR_NOBODY;
             task = null;
             forked = false;
+            changesUnseen = false;
             frame = null;
             body = null;
         }

@@ -26,6 +26,9 @@ final class TaskScope {
     /** The owner's fields whose parts the task may have from its start. If there are any, it enters a frame at once. */
     final long borrowed;
 
+    /** Whether those parts were claimed first, so that the write barrier sees each change that woven code makes to them. */
+    final boolean borrowedAreClaimed;
+
     /** For a function of a parallel stream: the frame that waits for it. */
     final @Nullable Frame waiting;
 
@@ -33,6 +36,11 @@ final class TaskScope {
     private volatile boolean claimed;
 
     private TaskScope(@Nullable Identity owner, Ties ties, long borrowed, @Nullable Frame waiting) {
+        this(owner, ties, borrowed, false, waiting);
+    }
+
+    private TaskScope(@Nullable Identity owner, Ties ties, long borrowed, boolean borrowedAreClaimed, @Nullable Frame waiting) {
+        this.borrowedAreClaimed = borrowedAreClaimed;
         this.owner = owner;
         this.ties = ties;
         this.borrowed = borrowed;
@@ -53,12 +61,13 @@ final class TaskScope {
         }
         Identity owner = Constructions.identityIn(frame);
         long borrowed = !captured.isEmpty() && frame.hasBody() ? frame.held() : 0;
-        if (borrowed != 0 && FrameTasks.countTask(frame) <= MOST_CLAIMS_BY_ONE_CALL) {
+        boolean claims = borrowed != 0 && FrameTasks.countTask(frame) <= MOST_CLAIMS_BY_ONE_CALL;
+        if (claims) {
             Parts.claimNew(owner);
             // A task that is handed a part has a frame from start to end, so that comparing finds even unwoven changes.
             borrowed = captured.stream().anyMatch(Parts::isClaimed) ? borrowed : 0;
         }
-        return new TaskScope(owner, ties, borrowed, null);
+        return new TaskScope(owner, ties, borrowed, claims, null);
     }
 
     /** For a function of a stream, which counts as the calling thread's own code. Null unless the stream may be parallel. */

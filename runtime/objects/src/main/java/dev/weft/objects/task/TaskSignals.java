@@ -75,12 +75,23 @@ public final class TaskSignals {
         pausing();
     }
 
+    /** The calling code may change a part that no hook names. A task then saves before its next signal. */
+    public static void changingUnseen() {
+        if (any) {
+            TaskRun.current().changesUnseen = true;
+        }
+    }
+
     /** Before the thread may block, or hand work on. */
     public static void pausing() {
         Threads threads = CurrentThreads.maybe();
         Frame frame = threads == null ? null : threads.frame();
         if (threads != null && frame != null && frame.tasks().isVisiting()) {
-            threads.checkpoint();
+            TaskRun run = TaskRun.current();
+            if (!run.onlyReadsIn(frame)) {
+                threads.checkpoint();
+                run.saved(frame);
+            }
             CurrentThreads.tell(
                     CurrentThreads.POLL); // a dead thread has saved nothing, and the checkpoint does not say so
         }

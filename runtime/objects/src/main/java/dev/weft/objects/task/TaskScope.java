@@ -39,7 +39,8 @@ final class TaskScope {
         this(owner, ties, borrowed, false, waiting);
     }
 
-    private TaskScope(@Nullable Identity owner, Ties ties, long borrowed, boolean borrowedAreClaimed, @Nullable Frame waiting) {
+    private TaskScope(
+            @Nullable Identity owner, Ties ties, long borrowed, boolean borrowedAreClaimed, @Nullable Frame waiting) {
         this.borrowedAreClaimed = borrowedAreClaimed;
         this.owner = owner;
         this.ties = ties;

@@ -24,6 +24,7 @@ enum Result {
 
     String describe(Verdict verdict, long seed) {
         return this + " with seed " + seed
-                + (this == PARTIAL ? ": nothing was violated, but " + verdict.untried() + " went untried" : "");
+                + (this == PARTIAL ? ": nothing was violated, but " + verdict.untried() + " went untried" : "")
+                + (verdict.doubts() > 0 ? "; cases excused without proof: " + verdict.doubts() : "");
     }
 }

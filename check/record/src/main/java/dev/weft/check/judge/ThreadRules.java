@@ -169,11 +169,11 @@ final class ThreadRules {
     }
 
     /**
-     * A thread is seen to be parked by what it wrote, and may have been dead or given up by then. Its error is due within
-     * 5 s, and while the fault is still at work.
+     * A thread that a fault held up may be given up just as it parks, and one that is seen late may be dead already. Either
+     * was on its way for longer than it was then parked. Its error is due within 5 s, and while that fault is at work.
      */
     private boolean doomedBeforeParking(Operation op, Event.Parked parked) {
-        return op.to() - awakeSince(op.client(), parked.at(), op.to()) <= FAILURE_LIMIT
+        return op.to() - parked.at() <= Math.min(FAILURE_LIMIT, parked.at() - op.from())
                 && touches.of(op, op.from(), Math.min(parked.at(), op.to()))
                         .anyMatch(touch -> timeline.during(op.to(), op.to()).anyMatch(touch.fault()::equals));
     }

@@ -49,6 +49,13 @@ public final class Verdict {
         return untried;
     }
 
+    /** How many violations were excused only by the fault of a node on which nobody saw the thread's objects. */
+    public long doubts() {
+        return tallies.values().stream()
+                .mapToLong(tally -> tally.counts.getOrDefault(Finding.Kind.DOUBT, 0L))
+                .sum();
+    }
+
     public long cases(Rule rule) {
         return tally(rule).cases;
     }

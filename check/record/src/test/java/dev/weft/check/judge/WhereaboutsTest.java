@@ -161,6 +161,7 @@ class WhereaboutsTest extends PlantedRecord {
         Verdict verdict = judge();
         assertThat(verdict.broken()).isEmpty();
         assertThat(verdict.findings()).singleElement().asString().startsWith("DOUBT PROGRESS");
+        assertThat(verdict.doubts()).isEqualTo(1);
         assertThat(verdict.toString()).containsPattern("excused without proof: +1 of PROGRESS");
     }
 
@@ -210,9 +211,16 @@ class WhereaboutsTest extends PlantedRecord {
     }
 
     @Test
+    void catchesAWaiterThatTheFaultDidNotHoldUp() throws IOException {
+        fault(-3_000, 9_000, "paused node-3");
+        waiterFailed(800, 1_000, 1_201);
+        assertBroken(Rule.PROGRESS);
+    }
+
+    @Test
     void catchesAWaiterThatFailsLongAfterItParked() throws IOException {
         fault(-3_000, 9_000, "disturbed node-3");
-        waiterFailed(-2_900, 1_000, 6_001);
+        waiterFailed(-9_000, 1_000, 6_001);
         assertBroken(Rule.PROGRESS);
     }
 

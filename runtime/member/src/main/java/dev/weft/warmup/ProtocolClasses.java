@@ -15,8 +15,8 @@ import java.util.regex.Pattern;
  * would otherwise happen at the first crash, when the survivors have least to spare.
  */
 final class ProtocolClasses {
-    private static final Pattern NAMES =
-            Pattern.compile("dev/weft/(thread|replication|store|placement|membership|link|model)/[^-]*\\.class");
+    private static final Pattern NAMES = Pattern.compile(
+            "dev/weft/(thread|replication|store|placement|membership|link|model|objects/barrier)/[^-]*\\.class");
 
     private ProtocolClasses() {}
 

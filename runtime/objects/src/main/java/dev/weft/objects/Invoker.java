@@ -131,17 +131,27 @@ final class Invoker implements Invoking {
                     : contexts.traced(frame, operation.method, () -> operation.run(frame, arguments));
             awaitRoomForResult(frame, operation);
         } catch (Throwable thrown) {
-            if (!frame.isDead()) {
-                refuseLateChanges(frame, identity, Frame.ALL_FIELDS); // an exception releases too
-                byte[] reply = borrowed == null ? null : maybeGiveBack(frame, thrown, operation, borrowed);
-                if (reply != null) {
-                    return reply;
-                }
-            }
-            throw thrown;
+            return threw(frame, identity, operation, borrowed, thrown);
         }
         refuseLateChanges(frame, identity, Frame.ALL_FIELDS);
         return reply(frame, result, operation, borrowed);
+    }
+
+    /**
+     * The method has thrown. Gives a reply if borrowed values must go back with the exception, and otherwise throws that again.
+     * {@code conf/compiler.options} names this method and {@link #failureIn}, to keep their branches out of parked frames.
+     */
+    private byte[] threw(
+            Frame frame, Identity identity, Operation operation, @Nullable BorrowedValues borrowed, Throwable thrown)
+            throws Throwable {
+        if (!frame.isDead()) {
+            refuseLateChanges(frame, identity, Frame.ALL_FIELDS); // an exception releases too
+            byte[] reply = borrowed == null ? null : maybeGiveBack(frame, thrown, operation, borrowed);
+            if (reply != null) {
+                return reply;
+            }
+        }
+        throw thrown;
     }
 
     private static void awaitRoomForResult(Frame frame, Operation operation) {

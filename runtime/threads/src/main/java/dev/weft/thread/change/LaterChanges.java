@@ -1,12 +1,14 @@
 package dev.weft.thread.change;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * Which fields of one object living threads have changed since each of its failed calls failed. Failures are numbered, so
  * that noting a change costs the same however many calls have failed. Guarded by the loop lock.
  */
 public final class LaterChanges {
-    /** For each field, how many calls had failed when it was last changed. */
-    private final long[] changedAfter = new long[Long.SIZE];
+    /** For each field, how many calls had failed when it was last changed. Null until one is, and most failed calls leave before that. */
+    private long @Nullable [] changedAfter;
 
     private long failures;
 
@@ -35,6 +37,12 @@ public final class LaterChanges {
     }
 
     public void add(long fields) {
+        if (fields == 0) {
+            return;
+        }
+        if (changedAfter == null) {
+            changedAfter = new long[Long.SIZE];
+        }
         for (long rest = fields; rest != 0; rest &= rest - 1) {
             changedAfter[Long.numberOfTrailingZeros(rest)] = failures;
         }
@@ -42,6 +50,9 @@ public final class LaterChanges {
 
     /** The fields that have been changed since the failure of that number. */
     public long since(long failure) {
+        if (changedAfter == null) {
+            return 0;
+        }
         long fields = 0;
         for (int bit = 0; bit < Long.SIZE; bit++) {
             fields |= changedAfter[bit] >= failure ? 1L << bit : 0;

@@ -77,7 +77,7 @@ final class TaskRun {
                 && scope.borrowed != 0
                 && scope.borrowedAreClaimed
                 && !changesUnseen
-                && (current.fresh() | current.saves().owed() | current.saves().saving()) == 0;
+                && current.hasOnlyOldMarks();
     }
 
     void saved(Frame current) {

@@ -132,6 +132,11 @@ public abstract sealed class FrameMarks extends FrameTimes permits Frame {
         return written | reached | filled;
     }
 
+    /** Whether its only marks are those of parts that it had in hand before it last saved, or from its start. */
+    public final boolean hasOnlyOldMarks() {
+        return (fresh() | frame().saves().owed() | frame().saves().saving()) == 0;
+    }
+
     /** The fields that the call is known to have changed, if the body's parts are claimed. */
     public final long changed() {
         return written | filled | admitted;

@@ -31,6 +31,7 @@ enum Scenario {
     EVICTED_PAIR_SAVES_ON(5, scripts -> scripts.errors().evictedPairSavesOn()),
     ORIGIN_JOINS_AGAIN(5, scripts -> scripts.errors().originJoinsAgain()),
     ORIGIN_IS_KEPT_OUT(5, scripts -> scripts.errors().originIsKeptOut()),
+    SECOND_SILENT_NODE(5, scripts -> scripts.errors().secondSilentNode()),
     LAPSE_THEN_LOSS(5, Scripts::lapseThenLoss),
     BUSY_WITHOUT_EVICTIONS(5, Scripts::busyWithoutEvictions),
     FREEZES_IN_TURN(5, Scripts::freezesInTurn),

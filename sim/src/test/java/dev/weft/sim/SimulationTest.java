@@ -111,6 +111,11 @@ class SimulationTest {
     }
 
     @Test
+    void aCallInABlockOnASilentNodeDoesNotPutItsErrorOff() throws InterruptedException {
+        assertPasses(10, Scenario.SECOND_SILENT_NODE);
+    }
+
+    @Test
     void anEvictedOriginWaitsForNoVoucherOnceEveryNodeHasNoticed() throws InterruptedException {
         assertPasses(10, Scenario.ORIGIN_JOINS_AGAIN);
         assertPasses(10, Scenario.ORIGIN_IS_KEPT_OUT);

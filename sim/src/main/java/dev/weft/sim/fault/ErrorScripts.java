@@ -209,6 +209,20 @@ public final class ErrorScripts {
         });
     }
 
+    /** A client's block loses its monitor's node. Just before the eviction it calls another node, and a third freezes. */
+    public void secondSilentNode() {
+        workload.stop();
+        faults.after(20 * SECOND, () -> {
+            List<Ref> objects = scripts.objectsApart(3);
+            Plan plan = workload.sleepInBlockThenCall(objects.get(0), 2_300 * MILLI, objects.get(1), cluster.clients.getFirst());
+            faults.after(100 * MILLI, () -> {
+                scripts.pause(scripts.owner(objects.get(0)), 9 * SECOND);
+                scripts.expectErrorInTime(plan);
+            });
+            faults.after(2_600 * MILLI, () -> scripts.pause(scripts.owner(objects.get(2)), 9 * SECOND));
+        });
+    }
+
     /** The last client, and the two nodes that can save its write to the object. */
     private List<Host> savingIsland(Ref target) {
         List<Host> island = new ArrayList<>(scripts.twoCopiesOf(target));

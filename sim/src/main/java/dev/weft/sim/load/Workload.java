@@ -211,6 +211,16 @@ public final class Workload {
         return plan;
     }
 
+    /** Starts a thread that sleeps in a block on one object, and then in a call from there to another. */
+    public Plan sleepInBlockThenCall(Ref lock, long nanos, Ref callee, MemberHost origin) {
+        Plan plan = blank();
+        Step block = plan.root.add(Step.Kind.BLOCK, objects().indexOf(lock));
+        block.add(Step.Kind.SLEEP, -1).nanos = nanos;
+        block.add(Step.Kind.VISIT, objects().indexOf(callee)).add(Step.Kind.SLEEP, -1).nanos = nanos;
+        launch(plan, origin);
+        return plan;
+    }
+
     /** Starts a thread that sleeps at the end of the chain, and from there writes to the target under its monitor. */
     public Plan writeFromEndOf(List<Ref> chain, long nanos, Ref target, MemberHost origin) {
         Plan plan = blank();

@@ -74,7 +74,7 @@ public final class Deadlines {
         }
     }
 
-    /** A member that heartbeats name. Times are by {@link #clock}. */
+    /** A member that heartbeats or the call chains here name. Times are by {@link #clock}. */
     private static final class Peer {
         private long heardAt;
         private long namedAt;
@@ -150,15 +150,8 @@ public final class Deadlines {
 
     private void madeProgress(Watch watch, long[] chain, long now) {
         for (long member : chain) {
-            Peer peer = peers.get(member);
-            if (peer == null) {
-                peer = new Peer();
-                // The head passed it after the last report, and it may have been silent ever since.
-                peer.heardAt = now - Math.min(now - watch.progressAt, Limits.FAULT_TIMEOUT_NANOS - FIRST_ANSWER_NANOS);
-                peer.pingedAt = peer.heardAt;
-                peers.put(member, peer);
-            }
-            peer.namedAt = now;
+            // The head passed it after the last report, and it may have been silent ever since.
+            name(member, Math.min(now - watch.progressAt, Limits.FAULT_TIMEOUT_NANOS - FIRST_ANSWER_NANOS), now);
         }
         watch.chain = chain;
         watch.progressAt = now;
@@ -167,11 +160,33 @@ public final class Deadlines {
         }
     }
 
+    /** Has the member watched. If that is new, it counts as silent for that long already. */
+    private void name(long member, long silentNanos, long now) {
+        Peer peer = peers.get(member);
+        if (peer == null) {
+            peer = new Peer();
+            peer.heardAt = now - silentNanos;
+            peer.pingedAt = peer.heardAt;
+            peers.put(member, peer);
+        }
+        peer.namedAt = now;
+    }
+
+    /** 0 for a member that is not watched. */
+    private long silentNanos(long member, long now) {
+        Peer peer = peers.get(member);
+        return peer == null ? 0 : now - peer.heardAt;
+    }
+
     /** Promises what keeps the error in time: the slack, from the earliest time at which this origin could give up. */
     void vouchFor(ThreadSegment segment) {
         long now = local.loop.heldNanos();
         // An origin that loses its membership gives up all its calls.
         long used = Math.max(heldUpNanos(segment, now), local.membership.renewalOverdueNanos(now));
+        // A new call gains no time for a monitor that the thread holds on a silent member.
+        for (int i = 0; i < segment.callChain().size() && !peers.isEmpty(); i++) {
+            used = Math.max(used, silentNanos(segment.callChain().member(i), now - pausedNanos));
+        }
         long until = now + Math.max(0, Limits.FAULT_TIMEOUT_NANOS - used) + Limits.VOUCHER_SLACK_NANOS;
         segment.voucher.extend(until, local.membership.toClusterTime(until));
     }
@@ -190,8 +205,7 @@ public final class Deadlines {
         long now = clock();
         long used = now - watch.progressAt;
         for (long member : watch.chain) {
-            Peer peer = peers.get(member);
-            used = peer == null ? used : Math.max(used, now - peer.heardAt);
+            used = Math.max(used, silentNanos(member, now));
         }
         return isExcused(watch) ? Math.min(used, Limits.FAULT_TIMEOUT_NANOS - EXCUSED_NANOS) : used;
     }
@@ -279,6 +293,12 @@ public final class Deadlines {
 
     /** Call for each thread of this origin once a period. */
     void examine(ThreadSegment segment) {
+        for (int i = 0; i < segment.callChain().size() && segment.lifetime() != null; i++) {
+            long member = segment.callChain().member(i);
+            if (member != local.self) {
+                name(member, Heartbeats.PERIOD_NANOS, clock());
+            }
+        }
         if (mayFallDue(segment)) {
             near.add(segment);
         }

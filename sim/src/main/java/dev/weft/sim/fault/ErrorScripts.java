@@ -214,7 +214,8 @@ public final class ErrorScripts {
         workload.stop();
         faults.after(20 * SECOND, () -> {
             List<Ref> objects = scripts.objectsApart(3);
-            Plan plan = workload.sleepInBlockThenCall(objects.get(0), 2_300 * MILLI, objects.get(1), cluster.clients.getFirst());
+            Plan plan = workload.sleepInBlockThenCall(
+                    objects.get(0), 2_300 * MILLI, objects.get(1), cluster.clients.getFirst());
             faults.after(100 * MILLI, () -> {
                 scripts.pause(scripts.owner(objects.get(0)), 9 * SECOND);
                 scripts.expectErrorInTime(plan);

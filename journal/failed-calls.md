@@ -68,3 +68,20 @@ Plain Java leaves the same object when a constructor gives `this` away and then 
 
 **Transient fields in a full heap.** With more transient data than heap, the node must drop some or end. Nothing shows whether a field is a cache or a count, and such data need not be
 serialisable, so it cannot go to disk. Keeping only the objects with small or zero fields has no bound either, since their number has none.
+
+## The cost at a kill
+
+With these rules and the vouchers, `peak --rate 7700 --kill-node` on 12 cores recovered more slowly. In three runs each, the slowest error took 0.9, 1.1 and 1.7 s at 1dbe7fa0, and
+1.8, 2.1 and 2.3 s at e491af32. We suspected the claiming of parts beside a dead frame, and the vouchers' scans. Neither was among the 60 busiest methods of a
+profile of the 2.5 s after an eviction, with 4 nodes at 2,000 plans/s on 4 cores. Its deoptimisations showed this, in one run each:
+
+| deoptimisations on the three survivors | 1dbe7fa0 | 8b113c44 | e91b853a | remedy |
+| --- | --- | --- | --- | --- |
+| in the handler of `Invoker.run`, where it asks whether the thread is dead | | 22,134 | | the handler is a method that is never inlined |
+| in `BarrierHooks.reading`, which met an unloaded class | | 1,414 | | `ProtocolClasses` initialises the barrier's classes too |
+| most in any other method | 4 | 25 | 16 | |
+
+Cancels had taught the compiler that a thread in that handler is alive. A parked frame keeps its compiled code when the method is compiled again, so each
+frame took the trap by itself. `Invoker.run` had 80 of 1,071 samples, more than any other method. **A branch that only a fault takes must stay out of methods that are on a parked stack.**
+
+`LaterChanges` also makes its table of 512 bytes only at the first change. Those cores were saturated, so the runs say nothing about times: the slowest errors took 4.2, 1.9 and 4.5 s.

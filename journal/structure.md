@@ -12,7 +12,7 @@ assigned. An independent reading could not decode names such as `Casualties`, `V
 | One interface for each pair of parts | Not built. Once the parts were ordered, only about fifteen calls went upward |
 | **Order the parts, pass each its collaborators, and list the upward calls in one place** | Chosen: `Wiring` and `Upcalls` |
 | Let each protocol attach its own data to a segment, by key | Not built. It costs an array and a cast on every call. Rare data is in the protocol's own map instead |
-| Split the segment by inheritance, which allocates nothing | Not built. It would split the file, and leave every field in reach |
+| Split the segment by inheritance, which allocates nothing | Not built then, for fear that it would leave every field in reach. It was built [later](#cores-layers-and-lazy-parts) |
 | **Split it into small objects with methods** | Chosen: `OpenCalls`, `MonitorUse`, `StackUse`, `AppLocks`, `InterruptLog` |
 
 ## What made it cheap
@@ -50,6 +50,40 @@ Two of a review's finds became tests.
 | --- | --- |
 | A field that was written and never read marked a wait that a change had dropped: a retry's `interrupt()` returned too soon | `ArchitectureTest` fails on such a field |
 | The weaver knows the JDK's readers by name, and took `getThenReset` for one, so a failover could lose its change | `JdkEffectsTest` calls every supposed reader on samples of what state can hold, and compares the saved forms. It also found `Iterator.forEachRemaining`, and `accept` on summary statistics that are typed as consumers. A plain barrier on that call would refuse the callers of lambdas in the state, so its hook looks at the receiver's class |
+
+## Cores, layers and lazy parts
+
+**Problem.** `ThreadSegment`, `Frame` and `ResidentObject` had grown to 860, 872 and 719 lines. Work on saves, calls, deadlines and undoing met in those files, and every
+call carried the fields of features that it did not use. They now have about 200, 210 and 245 lines. [Threads](../docs/internals/threads.md#the-state-of-a-call) lists the rest.
+
+| option | verdict |
+| --- | --- |
+| An object for every concern | Not built. It would add 14 objects to a call that makes a segment, a frame and a resident object |
+| One lazy object for all that is rare | Not built. It saves a few references, but all rare features meet in one file again |
+| Static functions in several files, over fields of the core | `Activity` was that. Each new field still changes the core, and none is private |
+| **Sealed superclasses for what every call needs, and a lazy object for each rare concern** | Chosen. The order of the layers means little, and a layer reaches the core by a cast |
+| Make each lazy part under the loop lock | Kept where all writers hold it anyway. Hooks write a frame's parts without it, so those are set by a compare-and-set |
+
+**Wrong guess: that making a body is rare.** A small, cold object leaves the heap after each call. The plans below make 7.0 resident objects for 8.3 frames, so
+the maker had to stay in a layer. Only the threads that arrive meanwhile are in a lazy part.
+
+The figures are differences of class histograms that include garbage, summed over three nodes, around 20,000 Kestrel plans after 60,000 to warm up. The nodes
+used the serial collector, with a young generation that needed no collection meanwhile. Each plan has six facilities and a callback, and a tenth wait for a quote.
+
+| | before (9bc51d69) | after (8b113c44) |
+| --- | --- | --- |
+| bytes of a `Frame` | 224 | 168 |
+| of a `ResidentObject` | 224 | 200, and 32 more once it is kept while idle |
+| of a `ThreadSegment` with the parts that it always has | 448 in 8 objects | 416 in 7 |
+| all such state, for a plan | 5,405 bytes in 53.4 objects | 4,686 in 50.6 |
+| lazy parts of frames, for a plan | | 0 |
+| bytes of parked stacks, for a plan, in four runs | 10,200 to 10,900 | 11,800 to 12,000 |
+| all bytes, for a plan, in those runs | 52,091, 53,215, 49,085, 51,209 | 53,771, 53,915, 49,567, 52,032 |
+
+**The total rose by 1 to 3%,** since the stack chunks grew by more than the state shrank. Their number did not change. The last two runs warmed up with 600,000 and 140,000 plans, so it is not
+only cold code. The compiled frames of ten methods on a parked stack showed no consistent difference, and the cause is not known. CPU time was not measured.
+
+The simulation gave the same totals for 600 seeds (19,790,001 events), and the same traces for five.
 
 ## What is still awkward
 

@@ -455,7 +455,16 @@ final class GraphWriter implements WriteContext {
         // Each link of a linked map may be a map itself, and to list them all would take quadratic time.
         boolean isLink = top.codec().is(TypeCodec.TABLE) && top.value().getClass() == table.getClass();
         unrepeatableIf(isLink);
-        return isLink ? null : TableChecksum.maybeOfLive(table, this::maybeCopy, this::mayChangePlace);
+        var sums = isLink ? null : TableChecksum.maybeOfLive(table, this::maybeCopy, this::mayChangePlace);
+        // The copy that was searched lacks its transient fields, so it may miss keys that the table finds.
+        return sums != null && sums.misses() != 0 && needsRebuilding(table)
+                ? new TableChecksum.Sums(sums.checksum(), 0)
+                : sums;
+    }
+
+    private boolean needsRebuilding(Object value) {
+        return graphs.encode(value).objects().stream()
+                .anyMatch(part -> codecs.of(part.getClass()).is(TypeCodec.REBUILDS));
     }
 
     /** A call's table is not worth a deep copy, since no saved data is locked out if it is refused. */

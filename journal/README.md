@@ -1,0 +1,87 @@
+# Journal
+
+Each file records one design decision: the problem, the options with their numbers, and what failed. Figures are of the code at that time.
+
+## Calls and threads
+
+- [Threads, holds and fencing](threads.md)
+- [Finding the head](interrupts.md)
+- [Fencing without a cluster-wide wait for each thread](fencing.md)
+- [Vouching for calls](vouching.md)
+- [What a failed call leaves](failed-calls.md)
+- [Only a hold is undone](only-a-hold-is-undone.md)
+- [Whose permit it is](permits.md)
+- [Writes made without the monitor](unlocked-writes.md)
+- [Naming monitors in call chains](monitor-names.md)
+- [The depth of woven recursion](recursion.md)
+- [Timers, retries and the test session](timers.md)
+- [Keeping the time limits on cold, busy nodes](time-limits.md)
+- [Pacing the start of threads](admission.md)
+
+## Values and weaving
+
+- [Weaving](weaving.md)
+- [Serialisation: our own codec](serialisation.md)
+- [Copies that answer as the original does](faithful-copies.md)
+- [Calls copy, and callbacks borrow](callbacks.md)
+- [A transient field restarts from its initialiser](transients.md)
+- [Record and compare: state format 3](record-and-compare.md)
+- [Migrating the states of earlier releases](migration.md)
+- [Escaped state](escaped-state.md)
+- [Revising a large state](large-states.md)
+- [Large values, and too little memory](large-values.md)
+
+## Saving
+
+- [One log that holds its own snapshots](storage.md)
+- [Tables outside the heap](tables.md)
+- [Replication: the map names the voters, the copies settle the contents](replication.md)
+- [Taking the save off the lock's path](overlapped-saves.md)
+- [Flush when somebody waits, and to one backup](flushing.md)
+- [Loans that outlive their primary](loans.md)
+- [Backups and rolling restarts](backup.md)
+- [Unsaved records travel with the thread](keep.md)
+- [Building records that travel with the thread](keep-plan.md)
+
+## The cluster
+
+- [Leases and evictions](leases.md)
+- [Links number bytes, not messages](links.md)
+- [Controllers that come back on old disks](controller-recovery.md)
+- [What Weft assumed of its host, and who may do what](hosts-and-access.md)
+
+## Speed
+
+- [The baseline](baseline.md)
+- [Timing `peak` without hiding half of each plan](bench.md)
+- [The cost of a hop](hot-path.md)
+- [A flatter path for a call](call-path.md)
+- [Single operations: what was slow, and why](operations.md)
+- [One carrier, and helpers only when the application needs them](scheduler.md)
+- [Where a virtual thread showed through](virtual-threads.md)
+- [A concurrent collector, and a heap that follows its live data](heap.md)
+- [Starting cold](cold-start.md)
+- [Getting through a node's kill at peak load](surviving-a-kill.md)
+- [Runs on real machines](scale.md)
+
+## Tools
+
+- [Looking into a running cluster](inspection.md)
+- [Finding a slow method](slow-calls.md)
+- [Traces and the MDC across hops](context.md)
+
+## Code and tests
+
+- [The layers of the thread runtime](structure.md)
+- [Splitting messages, operations and `Threads` by concern](wiring.md)
+- [One place for the JDK's private names](jdk-names.md)
+- [Testing in ten minutes](test-time.md)
+- [Simulating the whole product, and judging it from outside](simulation.md)
+- [Checking from outside](checking-from-outside.md)
+- [Stricter judges](stricter-judges.md)
+- [How `weft check` learns where an object was](whereabouts.md)
+
+## Bugs and attempts
+
+- [`bugs/`](bugs) has a note for each bug, and [a list](fixed-by-release.md) says which release fixed what, up to 0.4.0.
+- [`attempts/`](attempts) has designs that were built and lost, as patches that name their base commit.

@@ -81,4 +81,5 @@ a request that turns out to lend also had to be written again into the same buff
 ## What stays
 
 A callback reads its copy as it was sent. A static lock or a third object's monitor that only the callback takes does not guard the original: such a lock is far more often
-there for the callback's own data. A [kept listener that never leaves its keeper](bugs/kept-listener.md) changes its copy.
+there for the callback's own data. Storing the changes before each release would be right for the locks that woven code takes, at a comparison for each release. That is not built.
+A [kept listener that never leaves its keeper](bugs/kept-listener.md) changes its copy.

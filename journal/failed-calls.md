@@ -47,10 +47,33 @@ All of it came from reading the code, and then from a table of ways to store.
 - A skipped `finally` left a transient flag set, since a primitive leaves no mark.
 - A holder's release of a running call's permit was undone though a whole save had kept it, and was kept without the rest of its hold if the borrower returned first.
 
-**Still open: `handler-outside-the-block`.** A dead thread's exit releases nothing, so a `finally` around the block still writes as the holder, and is undone. To keep that write, the hold would
-have to be undone at the exit, before the fence, or its changes be told from the handler's by a comparison for which a dead thread cannot stop the others. Neither was built.
+## A failed call's parallel stream
+
+A stream's workers are logical threads of their own, so they outlive a failed call without the monitor, and nobody judges their stores. The call need not even stay:
+an error in its own step ends the stream for it while the workers run on. This is `late-stream`, which is still open, and 1dbe7fa0 has it too.
+
+In [a patch](attempts/late-stream.patch), a step's frame takes the number of its call's failure. `ObjectFailoverTest` and `UndoingTest` pass with it.
+It is not applied, since `SeededTest`, `FailedCallsWritesTest`, `DeadHoldersTest` and `TasksWritesTest` have not been run with it.
+
+| option | built | result |
+| --- | --- | --- |
+| Fail the object over whenever such a call fails | no | A stream that only reads would fail everybody there. |
+| Kill the workers, or refuse each step from the failure on | no | It would cut short a stream that a handler runs. And a lapsed voucher is no death yet. |
+| Suspect the steps with the call, and refuse those that come after it or its body has gone | in the patch | The three tests of `late-stream` pass. |
+
+By the code, the patch leaves three gaps. A step's calls to other objects are a living thread's. A function has no tie to the call if it was attached before the call came to
+a method that may go parallel, or by a step that has no frame. And the JDK's own stores on a worker, as in `Arrays.parallelSetAll`, are in no step.
 
 ## What stays a limit
+
+**A handler around a failed hold (`handler-outside-the-block`).** A dead thread's exit releases nothing, so a `finally` around the block still writes as the holder, and is undone.
+That leaves the last save, as a failover or a crash would. We first took it for a bug, but no way of keeping the write is right:
+
+| way | why not |
+| --- | --- |
+| Release at the exit, as Java does | It saves a failed hold. |
+| Undo the hold at the exit, or keep the fields that only the handler has changed | Local variables carry the hold's work out. If the block takes a job from `todo` and the handler adds it to `done`, the job ends in both. Neither Java nor a crash leaves that. A handler that only counts can depend on the hold too, by a flag. |
+| Fail the object over | It leaves the same state, and fails the other threads too. |
 
 **A constructor whose thread fails (`threads/11`).** Its node can die just before or just after its call takes effect elsewhere. The new object has no record in either run, so it is constructed again in both.
 A record written before the call doesn't tell the two runs apart either. It only swaps the repeat for an object that can never be used.

@@ -32,8 +32,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.AbstractQueuedSynchronizer;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -114,6 +116,14 @@ class ObjectFailoverTest {
         void letOut() throws Exception {
             open();
             String key = name;
+            Box node = Box.fresh();
+            until(() -> node.call(() -> ENDED.contains(key)));
+        }
+
+        /** The same for the worker of {@link Lane#inParallel}. */
+        void letWorkerOut() throws Exception {
+            open();
+            String key = name + " worker";
             Box node = Box.fresh();
             until(() -> node.call(() -> ENDED.contains(key)));
         }
@@ -250,6 +260,35 @@ class ObjectFailoverTest {
             return 0;
         }
 
+        /** The call leaves when it fails, and its worker is in the object by then. */
+        int refreshInAStream(Late way, Library library) {
+            return inParallel(library, new Stop()::stayAway, () -> refresh(way, library));
+        }
+
+        /** The worker comes into the object only for its store. */
+        int fetchInAStream(Library library, Box.Code<?> own) {
+            Consumer<String> store = text -> rate = text;
+            return inParallel(library, own, () -> {
+                store.accept(library.fetch());
+                return 0;
+            });
+        }
+
+        private int inParallel(Library library, Box.Code<?> own, Callable<?> workers) {
+            long caller = Thread.currentThread().threadId();
+            IntStream.range(0, 2).parallel().forEach(_ -> {
+                boolean isWorker = Thread.currentThread().threadId() != caller;
+                try {
+                    var _ = isWorker ? workers.call() : own.run();
+                } catch (Exception e) {
+                    throw new IllegalStateException(e);
+                } finally {
+                    Library.ENDED.add(library.name() + (isWorker ? " worker" : " caller"));
+                }
+            });
+            return 0;
+        }
+
         /** Its save takes the whole object along. */
         int writeBeside(Stop stop) throws InterruptedException {
             active.incrementAndGet();
@@ -307,12 +346,15 @@ class ObjectFailoverTest {
         }
 
         int countAndHold(Stop stop) throws Exception {
+            List<String> taken = new ArrayList<>();
             active.incrementAndGet();
             try {
                 synchronized (this) {
+                    taken.add(todo.removeFirst());
                     return stop.stayAway();
                 }
             } finally {
+                done.addAll(taken);
                 active.decrementAndGet();
             }
         }
@@ -380,6 +422,61 @@ class ObjectFailoverTest {
         assertThat(found)
                 .allSatisfy((way, state) ->
                         assertThat(state).as("%s", way).isEqualTo("1 failed, manual manual manual 6 manual manual"));
+    }
+
+    @Test
+    @KnownBug(value = "late-stream", failsWith = "stale manual")
+    void norDoesAStepOfTheFailedCallsParallelStream() throws Exception {
+        Map<Late, String> found = new TreeMap<>();
+        for (Late way : Late.values()) {
+            Lane lane = fresh(Lane.class);
+            Library library = new Library();
+            library.failInside(() -> lane.refreshInAStream(way, library));
+            lane.set();
+            library.letWorkerOut();
+            found.put(way, retrying(lane::show));
+        }
+        assertThat(found.entrySet())
+                .filteredOn(each -> !each.getValue().equals("manual manual manual 6 manual manual"))
+                .isEmpty();
+    }
+
+    @Test
+    @KnownBug(value = "late-stream", failsWith = "stale manual")
+    void norDoesAStepThatComesInAfterTheCallHasLeft() throws Exception {
+        Lane lane = fresh(Lane.class);
+        Library library = new Library();
+        library.failInside(() -> lane.fetchInAStream(library, () -> new Stop().stayAway()));
+        lane.set();
+        library.letWorkerOut();
+        assertThat(retrying(lane::show)).startsWith("manual");
+    }
+
+    @Test
+    @KnownBug(value = "late-stream", failsWith = "stale manual")
+    void norDoesAStepThatComesInWhileTheCallIsStuck() throws Exception {
+        for (boolean afterAFailover : List.of(false, true)) {
+            Lane lane = fresh(Lane.class);
+            Library library = new Library();
+            Library own = new Library();
+            Victim victim = Victim.start(() -> lane.fetchInAStream(library, own::fetch));
+            library.awaitCall();
+            own.awaitCall();
+            victim.kill();
+            victim.awaitFailure();
+            if (afterAFailover) {
+                Library other = new Library();
+                other.failInside(() -> lane.refresh(Late.FIELD, other));
+                lane.set();
+                other.letOut();
+            }
+            retrying(lane::set);
+            library.letWorkerOut();
+            own.open();
+            assertThat(retrying(lane::show))
+                    .as("after a failover: %s", afterAFailover)
+                    .startsWith("manual");
+        }
     }
 
     @Test
@@ -557,15 +654,15 @@ class ObjectFailoverTest {
 
     /** A dead thread's exit releases nothing, so a handler further out still writes as the holder. */
     @Test
-    @KnownBug(value = "handler-outside-the-block", failsWith = "but was: 1")
-    void aFinallyOutsideTheMonitorIsNotUndoneWithTheHold() throws Exception {
+    void aFinallyAroundAFailedHoldIsUndoneWithIt() throws Exception {
         Lane lane = fresh(Lane.class);
         Stop stop = new Stop();
         Victim victim = stop.start(() -> lane.countAndHold(stop));
         victim.kill();
         victim.awaitFailure();
         lane.set();
-        assertThat(lane.active()).isZero();
+        assertThat(lane.active()).as("as at the last save").isOne();
+        assertThat(lane.jobs()).as("the job is in one list only").containsExactly(3, 0);
     }
 
     /** recheck7/01 */

@@ -49,19 +49,16 @@ All of it came from reading the code, and then from a table of ways to store.
 
 ## A failed call's parallel stream
 
-A stream's workers are logical threads of their own, so they outlive a failed call without the monitor, and nobody judges their stores. The call need not even stay:
-an error in its own step ends the stream for it while the workers run on. This is `late-stream`, which is still open, and 1dbe7fa0 has it too.
-
-In [a patch](attempts/late-stream.patch), a step's frame takes the number of its call's failure. `ObjectFailoverTest` and `UndoingTest` pass with it.
-It is not applied, since `SeededTest`, `FailedCallsWritesTest`, `DeadHoldersTest` and `TasksWritesTest` have not been run with it.
+A stream's workers are logical threads of their own, so they outlived a failed call without the monitor, and nobody judged their stores. The call need not even stay:
+an error in its own step ends the stream for it while the workers run on. A step's frame now takes the number of its call's failure.
 
 | option | built | result |
 | --- | --- | --- |
 | Fail the object over whenever such a call fails | no | A stream that only reads would fail everybody there. |
 | Kill the workers, or refuse each step from the failure on | no | It would cut short a stream that a handler runs. And a lapsed voucher is no death yet. |
-| Suspect the steps with the call, and refuse those that come after it or its body has gone | in the patch | The three tests of `late-stream` pass. |
+| Suspect the steps with the call, and refuse those that come after it or its body has gone | chosen | `ObjectFailoverTest.norDoesAStep*` |
 
-By the code, the patch leaves three gaps. A step's calls to other objects are a living thread's. A function has no tie to the call if it was attached before the call came to
+By the code, this leaves three gaps. A step's calls to other objects are a living thread's. A function has no tie to the call if it was attached before the call came to
 a method that may go parallel, or by a step that has no frame. And the JDK's own stores on a worker, as in `Arrays.parallelSetAll`, are in no step.
 
 ## What stays a limit

@@ -14,7 +14,6 @@ import dev.weft.Shared;
 import dev.weft.Weft;
 import dev.weft.tests.FailedCallsWritesTest.Stop;
 import dev.weft.tests.harness.Box;
-import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -425,7 +424,6 @@ class ObjectFailoverTest {
     }
 
     @Test
-    @KnownBug(value = "late-stream", failsWith = "stale manual")
     void norDoesAStepOfTheFailedCallsParallelStream() throws Exception {
         Map<Late, String> found = new TreeMap<>();
         for (Late way : Late.values()) {
@@ -442,7 +440,6 @@ class ObjectFailoverTest {
     }
 
     @Test
-    @KnownBug(value = "late-stream", failsWith = "stale manual")
     void norDoesAStepThatComesInAfterTheCallHasLeft() throws Exception {
         Lane lane = fresh(Lane.class);
         Library library = new Library();
@@ -453,7 +450,6 @@ class ObjectFailoverTest {
     }
 
     @Test
-    @KnownBug(value = "late-stream", failsWith = "stale manual")
     void norDoesAStepThatComesInWhileTheCallIsStuck() throws Exception {
         for (boolean afterAFailover : List.of(false, true)) {
             Lane lane = fresh(Lane.class);
@@ -477,6 +473,15 @@ class ObjectFailoverTest {
                     .as("after a failover: %s", afterAFailover)
                     .startsWith("manual");
         }
+    }
+
+    @Test
+    void aStepsLateStoreStaysIfNobodyHasChangedItsField() throws Exception {
+        Lane lane = fresh(Lane.class);
+        Library library = new Library();
+        library.failInside(() -> lane.refreshInAStream(Late.MAP, library));
+        library.letWorkerOut();
+        assertThat(lane.show()).startsWith("none stale");
     }
 
     @Test

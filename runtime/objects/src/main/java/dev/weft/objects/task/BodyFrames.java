@@ -1,10 +1,14 @@
 package dev.weft.objects.task;
 
+import dev.weft.RefusedError;
 import dev.weft.objects.barrier.SemaphorePermits;
 import dev.weft.objects.shared.Identity;
 import dev.weft.thread.api.Threads;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.FrameFailure;
+import dev.weft.thread.state.FrameReports;
 import dev.weft.thread.state.FrameTasks;
+import dev.weft.thread.state.TaskGroup;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -14,16 +18,35 @@ public final class BodyFrames {
 
     /** Puts the thread into a frame on the target's own body, where nothing is copied. Null if that is not live. */
     public static @Nullable Frame enter(Threads threads, Identity target) {
-        if (!target.mayBeLive()) {
+        boolean mayBeLive = target.mayBeLive();
+        refuseLateStep(threads, target, mayBeLive);
+        if (!mayBeLive) {
             return null;
         }
         Frame visit = threads.visit(target.ref, Objects.requireNonNull(target.body()));
         if (visit == null) {
             target.markDropped();
+            refuseLateStep(threads, target, false);
         } else {
             FrameTasks.runFor(visit, TaskRun.current().scope.waiting);
+            FrameReports.beganStep(visit);
         }
         return visit;
+    }
+
+    /** A failed call's step may not come into the object once that call or its body has gone, since nobody could judge its stores. */
+    private static void refuseLateStep(Threads threads, Identity target, boolean mayBeLive) {
+        Frame waiting = Tasks.anyForks() && threads.frame() == null ? TaskRun.current().scope.waiting : null;
+        if (waiting == null) {
+            return;
+        }
+        Frame call = FrameTasks.callOf(waiting);
+        boolean late = mayBeLive ? call.failure().hasLeftDead() : call.isDead() && FrameFailure.mayHaveFailed(call);
+        if (late && call.ref().equals(target.ref)) {
+            TaskGroup.refuseIfUndone(target.ref);
+            throw new RefusedError("This parallel stream belongs to a call of " + target.ref
+                    + " that has failed, so it may no longer use the object. Make the call again.");
+        }
     }
 
     public static void leave(Threads threads, Identity target, Frame visit) {

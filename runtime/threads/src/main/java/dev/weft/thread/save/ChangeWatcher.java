@@ -9,6 +9,7 @@ import dev.weft.thread.change.ChangeLog;
 import dev.weft.thread.change.SharedHold;
 import dev.weft.thread.jvm.WriteBarrier;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.FrameFailure;
 import dev.weft.thread.state.FrameReports;
 import dev.weft.thread.state.FrameSaves;
 import dev.weft.thread.state.ResidentObject;
@@ -93,7 +94,7 @@ public final class ChangeWatcher implements FrameReports.Observer {
         }
         // A snapshot empties the log, so the report must come after the last one that precedes the change.
         do {
-            if (frame.isDead()) {
+            if (FrameFailure.runsLate(frame)) {
                 late.changing(frame, target);
             }
             log = logOf(frame);
@@ -132,7 +133,7 @@ public final class ChangeWatcher implements FrameReports.Observer {
             watchHolder(frame, frame.touched() | fields);
         }
         do {
-            if (frame.isDead()) {
+            if (FrameFailure.runsLate(frame)) {
                 late.assigning(frame, fields);
             }
             log = logOf(frame);
@@ -163,6 +164,13 @@ public final class ChangeWatcher implements FrameReports.Observer {
     public void changedLate(Frame frame, Object target) {
         if (frame.segment.snapshots() == 0) {
             late.changing(frame, target);
+        }
+    }
+
+    @Override
+    public void beganLate(Frame step) {
+        try (var _ = loop.lock()) {
+            late.suspectWithItsCall(step);
         }
     }
 

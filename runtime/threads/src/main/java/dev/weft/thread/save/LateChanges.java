@@ -7,6 +7,7 @@ import dev.weft.thread.jvm.WriteBarrier;
 import dev.weft.thread.resident.ResidentObjects;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FrameFailure;
+import dev.weft.thread.state.FrameTasks;
 import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.ThreadSegment;
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * Keeps a failed call from overwriting a write that followed from its error. Such a call runs on until it is out of
  * library code and of its handlers, and an error at one of its stores would cut those short. So if it changes a field that
  * another thread has changed since, the object is discarded. The store then goes into a body that is never saved again.
+ * The steps of the call's parallel streams count as the call, though their threads live.
  *
  * <p>Invariant: from when a caller may have its error until the frame has left, the frame's thread is armed in the
  * {@link WriteBarrier}, and its object notes what living frames change. Guarded by the loop lock.
@@ -30,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 public final class LateChanges {
     /** The thread that was armed for a frame, and the number of its failure in its object. */
     private record Failure(@Nullable Thread armed, long number) {}
+
+    /** The number for a step whose failed call has left, so that nobody has noted what has changed since. */
+    private static final long FORGOTTEN = -1;
 
     private final Loop loop;
     private final Application app;
@@ -44,21 +49,46 @@ public final class LateChanges {
 
     /** The thread's caller may have its error from now on. If this is called again, the first call counts. */
     public void suspect(ThreadSegment segment) {
-        Thread thread = segment.thread();
         for (Frame frame = segment.frame(); frame != null; frame = frame.outer) {
             if (!failures.containsKey(frame)) {
-                failures.put(frame, new Failure(thread, FrameFailure.suspect(frame)));
-                if (thread != null) {
-                    WriteBarrier.arm(thread);
-                }
+                watch(frame, FrameFailure.suspect(frame));
+                stepsOf(frame).forEach(this::suspectWithItsCall);
             }
         }
+    }
+
+    /** Gives the step the failure of its call, if that has one. */
+    void suspectWithItsCall(Frame step) {
+        Frame call = FrameTasks.callOf(step);
+        if (FrameFailure.mayHaveFailed(call) && !failures.containsKey(step)) {
+            Failure failure = failures.get(call);
+            FrameFailure.suspect(step);
+            watch(step, failure == null ? FORGOTTEN : failure.number);
+        }
+    }
+
+    private void watch(Frame frame, long number) {
+        Thread thread = frame.segment.thread();
+        failures.put(frame, new Failure(thread, number));
+        if (thread != null) {
+            WriteBarrier.arm(thread);
+        }
+    }
+
+    private static List<Frame> stepsOf(Frame call) {
+        if (!call.tasks().hasForked()) {
+            return List.of();
+        }
+        List<Frame> steps = call.resident.frames.all();
+        steps.removeIf(frame -> frame == call || FrameTasks.callOf(frame) != call || frame.isDead());
+        return steps;
     }
 
     /** The thread has not failed after all. */
     public void acquit(ThreadSegment segment) {
         for (Frame frame = segment.frame(); frame != null && !frame.isDead(); frame = frame.outer) {
             forget(frame);
+            stepsOf(frame).forEach(this::forget);
         }
     }
 
@@ -117,12 +147,16 @@ public final class LateChanges {
             if (failure == null || !dead.savesForItself() || resident.isDiscarded()) {
                 return 0;
             }
+            if (failure.number == FORGOTTEN) {
+                return Frame.ALL_FIELDS;
+            }
             long fields = Objects.requireNonNull(resident.laterChanges()).since(failure.number);
             List<Frame> others = resident.frames.unsettled();
             ThreadSegment holder = resident.holder();
             for (Frame frame = holder == null ? null : holder.frame(); frame != null; frame = frame.outer) {
                 others.add(frame);
             }
+            others.removeIf(other -> FrameTasks.callOf(other) == FrameTasks.callOf(dead));
             for (Frame other : others) {
                 fields |= other.resident == resident && other.segment != dead.segment && !other.isDead()
                         ? other.mayHaveChanged()

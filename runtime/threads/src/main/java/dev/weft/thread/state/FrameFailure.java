@@ -21,6 +21,9 @@ public final class FrameFailure {
     /** The caller may have the call's error: its thread is dead, or its origin no longer vouches for it. */
     private volatile boolean suspected;
 
+    /** The call's thread was dead when the call left its object. */
+    private volatile boolean leftDead;
+
     /** The call had nothing unsaved when its thread died, and the barrier has seen no change since. */
     private volatile boolean diedClean;
 
@@ -43,6 +46,7 @@ public final class FrameFailure {
 
     /** The suspected call has left its object, or has turned out to be alive. Under the lock. */
     public static void endSuspicion(Frame frame) {
+        inflate(frame).leftDead = frame.isDead();
         inflate(frame).suspected = false;
         if (Objects.requireNonNull(frame.resident.laterChanges).removeFailure()) {
             frame.resident.laterChanges = null;
@@ -53,6 +57,20 @@ public final class FrameFailure {
     static boolean isSuspected(Frame frame) {
         FrameFailure part = frame.failure;
         return part != null && part.suspected;
+    }
+
+    /** Whether the caller may have the call's error. Unlike a suspicion, this outlasts a dead call. Needs no lock. */
+    public static boolean mayHaveFailed(Frame call) {
+        return isSuspected(call) || call.failure().leftDead;
+    }
+
+    public boolean hasLeftDead() {
+        return leftDead;
+    }
+
+    /** Whether the frame runs on though its caller may have the error: it is dead, or a step of a suspected call. */
+    public static boolean runsLate(Frame frame) {
+        return frame.isDead() || (isSuspected(frame) && frame.tasks().parent() != null);
     }
 
     /** Under the lock: the frame's thread has just died, and is armed in the write barrier. */
@@ -94,7 +112,9 @@ public final class FrameFailure {
     /** Comes before the frame's marks are cleared, or it drops out of {@link FrameSet#unsettled}. Needs no lock. */
     static void noteChanges(Frame frame) {
         LaterChanges changes = laterChanges(frame);
-        if (changes != null && !frame.isDead()) {
+        if (changes != null
+                && !frame.isDead()
+                && !(isSuspected(frame) && FrameTasks.callOf(frame).isDead())) {
             try (var _ = frame.segment.loop().lock()) {
                 changes.add(frame.mayHaveChanged());
             }

@@ -28,6 +28,9 @@ public final class FrameReports {
         void assignedLate(Frame frame, long fields);
 
         void changedLate(Frame frame, Object target);
+
+        /** The frame has begun a step of a parallel stream, whose caller may have its error. */
+        void beganLate(Frame step);
     }
 
     private FrameReports() {}
@@ -95,6 +98,13 @@ public final class FrameReports {
             observer(frame).assigningUnseen(frame, fields);
         }
         frame.written |= fields;
+    }
+
+    /** The frame has just been tied to the call that it runs a step for, if there is one. */
+    public static void beganStep(Frame frame) {
+        if (frame.tasks().parent() != null && FrameFailure.mayHaveFailed(FrameTasks.callOf(frame))) {
+            observer(frame).beganLate(frame);
+        }
     }
 
     /** The call has just assigned these fields. Its thread may have died since the check that came before the store. */

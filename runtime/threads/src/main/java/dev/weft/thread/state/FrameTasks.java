@@ -22,7 +22,9 @@ public final class FrameTasks {
     /** The hold whose undoing stops this task. */
     private @Nullable TaskGroup startedBy;
 
-    private @Nullable Frame parent;
+    /** A new step writes this and then asks whether its call is suspected. Whoever suspects a call does the reverse. */
+    private volatile @Nullable Frame parent;
+
     private boolean visiting;
     private volatile boolean published;
     private boolean takesSteps;
@@ -84,6 +86,12 @@ public final class FrameTasks {
     /** The frame that waits for this one, if this runs one step of its parallel stream. */
     public @Nullable Frame parent() {
         return parent;
+    }
+
+    /** The call for whose parallel stream the frame runs a step, however deeply nested. Any other frame is its own call. */
+    public static Frame callOf(Frame frame) {
+        Frame waiting = frame.tasks().parent;
+        return waiting == null ? frame : callOf(waiting);
     }
 
     public static void markVisiting(Frame frame) {

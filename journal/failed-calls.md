@@ -107,5 +107,5 @@ frame took the trap by itself. `Invoker.run` had 80 of 1,071 samples, more than 
 `LaterChanges` also makes its table of 512 bytes only at the first change. Those cores were saturated, so the runs say nothing about times: the slowest errors took 4.2, 1.9 and 4.5 s.
 
 On 12 cores of an otherwise idle machine, the remedies brought the slowest error back: 1.8, 1.7 and 1.4 s at 1abddf41, against 2.6, 1.7 and 1.1 s at 1dbe7fa0, in turn.
-**They did not bring back the p99.** It was 81, 104 and 383 ms at e491af32, against 46, 59 and 72; and 78, 126 and 83 ms at 1abddf41, against 369, 36 and 36. Both runs above 300 had a busy host.
+**They did not bring back the p99.** It was 81, 104 and 383 ms at e491af32, against 46, 59 and 72; and 78, 126 and 83 ms at 1abddf41, against 369, 36 and 36. The host was busy in half of those runs, most of all in that of 369.
 That figure leaves out the 10 s after the kill, and the CPU of a plan is level. So look for a periodic stall, such as the renewal of 27,000 parked threads' vouchers. That guess is untested.

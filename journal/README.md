@@ -55,6 +55,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The baseline](baseline.md)
 - [Timing `peak` without hiding half of each plan](bench.md)
 - [The cost of a hop](hot-path.md)
+- [The budget of a plan](cost.md)
 - [A flatter path for a call](call-path.md)
 - [Single operations: what was slow, and why](operations.md)
 - [One carrier, and helpers only when the application needs them](scheduler.md)

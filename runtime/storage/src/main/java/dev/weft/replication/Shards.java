@@ -1,7 +1,9 @@
 package dev.weft.replication;
 
+import dev.weft.model.Records;
 import dev.weft.model.Ref;
 import dev.weft.store.delta.Patch;
+import dev.weft.wire.Bytes;
 import dev.weft.wire.In;
 import java.util.List;
 import java.util.Objects;
@@ -11,6 +13,15 @@ import org.jspecify.annotations.Nullable;
 public interface Shards {
     /** A node serves a shard from {@link Listener#serving} until its hand-over, its next generation or expulsion. */
     boolean serves(int shard);
+
+    /**
+     * A shard's log is read here from {@link Listener#read} until {@link Listener#ended}, which spans its service. That is
+     * enough for {@link #keep}, {@link #term}, {@link #hurry}, {@link #written}, {@link #saved(int)} and {@link #congested}.
+     * The methods for values need the shard served.
+     */
+    default boolean isRead(int shard) {
+        return serves(shard);
+    }
 
     /** The term that writes get now. It may rise during service, and then nothing written before is lost. */
     int term(int shard);
@@ -36,6 +47,38 @@ public interface Shards {
     /** As {@link #write}, for the value that a {@link Patch} makes of the present one. Its cost follows the patch. */
     default long patch(int shard, Ref ref, byte[] patch) {
         return write(shard, ref, Patch.apply(Objects.requireNonNull(read(shard, ref)), patch));
+    }
+
+    /** As {@link #write}, but the change is the whole value, so it fits whatever the key had before. */
+    default long put(int shard, Ref ref, byte[] value) {
+        return write(shard, ref, value);
+    }
+
+    /**
+     * The {@linkplain Records record} that the last write, patch or put made, less {@link #lastRest}. The array is new.
+     *
+     * @param after a stamp of this term; see {@link Records#after}
+     */
+    default byte[] lastRecord(long after, long round) {
+        throw new UnsupportedOperationException();
+    }
+
+    /** The bytes that complete {@link #lastRecord}: none, or else a huge value, which is not copied and never changes. */
+    default byte[] lastRest() {
+        return Bytes.NONE;
+    }
+
+    /**
+     * Appends a copy of the set's records as <em>guests</em>, which the log stores without applying them, and returns the
+     * entry's stamp. The log drops them by itself once the horizon has passed them.
+     */
+    default long keep(int shard, byte[] set, int length, long highestRound) {
+        throw new UnsupportedOperationException();
+    }
+
+    /** The highest stamp that is saved. It is of the present term. */
+    default long saved(int shard) {
+        return saved(shard, term(shard));
     }
 
     /** Somebody waits for the shard's records so far. Until then they may be held back, to share a batch with later ones. */
@@ -78,10 +121,16 @@ public interface Shards {
 
     /** Never called from inside one of the methods above. */
     interface Listener {
+        /** The term's start is saved, and so are these sets of guests, which must not be changed. It comes first in a term. */
+        default void read(int shard, List<byte[]> guests) {}
+
+        /** A term whose log was read is over here, for any reason. It comes last, and the log is no longer read. */
+        default void ended(int shard) {}
+
         /** Service starts, with all that can be read saved. The note is the one from a clean hand-over, if any. */
         void serving(int shard, byte @Nullable [] note);
 
-        /** {@link Shards#saved} has risen. */
+        /** {@link Shards#saved(int)} has risen, or congestion has ended, in a log that is read. */
         void saved(int shard);
 
         /**

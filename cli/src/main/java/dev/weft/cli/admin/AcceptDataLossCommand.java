@@ -5,6 +5,7 @@ import dev.weft.local.UserError;
 import dev.weft.membership.client.Admin;
 import dev.weft.membership.protocol.ClusterStatus;
 import dev.weft.placement.Node;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -25,7 +26,7 @@ public final class AcceptDataLossCommand implements Callable<Integer> {
         try (Admin admin = Admin.connect(dir.config())) {
             ClusterStatus status = admin.status(Tool.ANSWER_LIMIT);
             if (status.ready()) {
-                System.out.println("The cluster is ready, so there is no loss to accept.");
+                dismissWarning(admin, status);
                 return 0;
             }
             if (!yes) {
@@ -34,7 +35,7 @@ public final class AcceptDataLossCommand implements Callable<Integer> {
                         + ". Bring back their nodes if you can. If those disks are gone for good, add --yes to go on"
                         + " without the writes that only they held.");
             }
-            admin.acceptDataLoss(Tool.ANSWER_LIMIT);
+            admin.acceptDataLoss(status, Tool.ANSWER_LIMIT);
             if (admin.view(Tool.ANSWER_LIMIT).shards().nodes().stream()
                     .anyMatch(node -> node.is(Node.Condition.DISK_FAILED))) {
                 System.out.println("A node whose disk is full or fails may have the newest copies, so they are kept. If"
@@ -43,5 +44,17 @@ public final class AcceptDataLossCommand implements Callable<Integer> {
         }
         System.out.println("Accepted. `weft status` shows the shards coming back.");
         return 0;
+    }
+
+    private void dismissWarning(Admin admin, ClusterStatus status) {
+        Optional<String> warning = status.lossWarning();
+        if (warning.isEmpty()) {
+            System.out.println("The cluster is ready, so there is no loss to accept.");
+        } else if (yes) {
+            admin.acceptDataLoss(status, Tool.ANSWER_LIMIT);
+            System.out.println("The cluster is ready, and no longer warns of " + warning.get() + ".");
+        } else {
+            System.out.println("The cluster is ready. Add --yes to dismiss its warning of " + warning.get() + ".");
+        }
     }
 }

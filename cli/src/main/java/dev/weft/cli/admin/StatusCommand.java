@@ -38,6 +38,7 @@ public final class StatusCommand implements Callable<Integer> {
             int shards,
             int shardsServed,
             int shardsFullyCopied,
+            List<Integer> shardsThatMayLackWrites,
             List<Row> members,
             List<String> evictions,
             MigrationStatus migration) {}
@@ -47,10 +48,11 @@ public final class StatusCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws InterruptedException {
+        ClusterStatus status;
         Report report;
         try (Admin admin = Admin.connect(dir.config());
                 MigrationWatch migration = new MigrationWatch(dir.config())) {
-            ClusterStatus status = waitSeconds > 0
+            status = waitSeconds > 0
                     ? admin.awaitReady(Duration.ofSeconds(waitSeconds))
                     : admin.status(Tool.ANSWER_LIMIT);
             report = report(status, migration.look(status));
@@ -58,7 +60,7 @@ public final class StatusCommand implements Callable<Integer> {
         if (json) {
             Console.printJson(report);
         } else {
-            print(report);
+            print(report, status);
         }
         return report.ready() ? 0 : 1;
     }
@@ -82,6 +84,7 @@ public final class StatusCommand implements Callable<Integer> {
                 status.shards(),
                 status.shardsServed(),
                 status.shardsFullyCopied(),
+                List.copyOf(status.shardsThatMayLackWrites()),
                 rows,
                 status.evictions().stream()
                         .map(gone ->
@@ -127,7 +130,7 @@ public final class StatusCommand implements Callable<Integer> {
                 member.copies());
     }
 
-    private static void print(Report report) {
+    private static void print(Report report, ClusterStatus status) {
         List<List<Object>> rows = new ArrayList<>();
         rows.add(List.of("NAME", "ROLE", "MACHINE", "ADDRESS", "STATE", "SERVES", "COPIES"));
         for (Row row : report.members()) {
@@ -141,6 +144,9 @@ public final class StatusCommand implements Callable<Integer> {
         if (report.ready() && !report.unfitNodes().isEmpty()) {
             System.out.println("It does without these " + String.join("; ", report.unfitNodes()) + ".");
         }
+        // On a cluster that is not ready, the command would do more than dismiss the warning.
+        String dismissal = status.ready() ? " `weft accept-data-loss --yes` dismisses this warning." : "";
+        status.lossWarning().ifPresent(warning -> System.out.println("There are " + warning + "." + dismissal));
         MigrationWatch.lines(report.migration(), MigrationWatch.FEW).forEach(System.out::println);
         System.out.println(report.ready() ? "Ready." : "Not ready: " + String.join("; ", report.whyNotReady()));
     }

@@ -17,6 +17,7 @@ import dev.weft.membership.protocol.FromController;
 import dev.weft.membership.protocol.ToController;
 import dev.weft.model.Address;
 import dev.weft.model.ThreadId;
+import dev.weft.placement.Entry;
 import dev.weft.placement.Health;
 import dev.weft.placement.Layout;
 import dev.weft.placement.Node;
@@ -97,7 +98,7 @@ final class AdminDesk {
     }
 
     /** Works before this controller has caught up too, to say what it is waiting for. */
-    ClusterStatus status(@Nullable ClusterState state, Beat own) {
+    ClusterStatus status(@Nullable ClusterState state, Beat own, List<String> whyClosed) {
         List<String> reasons = new ArrayList<>();
         List<ControllerInfo> controllers = IntStream.range(0, peers.size())
                 .mapToObj(index -> controller(index, own, reasons))
@@ -117,6 +118,7 @@ final class AdminDesk {
         String placement = state == null ? null : state.placer().whyNotReady();
         if (placement != null) {
             reasons.add(placement);
+            reasons.addAll(whyClosed);
         }
         List<MemberInfo> members = state == null ? List.of() : members(state, reasons);
         Health health = Health.of(view.shards());
@@ -133,6 +135,7 @@ final class AdminDesk {
                 view.shards().count(),
                 health.served(),
                 health.fullyCopied(),
+                view.shards().shards(Entry::mayLackWrites),
                 view.stuck(),
                 view.departures());
     }

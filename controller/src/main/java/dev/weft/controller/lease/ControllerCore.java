@@ -15,6 +15,7 @@ import dev.weft.loop.Loop;
 import dev.weft.membership.process.ProcessId;
 import dev.weft.membership.process.Processes;
 import dev.weft.membership.protocol.ClusterStatus;
+import dev.weft.membership.protocol.ClusterView;
 import dev.weft.membership.protocol.Departure;
 import dev.weft.membership.protocol.Encodings;
 import dev.weft.membership.protocol.FromController;
@@ -51,6 +52,7 @@ public final class ControllerCore {
     private final Peers peers;
     private final InstanceLifecycle lifecycle;
     private final Watch watch;
+    private final Horizons horizons = new Horizons();
     private final Grants grants;
     private final CrashProofs proofs;
     private final Admission admission;
@@ -84,7 +86,8 @@ public final class ControllerCore {
                 random.nextInt(1, Integer.MAX_VALUE),
                 lifecycle,
                 watch,
-                new NoticedFences(watch, this::suspicions));
+                new NoticedFences(watch, this::suspicions),
+                horizons);
         proofs = new CrashProofs(loop, settings.process(), processes, lifecycle, watch, this::submit);
         admission = new Admission(watch, proofs, this::submit);
         desk = new AdminDesk(peers, watch, grants, proofs, random, this::submit);
@@ -97,12 +100,13 @@ public final class ControllerCore {
     }
 
     public ClusterStatus status() {
-        return desk.status(lifecycle.state(), beat());
+        return desk.status(lifecycle.state(), beat(), leadership == null ? List.of() : leadership.whyClosed());
     }
 
     private void tick() {
         loop.schedule(Ticks.NANOS, this::tick);
         watch.tick();
+        horizons.tick();
         peers.tick();
         lifecycle.tick();
         ClusterState state = lifecycle.state();
@@ -236,6 +240,7 @@ public final class ControllerCore {
         switch (message) {
             case ToController.Fetch fetch -> grants.fetch(state, session, fetch);
             case ToController.Report report -> toLeader(new PeerMessage.Reported(from, report));
+            case ToController.Rescued rescued -> toLeader(new PeerMessage.Rescued(from, rescued));
             case ToController.Complain complain -> toLeader(new PeerMessage.Complained(from, complain.peer()));
             case ToController.Place place -> submit(new Command.Place(from, place.before(), place.reports()));
             case ToController.Leave leave ->
@@ -270,6 +275,7 @@ public final class ControllerCore {
                     stableEpoch = delta.stableEpoch();
                     log.info("Epoch {}: every member has fenced the dead up to epoch {}", delta.to(), stableEpoch);
                 }
+                horizons.applied(state.view());
                 grants.applied(state, delta);
             }
             admission.applied(state, change);
@@ -285,7 +291,9 @@ public final class ControllerCore {
         @Override
         public void replaced() {
             endLeadership();
-            watch.reset(lifecycle.state());
+            ClusterState state = lifecycle.state();
+            watch.reset(state);
+            horizons.reset(state == null ? ClusterView.EMPTY : state.view());
             grants.reset();
         }
 
@@ -295,7 +303,7 @@ public final class ControllerCore {
             if (state == null || !lifecycle.leads()) {
                 endLeadership();
             } else if (leadership == null) {
-                leadership = new Leadership(loop, consensus, state, watch, ControllerCore.this::suspicions);
+                leadership = new Leadership(loop, consensus, state, watch, horizons, ControllerCore.this::suspicions);
             }
             sendBeat(false);
         }

@@ -9,6 +9,7 @@ import dev.weft.controller.state.LogEntry;
 import dev.weft.loop.Loop;
 import dev.weft.membership.Timing;
 import dev.weft.membership.protocol.Encodings;
+import dev.weft.model.Round;
 import dev.weft.placement.Report;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -41,6 +42,8 @@ final class Leadership {
     private final Supplier<SuspicionQuorum> suspicions;
     private final Barrier barrier = new Barrier();
     private final Complaints complaints;
+    private final Horizons horizons;
+    private final Clearing clearing;
 
     private final SequencedSet<Command> queued = new LinkedHashSet<>();
 
@@ -52,13 +55,21 @@ final class Leadership {
     private boolean awake;
     private boolean over;
 
-    Leadership(Loop loop, Consensus consensus, ClusterState state, Watch watch, Supplier<SuspicionQuorum> suspicions) {
+    Leadership(
+            Loop loop,
+            Consensus consensus,
+            ClusterState state,
+            Watch watch,
+            Horizons horizons,
+            Supplier<SuspicionQuorum> suspicions) {
         this.loop = loop;
         this.consensus = consensus;
         this.state = state;
         this.watch = watch;
         this.suspicions = suspicions;
+        this.horizons = horizons;
         complaints = new Complaints(watch);
+        clearing = new Clearing(state, horizons);
         nextProposalAt = loop.nanoTime();
         nextPlacingAt = nextProposalAt;
     }
@@ -67,6 +78,7 @@ final class Leadership {
         switch (request) {
             case PeerMessage.Submit(Command command) -> queued.add(command);
             case PeerMessage.Reported reported -> barrier.reported(reported.incarnation(), reported.report());
+            case PeerMessage.Rescued rescued -> clearing.reported(rescued.incarnation(), rescued.report());
             case PeerMessage.Complained complaint -> complaints.add(complaint);
         }
         wake();
@@ -75,6 +87,10 @@ final class Leadership {
     void applied() {
         inFlightSince = 0;
         wake();
+    }
+
+    List<String> whyClosed() {
+        return clearing.whyClosed();
     }
 
     void end() {
@@ -102,6 +118,10 @@ final class Leadership {
         }
         SuspicionQuorum now = suspicions.get();
         List<Command> batch = new ArrayList<>(barrier.verdicts(state, now));
+        batch.addAll(clearing.verdicts());
+        if (horizons.count() > Round.MAX_COUNT / 2) {
+            batch.add(new Command.EndEpoch(state.view().epoch()));
+        }
         int bytes = 0;
         for (Iterator<Command> next = queued.iterator(); next.hasNext() && bytes < ENTRY_BYTES; next.remove()) {
             batch.add(next.next());

@@ -29,6 +29,7 @@ public sealed interface PeerMessage extends Writable {
             case 2 -> new Submit(Command.read(in));
             case 3 -> new Reported(in.varint(), ToController.Report.read(in));
             case 4 -> new Complained(in.varint(), in.varint());
+            case 5 -> new Rescued(in.varint(), ToController.Rescued.read(in));
             default -> throw new IllegalArgumentException("malformed input: message type " + tag);
         };
     }
@@ -131,6 +132,13 @@ public sealed interface PeerMessage extends Writable {
         @Override
         public void write(Out out) {
             report.writeFields(Encodings.tag(out, FIRST_TAG + 3).varint(incarnation));
+        }
+    }
+
+    record Rescued(long incarnation, ToController.Rescued report) implements Request {
+        @Override
+        public void write(Out out) {
+            report.writeFields(Encodings.tag(out, FIRST_TAG + 5).varint(incarnation));
         }
     }
 

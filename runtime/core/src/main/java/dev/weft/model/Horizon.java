@@ -13,4 +13,9 @@ public record Horizon(long round, IntSet excepted) {
     public boolean hasPassed(int shard, long recordsRound) {
         return recordsRound < round && !excepted.contains(shard);
     }
+
+    /** Whether some record is passed by this horizon and not by the other. */
+    public boolean passesMoreThan(Horizon other) {
+        return round > other.round || (round > 0 && !excepted.containsAll(other.excepted));
+    }
 }

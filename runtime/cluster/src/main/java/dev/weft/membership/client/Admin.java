@@ -93,10 +93,12 @@ public final class Admin implements AutoCloseable {
         ask(new Ask(Verb.EVICT, Long.toString(incarnation), "an operator asked for it"), limit);
     }
 
-    /** Lets every shard that is not served go on from whatever copy is left. Saved writes may be lost. */
-    public void acceptDataLoss(Duration limit) {
-        long fence = status(limit).fenceEpoch();
-        ask(new Ask(Verb.ACCEPT_DATA_LOSS, Long.toString(fence), ""), limit);
+    /**
+     * Lets every shard whose log cannot start go on from whatever copy is left. Saved writes may be lost. It is refused if a
+     * member has been evicted since that status.
+     */
+    public void acceptDataLoss(ClusterStatus seen, Duration limit) {
+        ask(new Ask(Verb.ACCEPT_DATA_LOSS, Long.toString(seen.fenceEpoch()), ""), limit);
     }
 
     /**

@@ -81,6 +81,16 @@ public interface Shards {
         return saved(shard, term(shard));
     }
 
+    /** The last stamp that the log, which must be read, has of an earlier term. It is 0 if the log has none of that term. */
+    default long cut(int shard, int term) {
+        return 0;
+    }
+
+    /** What the guests of all the copies here take, served or not. */
+    default long guestBytes() {
+        return 0;
+    }
+
     /** Somebody waits for the shard's records so far. Until then they may be held back, to share a batch with later ones. */
     default void hurry(int shard) {}
 

@@ -2,6 +2,7 @@ package dev.weft.store;
 
 import dev.weft.model.Ref;
 import dev.weft.store.table.Change;
+import dev.weft.store.table.GuestBlocks;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.util.List;
@@ -94,7 +95,7 @@ public interface Store {
      */
     record Damage(List<Integer> shortened, List<Integer> lost) {}
 
-    /** One shard's values. Not to be used once it is dropped or replaced. */
+    /** One shard's values and guests. Not to be used once it is dropped or replaced. */
     interface Copy {
         /** The stamp of the last change applied. */
         long stamp();
@@ -133,6 +134,21 @@ public interface Store {
 
         /** As {@link #write}, with a {@code Patch} of the value. One that does not fit is an IllegalArgumentException. */
         void patch(long stamp, Ref ref, byte[] patch, Change change);
+
+        /** As {@link #write}, but the change is the whole value. */
+        void put(long stamp, Ref ref, byte[] value, Change change);
+
+        /** For reading only. */
+        GuestBlocks guests();
+
+        /** As {@link #write}, for {@link Change#keep}. */
+        void keep(long stamp, byte[] set, int length, long highestRound, Change change);
+
+        /** As {@link #write}, for {@link Change#trim}. */
+        void trim(long stamp, long last, Change change);
+
+        /** As {@link #write}, for {@link Change#open}. */
+        void open(long stamp, Change.Replayer replayer, Change change);
 
         /** Says that this change is about to be applied. Only speed depends on it. */
         void expect(byte[] change, int offset, int length);

@@ -322,6 +322,12 @@ class DisksTest {
         cluster.valueBytes = 10_000; // more than the tails hold, so a new copy is sent whole
         cluster.time.run(3_000 * MILLI);
         cluster.nodes.forEach(node -> node.store.limitMemory(0, 0));
+        // That limit is a little over what they hold, and the values' sizes drift.
+        shards().forEach(shard -> {
+            FakeNode primary = cluster.primary(shard);
+            primary.run(() -> cluster.ledgers.get(shard).write(primary, Ref.of("T", "ballast"), new byte[30_000]));
+            cluster.time.run(300 * MILLI);
+        });
         cluster.crash(0, MILLI);
         cluster.time.run(5_000 * MILLI);
         checkContents();

@@ -10,6 +10,7 @@ import dev.weft.store.disk.Disk;
 import dev.weft.store.disk.FolderDisk;
 import dev.weft.store.table.Change;
 import dev.weft.store.table.Cursor;
+import dev.weft.store.table.GuestBlocks;
 import dev.weft.store.table.Lookahead;
 import dev.weft.store.table.Table;
 import dev.weft.store.table.TableBuilder;
@@ -344,6 +345,39 @@ public final class LogStore implements Store, Closeable {
             wrote(stamp, change);
         }
 
+        @Override
+        public void put(long stamp, Ref ref, byte[] value, Change change) {
+            checkPresent();
+            change.put(state.table, ref, value);
+            wrote(stamp, change);
+        }
+
+        @Override
+        public GuestBlocks guests() {
+            return state.table.guests;
+        }
+
+        @Override
+        public void keep(long stamp, byte[] set, int length, long highestRound, Change change) {
+            checkPresent();
+            change.keep(state.table, stamp, set, length, highestRound);
+            wrote(stamp, change);
+        }
+
+        @Override
+        public void trim(long stamp, long last, Change change) {
+            checkPresent();
+            change.trim(state.table, last);
+            wrote(stamp, change);
+        }
+
+        @Override
+        public void open(long stamp, Change.Replayer replayer, Change change) {
+            checkPresent();
+            change.open(state.table, shard, stamp, replayer);
+            wrote(stamp, change);
+        }
+
         private void wrote(long stamp, Change change) {
             state.stamp = stamp;
             log.append(
@@ -358,7 +392,7 @@ public final class LogStore implements Store, Closeable {
 
         @Override
         public void expect(byte[] change, int offset, int length) {
-            if (length > 0) {
+            if (Change.hasKey(change, offset, length)) {
                 lookahead.add(state.table, Table.hash(expected.reset(change, offset, length)));
                 expected.reset(Bytes.NONE, 0, 0);
             }

@@ -126,7 +126,7 @@ public class TableTest {
             int removed = i > 300 ? value.length - at : random.nextInt(Math.min(value.length - at, 1 << (i % 15)) + 1);
             value = splice(value, at, removed, bytes(random, i > 300 ? 0 : random.nextInt(1 << (i % 15))));
             byte[] change = put(copy, ref(0), value);
-            long allocated = Allocation.of(() -> Change.apply(table, change, 0, change.length, false));
+            long allocated = Allocation.of(() -> Change.apply(table, 0, change, 0, change.length, false));
             assertThat(allocated).isLessThan(i > 0 && i <= 300 ? 200_000 : 2 << 20);
             assertThat(Arrays.equals(table.cursor.seek(ref(0)).copyOfValue(), value))
                     .isTrue();
@@ -144,7 +144,7 @@ public class TableTest {
             for (int i = 0; i < 100_000; i++) {
                 value[i % value.length]++;
                 change.write(primary, ref, value);
-                Change.apply(other, change.head().array(), 0, change.length(), false);
+                Change.apply(other, 0, change.head().array(), 0, change.length(), false);
             }
         });
         // Each side makes a checksum's state, unless the compiler spares it that.
@@ -216,6 +216,9 @@ public class TableTest {
         for (int i = 0; i < 1000; i++) {
             put(copy, ref(i), bytes(random, i < 20 ? 30_000 : 100));
         }
+        for (int i = 0; i < 300; i++) {
+            Rig.keep(copy, random, 4000);
+        }
         Store.Staged staged = store.stage(1);
         Store.Scan scan = copy.scan();
         for (boolean more = true; more; ) {
@@ -225,7 +228,9 @@ public class TableTest {
             staged.install(chunk.array(), 0, chunk.size());
             for (int i = 0; i < 10; i++) {
                 Ref ref = ref(random.nextInt(i == 0 ? 20 : 4000));
-                byte[] change = put(copy, ref, mutate(random, copy.read(ref)));
+                byte[] change = i > 6
+                        ? Rig.changeGuests(copy, random, i == 7 ? 20 : 4000)
+                        : put(copy, ref, mutate(random, copy.read(ref)));
                 staged.apply(copy.stamp(), change, 0, change.length);
             }
         }

@@ -149,7 +149,9 @@ class ClearingTest {
     @Test
     void aReportOfAnOlderFenceDoesNotCount() {
         int shard = victim.led().getInt(0);
-        Primary debtor = nodes.get(2);
+        Primary debtor = nodes.stream()
+   .filter(node -> node != a && a.layout().entry(shard).voters().intStream().noneMatch(voter -> a.layout().incarnation(voter) == node.client.self()))
+   .findFirst().orElseThrow();
         debtor.owed.add(shard);
         kill(victim);
         world.run(1_000);

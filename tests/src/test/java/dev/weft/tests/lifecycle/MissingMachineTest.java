@@ -44,7 +44,8 @@ class MissingMachineTest {
                     .contains("`weft accept-data-loss --yes`, which loses nothing");
 
             Command.weft("accept-data-loss", "--yes", "--dir", cluster.dir()).awaitSuccess();
-            assertThat(Command.weft("status", "--wait", 60, "--dir", cluster.dir()).awaitSuccess())
+            assertThat(Command.weft("status", "--wait", 60, "--dir", cluster.dir())
+                            .awaitSuccess())
                     .contains("may have lost their last writes");
             cluster.run(Pairs.class, "read").awaitSuccess();
 

@@ -72,6 +72,9 @@ class ClearingTest {
                     read.addAll(IntList.of(shard, layout().generation(shard)));
                     if (!layout().entry(shard).serving()) {
                         tell(shard, Report.Kind.SERVING);
+                    } else if (layout().entry(shard).target().size() == 2) {
+                        // A lost voter is dropped, but no new copy is ever made.
+                        tell(shard, Report.Kind.MOVE_READY);
                     }
                 }
             }
@@ -150,8 +153,14 @@ class ClearingTest {
     void aReportOfAnOlderFenceDoesNotCount() {
         int shard = victim.led().getInt(0);
         Primary debtor = nodes.stream()
-   .filter(node -> node != a && a.layout().entry(shard).voters().intStream().noneMatch(voter -> a.layout().incarnation(voter) == node.client.self()))
-   .findFirst().orElseThrow();
+                .filter(node -> node != a
+                        && a.layout()
+                                .entry(shard)
+                                .voters()
+                                .intStream()
+                                .noneMatch(voter -> a.layout().incarnation(voter) == node.client.self()))
+                .findFirst()
+                .orElseThrow();
         debtor.owed.add(shard);
         kill(victim);
         world.run(1_000);

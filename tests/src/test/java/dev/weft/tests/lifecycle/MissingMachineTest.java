@@ -56,7 +56,7 @@ class MissingMachineTest {
     }
 
     static class Pairs {
-        public static void main(String[] args) {
+        public static void main(String[] args) throws Exception {
             boolean writes = args[0].equals("write");
             for (int i = 0; i < PAIRS; i++) {
                 Box outer = Weft.get(Box.class, "outer-" + i);

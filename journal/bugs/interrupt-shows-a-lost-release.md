@@ -16,7 +16,7 @@ Holding the interrupt at the target's member needs a way to follow a head that m
 **Two promises meet here.** While the sender's save is stalled and the target's code can reach the outside, the interrupt is either late or shows the
 release. It is late: the 200 ms then run from the save.
 
-**Tests.** The three of `LostWritesTest` that name the find, and `PauseTest.anInterruptWaitsForItsSendersSaveOnlyIfTheOutsideCouldSeeIt`. That one replaces
+**Tests.** The three of `UnsavedWritesTest` that name the find, and `PauseTest.anInterruptWaitsForItsSendersSaveOnlyIfTheOutsideCouldSeeIt`. That one replaces
 `anInterruptDoesNotWaitForItsSendersSave`, whose target was a client's own code, and so required the bug.
 
 **Cost.** Such an interrupt takes one save longer, and is never raised if its sender fails first. A sender with nothing unsaved, such as a client, pays nothing. It was not timed.

@@ -7,11 +7,16 @@ import dev.weft.sim.check.FailuresAreReportedInTime;
 import dev.weft.sim.check.HandlersRunAlone;
 import dev.weft.sim.check.InterruptsArePrompt;
 import dev.weft.sim.check.InterruptsRaisedOnce;
+import dev.weft.sim.check.Ledger;
 import dev.weft.sim.check.MutualExclusion;
+import dev.weft.sim.check.NoGuestIsLeft;
 import dev.weft.sim.check.NoWaitIsLost;
+import dev.weft.sim.check.OpenShardsLackNoRecord;
 import dev.weft.sim.check.ProbesEndInTime;
 import dev.weft.sim.check.ReentryNeverBlocks;
 import dev.weft.sim.check.SavedWritesSurvive;
+import dev.weft.sim.check.SavesHaveTheirPast;
+import dev.weft.sim.check.SeenReleasesStand;
 import dev.weft.sim.check.SlowCallsAreSpared;
 import dev.weft.sim.check.SurvivorsHaveTheirCauses;
 import dev.weft.sim.check.TheDeadStayDead;
@@ -74,18 +79,28 @@ final class Simulation {
                         new ReentryNeverBlocks(timeline, weather),
                         new InterruptsRaisedOnce(timeline),
                         new InterruptsArePrompt(timeline, weather),
-                        new SavedWritesSurvive(timeline),
                         new UnreleasedWritesAreUndone(timeline),
                         new NoWaitIsLost(timeline, weather),
                         new TokensRise(timeline),
                         new FailuresAreReportedInTime(timeline, weather),
                         new ProbesEndInTime(timeline, weather),
                         new SlowCallsAreSpared(timeline, weather),
-                        new CalmHarmsNobody(cluster, weather),
-                        causality)
+                        new CalmHarmsNobody(cluster, weather))
                 .forEach(workload::observe);
-        CaughtUpBeforeServing.watch(cluster);
+        if (!scenario.losesSavedWrites()) {
+            watchForLostWrites();
+        }
         timeline.afterEveryEvent(workload::afterEvent);
+    }
+
+    private void watchForLostWrites() {
+        workload.observe(new SavedWritesSurvive(timeline));
+        workload.observe(new SeenReleasesStand(timeline));
+        workload.observe(causality);
+        CaughtUpBeforeServing.watch(cluster);
+        Ledger ledger = new Ledger(cluster);
+        OpenShardsLackNoRecord.watch(timeline, ledger);
+        SavesHaveTheirPast.watch(timeline, ledger, workload);
     }
 
     static Result run(long seed, Scenario scenario, int nodes, @Nullable Consumer<String> tracer) {
@@ -124,7 +139,7 @@ final class Simulation {
     private void strikeAndAudit() {
         workload.begin(cluster);
         if (timeline.chance(0.7)) {
-            // Making an object waits for its saves, which would hide the races after it.
+            // In the other runs, the faults meet objects that are being made.
             workload.audit();
         }
         scenario.script.accept(new Scripts(cluster, faults, workload));
@@ -139,6 +154,7 @@ final class Simulation {
         finishPlans();
         if (timeline.violation() == null) {
             causality.afterAudit();
+            NoGuestIsLeft.await(cluster);
         }
     }
 

@@ -31,6 +31,11 @@ class SimulationTest {
     }
 
     @Test
+    void alsoWithRecordsThatAreTooLargeToTravel() throws InterruptedException {
+        assertPasses(60, Scenario.LARGE_RECORDS);
+    }
+
+    @Test
     void aLargerClusterSurvivesTheLossOfAMachine() {
         assertThat(Simulation.run(0, Scenario.MACHINE_LOSS, 100, null).violation())
                 .isNull();
@@ -235,6 +240,32 @@ class SimulationTest {
     @Test
     void anInterruptTakesTwoHopsAlsoAfterItsTrackerIsLost() throws InterruptedException {
         assertPasses(1, Scenario.TRACKERS_LOST);
+    }
+
+    @Test
+    void goingOnWithoutOneMachineAfterAPowerCutLosesNothing() throws InterruptedException {
+        assertPasses(20, Scenario.MACHINE_STAYS_OFF);
+    }
+
+    /** two-old-disks */
+    @Test
+    void twoOldDisksUndoNoWriteOfAnotherShard() throws InterruptedException {
+        assertPasses(20, Scenario.TWO_OLD_DISKS);
+    }
+
+    @Test
+    void aRecordIsRescuedByANodeThatGotItAfterItsReport() throws InterruptedException {
+        assertPasses(20, Scenario.RECORD_PASSES_A_REPORT);
+    }
+
+    @Test
+    void aNodeThatWakesWithLostRecordsNeitherShowsNorSpreadsThem() throws InterruptedException {
+        assertPasses(10, Scenario.PAUSED_WITH_RECORDS);
+    }
+
+    @Test
+    void aRescuedTimerHasItsWakeUp() throws InterruptedException {
+        assertPasses(5, Scenario.TIMER_OUTLIVES_ITS_NODE);
     }
 
     private static void assertPasses(int seeds, Scenario scenario) throws InterruptedException {

@@ -5,18 +5,20 @@ import dev.weft.ThreadFailedError;
 import dev.weft.loop.Loop;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.base.Limits;
+import dev.weft.thread.causality.Causality;
 import dev.weft.thread.interrupt.Interrupts;
 import dev.weft.thread.lifecycle.Joins;
 import dev.weft.thread.lifecycle.Origin;
 import dev.weft.thread.lifecycle.StartQueue;
-import dev.weft.thread.message.Deps;
 import dev.weft.thread.message.Interrupt;
 import dev.weft.thread.message.Reply;
+import dev.weft.thread.records.RecordSets;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.Lifetime;
 import dev.weft.thread.state.Outcome;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
+import dev.weft.wire.Bytes;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -99,33 +101,30 @@ final class OtherThreads {
     }
 
     void interrupt(ThreadId thread) {
-        Deps unsaved = runtime.isAttached() ? unsavedOf(runtime.segment()) : Deps.NONE;
+        byte[] unsaved = runtime.isAttached() ? unsavedOf(runtime.segment()) : Bytes.NONE;
         awaitViewOf(thread);
         loop.hurry(Thread.currentThread()); // so that it does not queue behind a backlog once it has its answer
         awaitAnswer(
-                unsaved.isEmpty()
+                unsaved.length == 0
                         ? current.awaitThreadParts(here -> here.interrupts().send(thread))
                         : interruptAheadOfSaves(runtime.segment(), thread, unsaved));
     }
 
     /** Sends the interrupt with the unsaved records, and again without them if they are saved before it is raised. */
-    private CompletableFuture<Void> interruptAheadOfSaves(ThreadSegment segment, ThreadId thread, Deps unsaved) {
+    private CompletableFuture<Void> interruptAheadOfSaves(ThreadSegment segment, ThreadId thread, byte[] unsaved) {
         Interrupts interrupts = ThreadParts.of(segment).interrupts();
         Interrupt interrupt;
         CompletableFuture<Void> answer;
         try (var _ = loop.lock()) {
             segment.checkAlive();
-            segment.inherit(unsaved);
             interrupt = interrupts.make(thread, unsaved);
             answer = interrupts.send(interrupt);
             var _ = answer.whenComplete((_, _) -> segment.wake());
         }
         boolean answered;
         try {
-            segment.block(() -> {
-                segment.checkAlive();
-                return answer.isDone() || CallParts.of(segment).causality().allSaved(segment);
-            });
+            segment.awaitApart(
+                    () -> answer.isDone() || CallParts.of(segment).causality().allSaved(segment));
         } finally {
             try (var _ = loop.lock()) {
                 segment.endSaveWait();
@@ -139,18 +138,27 @@ final class OtherThreads {
         }
     }
 
-    /** All that the segment may have seen of records that are not saved yet. A dead thread has no effect on others. */
-    private Deps unsavedOf(ThreadSegment segment) {
+    /**
+     * All that the segment may have seen of records that are not saved yet. If they are too many for an interrupt, it waits
+     * until there are none. A dead thread has no effect on others.
+     */
+    private byte[] unsavedOf(ThreadSegment segment) {
         Frame frame = segment.frame();
         if (frame != null) {
             ThreadParts.of(segment).loans().awaitStamp(segment, frame.resident);
         }
         try (var _ = loop.lock()) {
             segment.checkAlive();
-            Deps seen = segment.deps();
-            return (frame == null ? seen : seen.union(frame.resident.deps()).union(frame.resident.runningDeps()))
-                    .filter(ThreadParts.of(segment).saveTracker().unsaved);
+            if (frame != null) {
+                segment.inherit(Causality.seenIn(segment, frame.resident));
+            }
+            byte[] records = ThreadParts.of(segment).sets().encode(segment.deps(), RecordSets.SMALL_BOUND);
+            if (records != null) {
+                return records;
+            }
         }
+        segment.awaitApart(() -> CallParts.of(segment).causality().allSaved(segment));
+        return Bytes.NONE;
     }
 
     boolean isAlive(ThreadId thread) {

@@ -14,6 +14,7 @@ import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.base.MonitorNames;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.wire.In;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -77,6 +78,11 @@ public final class ThreadRuntime
             }
 
             @Override
+            public void horizonMoved() {
+                current.ifPresent(wiring -> wiring.memberEvents().horizonMoved());
+            }
+
+            @Override
             public void noticed() {
                 current.ifPresent(wiring -> wiring.memberEvents().fencesNoticed());
             }
@@ -115,6 +121,11 @@ public final class ThreadRuntime
 
     private final class ShardListener implements Shards.Listener {
         @Override
+        public void read(int shard, List<byte[]> guests) {
+            current.ifPresent(wiring -> wiring.shardEvents().read(shard, guests));
+        }
+
+        @Override
         public void serving(int shard, byte @Nullable [] note) {
             current.ifPresent(wiring -> wiring.shardEvents().serving(shard, note));
         }
@@ -130,6 +141,11 @@ public final class ThreadRuntime
         @Override
         public byte[] handOver(int shard) {
             return Objects.requireNonNull(current.get()).shardEvents().handOver(shard);
+        }
+
+        @Override
+        public void ended(int shard) {
+            current.ifPresent(wiring -> wiring.shardEvents().ended(shard));
         }
     }
 

@@ -31,8 +31,6 @@ import dev.weft.thread.call.TaskCalls;
 import dev.weft.thread.call.TaskFrames;
 import dev.weft.thread.call.WakeUpOps;
 import dev.weft.thread.causality.Causality;
-import dev.weft.thread.causality.LostRecords;
-import dev.weft.thread.causality.SaveNotices;
 import dev.weft.thread.causality.SaveTracker;
 import dev.weft.thread.change.ContainerUpdate;
 import dev.weft.thread.deadline.Deadlines;
@@ -42,7 +40,6 @@ import dev.weft.thread.deadline.Visitors;
 import dev.weft.thread.deadline.Vouchers;
 import dev.weft.thread.fencing.Failovers;
 import dev.weft.thread.fencing.Fencing;
-import dev.weft.thread.fencing.Repairs;
 import dev.weft.thread.fencing.Rollbacks;
 import dev.weft.thread.interrupt.Interrupts;
 import dev.weft.thread.lifecycle.Drain;
@@ -55,12 +52,12 @@ import dev.weft.thread.metrics.QueueReports;
 import dev.weft.thread.migration.Migration;
 import dev.weft.thread.migration.OlderStates;
 import dev.weft.thread.monitor.Monitors;
+import dev.weft.thread.records.MemberRecords;
 import dev.weft.thread.resident.BackupExports;
 import dev.weft.thread.resident.FencingTokens;
 import dev.weft.thread.resident.Loans;
 import dev.weft.thread.resident.ResidentObjects;
 import dev.weft.thread.resident.ShardWriter;
-import dev.weft.thread.resident.VersionSweep;
 import dev.weft.thread.save.ChangeWatcher;
 import dev.weft.thread.save.ContainerUpdates;
 import dev.weft.thread.save.KeptWrites;
@@ -89,10 +86,9 @@ final class Wiring implements Upcalls {
     // Only tests read these from outside; see ArchitectureTest.
     final LocalMember local;
     final ThreadSegments segments;
-    final SaveTracker saveTracker;
+    final MemberRecords sets;
     final ResidentObjects residents;
     final Loans loans;
-    private final VersionSweep sweep;
     final Origin origin;
     final Interrupts interrupts;
     final Operations operations;
@@ -108,7 +104,6 @@ final class Wiring implements Upcalls {
     private final Vouchers vouchers;
     private final Heartbeats heartbeats;
     private final Fencing fencing;
-    private final Repairs repairs;
     private final Monitors monitors;
     private final Ticks ticks;
     private final MemberEvents memberEvents;
@@ -124,17 +119,15 @@ final class Wiring implements Upcalls {
         this.local = local;
         segments = new ThreadSegments(local, this, javaThreads);
 
-        saveTracker = new SaveTracker(local);
-        SaveNotices notices = new SaveNotices(loop, saveTracker);
-        causality = new Causality(local, saveTracker, notices, this::repair);
-        LostRecords lostRecords = new LostRecords(local, segments, saveTracker, causality);
+        sets = new MemberRecords(local);
+        SaveTracker saveTracker = new SaveTracker(local, sets);
+        causality = new Causality(local, sets, saveTracker);
 
         BackupExports exports = new BackupExports(local);
-        ShardWriter writer = new ShardWriter(local, exports, causality, this::sweepSoon);
-        residents = new ResidentObjects(local, app, saveTracker, causality, this::giveBack);
-        loans = new Loans(local, residents, causality, writer, this::reportToBarrier);
-        FencingTokens tokens = new FencingTokens(local, writer, saveTracker, causality);
-        sweep = new VersionSweep(local, saveTracker, residents, loans, writer);
+        residents = new ResidentObjects(local, app, sets, this::giveBack);
+        ShardWriter writer = new ShardWriter(local, exports, sets, residents::wrote);
+        loans = new Loans(local, residents, sets, writer, this::reportToBarrier);
+        FencingTokens tokens = new FencingTokens(local, writer, sets, causality);
 
         QueueReports queueReports =
                 new QueueReports(loop, (to, millis) -> local.send(to, Links.Lane.URGENT, new Queued(millis)));
@@ -149,7 +142,7 @@ final class Wiring implements Upcalls {
         monitors = new Monitors(local, residents, causality, saves, unlocked, tokens, meters, this::isStuckIn);
 
         origin = new Origin(local, segments, residents, meters);
-        OlderStates older = new OlderStates(local, saveTracker, residents, writer, upgrader.format());
+        OlderStates older = new OlderStates(local, residents, writer, upgrader.format());
         Migration migration = new Migration(local, upgrader, older, origin);
         writer.watchOlderStates(upgrader.format(), migration::beforeOlderWrite);
         Joins joins = new Joins(local, segments);
@@ -159,11 +152,10 @@ final class Wiring implements Upcalls {
         Visitors visitors = new Visitors();
         vouchers = new Vouchers(local, segments, visitors, restorer.lateChanges);
         heartbeats = new Heartbeats(local, segments, residents, pauses, deadlines, visitors, vouchers);
-        interrupts = new Interrupts(local, segments, deadlines, meters::interrupted);
+        interrupts = new Interrupts(local, sets, segments, deadlines, meters::interrupted);
 
         Rollbacks rollbacks = new Rollbacks(local, residents, monitors, restorer, kept, origin);
         fencing = new Fencing(local, segments, interrupts, rollbacks, origin, loans);
-        repairs = new Repairs(local, saveTracker, causality, residents, writer, loans, rollbacks);
         Failovers failovers = new Failovers(local, residents, loans, fencing);
 
         LargeTransfers transfers =
@@ -174,8 +166,8 @@ final class Wiring implements Upcalls {
         BodyWaits bodyWaits = new BodyWaits(local, app, segments);
         Entries entries = new Entries(app, causality, monitors, unlocked, bodies, bodyWaits);
         Invocations invocations = new Invocations(app, entries, frames, monitors, saves, segments, restorer, bodies);
-        operations = new Operations(local, invocations, frames);
-        HeadMoves heads = new HeadMoves(local, saveTracker, causality, notices, heartbeats, interrupts, fencing);
+        operations = new Operations(local, saveTracker, invocations, frames);
+        HeadMoves heads = new HeadMoves(local, causality, heartbeats, interrupts, fencing);
         Owners owners = new Owners(local, residents, loans, fencing::isLockedByStuck);
         IncomingCalls incoming =
                 new IncomingCalls(app, segments, owners, heads, transfers, operations, joins, queueReports);
@@ -189,36 +181,14 @@ final class Wiring implements Upcalls {
         wakeUps = new WakeUps(local, app, origin, joins, calls, clock);
         callParts =
                 new CallParts(calls, taskCalls, taskFrames, blocks, wakeUps, unlocked, causality, residents, fencing);
-        threadParts = new ThreadParts(local, origin, joins, interrupts, fencing, loans, saveTracker);
+        threadParts = new ThreadParts(local, origin, joins, interrupts, fencing, loans, sets);
 
-        ticks = new Ticks(
-                local,
-                segments,
-                saveTracker,
-                loans,
-                origin,
-                lostRecords,
-                notices,
-                pauses,
-                deadlines,
-                vouchers,
-                heartbeats);
+        ticks = new Ticks(local, segments, saveTracker, loans, origin, pauses, deadlines, vouchers, heartbeats);
         memberEvents = new MemberEvents(
-                local,
-                saveTracker,
-                loans,
-                interrupts,
-                lostRecords,
-                joins,
-                exports,
-                vouchers,
-                heartbeats,
-                fencing,
-                failovers,
-                ticks);
-        shardEvents = new ShardEvents(local, saveTracker, loans, tokens, sweep, migration, causality, wakeUps, saves);
+                local, sets, loans, interrupts, joins, exports, vouchers, heartbeats, fencing, failovers, ticks);
+        shardEvents = new ShardEvents(local, sets, loans, tokens, migration, wakeUps, saves);
 
-        WakeUpOps wakeUpOps = new WakeUpOps(local, writer, this::wakeUpAdded);
+        WakeUpOps wakeUpOps = new WakeUpOps(local, writer, sets, this::wakeUpAdded);
         wakeUpOps.register(operations);
         new InvocationOps(invocations).register(operations);
         new MonitorOps(entries, monitors).register(operations);
@@ -231,7 +201,7 @@ final class Wiring implements Upcalls {
         deadlines.register(inbox);
         heartbeats.register(inbox);
         vouchers.register(inbox);
-        saveTracker.register(inbox);
+        sets.register(inbox);
         interrupts.register(inbox);
         fencing.register(inbox);
         origin.register(inbox);
@@ -326,14 +296,6 @@ final class Wiring implements Upcalls {
     @Override
     public void updateBrokenOff(Frame frame, ContainerUpdate update) {
         updates.brokenOff(frame, update);
-    }
-
-    private void sweepSoon(int shard) {
-        sweep.include(shard);
-    }
-
-    private void repair(ResidentObject resident) {
-        repairs.repair(resident);
     }
 
     private void giveBack(ResidentObject resident) {

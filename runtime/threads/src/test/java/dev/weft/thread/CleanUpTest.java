@@ -7,10 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.weft.ThreadFailedError;
-import dev.weft.model.Stamp;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.LoneNode.Counter;
-import dev.weft.thread.causality.SaveMessages.TellSaved;
 import dev.weft.thread.lifecycle.LifecycleMessages.Join;
 import dev.weft.thread.lifecycle.LifecycleMessages.Unjoin;
 import dev.weft.thread.message.Reply;
@@ -66,8 +64,7 @@ class CleanUpTest {
         LoanWrite inFlight = (LoanWrite) node.next(LoanWrite.class);
         node.kill(writer.thread());
         ended(writer);
-        node.hear(new LoanWritten(inFlight.request(), Stamp.of(1, 2)));
-        node.hear(new TellSaved(new long[] {0, Stamp.of(1, 2)}));
+        node.hear(new LoanWritten(inFlight.request(), true, Reply.EMPTY));
         leave.complete(true);
 
         // The primary has saved 1, so nobody may now be told 0.

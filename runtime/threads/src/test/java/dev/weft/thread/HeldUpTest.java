@@ -23,7 +23,6 @@ import dev.weft.thread.message.Return;
 import dev.weft.thread.state.Outcome;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Tag;
@@ -169,11 +168,18 @@ class HeldUpTest {
             Outcome slow = node.call();
             node.awaitTicks(1);
 
-            node.underLock(wiring -> Objects.requireNonNull(wiring.residents.get(LoneNode.COUNTER))
-                    .beginRepair());
-            assertThat(ended(node.call()).thrown()).hasMessageContaining("held up");
-            node.underLock(wiring -> Objects.requireNonNull(wiring.residents.get(LoneNode.COUNTER))
-                    .endRepair());
+            node.holdSaves(true);
+            node.method = frame -> {
+                frame.written |= 1;
+                ((Counter) frame.body()).value = 1;
+                return 0;
+            };
+            node.leased = false; // so that the call is due long before the wait for its save is
+            Outcome heldUp = node.call();
+            node.awaitTicks(20);
+            node.leased = true;
+            assertThat(ended(heldUp).thrown()).hasMessageContaining("held up");
+            node.holdSaves(false);
             result.complete((byte) 7);
             assertThat(ended(slow).value()).isEqualTo((byte) 7);
         }
@@ -263,9 +269,10 @@ class HeldUpTest {
     void oneThatWaitsForASaveIsNotAndItsOriginHearsOfALongOutage() throws Exception {
         try (LoneNode node = new LoneNode()) {
             node.holdSaves(true);
+            node.peerIsClient = true;
             node.lacksQuorum = true;
             node.openBarrier();
-            node.hearCall(VISITOR, 0); // making the counter waits for its save
+            node.hearCall(VISITOR, 0); // the return waits until the new counter is saved
             while (node.next(Heartbeat.class, Unserved.class) instanceof Heartbeat heartbeat) {
                 assertThat(heartbeat.heads()).isEmpty();
             }

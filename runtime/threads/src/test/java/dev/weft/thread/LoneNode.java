@@ -7,8 +7,11 @@ import dev.weft.loop.CarrierLoop;
 import dev.weft.membership.Membership;
 import dev.weft.membership.Restoration;
 import dev.weft.membership.View;
+import dev.weft.model.Horizon;
+import dev.weft.model.Records;
 import dev.weft.model.Ref;
 import dev.weft.model.Replaced;
+import dev.weft.model.Round;
 import dev.weft.model.Stamp;
 import dev.weft.model.StateDiff;
 import dev.weft.model.ThreadId;
@@ -28,22 +31,24 @@ import dev.weft.thread.deadline.DeadlineMessages.Heartbeat;
 import dev.weft.thread.message.Baggage;
 import dev.weft.thread.message.Call;
 import dev.weft.thread.message.CallChain;
-import dev.weft.thread.message.Deps;
 import dev.weft.thread.message.Message;
 import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.Outcome;
+import dev.weft.wire.Bytes;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -60,7 +65,9 @@ final class LoneNode implements AutoCloseable {
     static final long SELF = 1;
     static final long PEER = 2;
     static final Ref COUNTER = Ref.of("Counter", "only");
-    static final Baggage NO_BAGGAGE = baggage(0, Deps.NONE);
+    static final Baggage NO_BAGGAGE = baggage(0, Bytes.NONE);
+
+    static final long FOREIGN = Stamp.of(1, 100);
 
     /** The cluster time of a voucher that outlasts any test. All others are unknown here. */
     static final long FOR_EVER = 1;
@@ -83,6 +90,10 @@ final class LoneNode implements AutoCloseable {
     volatile boolean lacksQuorum;
     volatile boolean recovering;
     volatile boolean draining;
+    volatile boolean peerIsClient;
+
+    /** The stamps of the records that the log has taken as guests. */
+    final List<Long> guests = new CopyOnWriteArrayList<>();
 
     /** The epochs that the node has reported to the barrier. */
     final BlockingQueue<Long> reports = new LinkedBlockingQueue<>();
@@ -108,13 +119,14 @@ final class LoneNode implements AutoCloseable {
             case "primary" -> (Object) primary;
             case "isRecovering" -> recovering;
             case "isDraining" -> draining;
+            case "isClosed" -> false;
             case "lacksQuorum" -> lacksQuorum;
             default -> 1;
         });
         View view = fake(View.class, (name, arguments) -> switch (name) {
             case "shards" -> map;
             case "restoration" -> Restoration.NEVER;
-            case "member" -> isEvicted(arguments[0]) ? null : fake(View.Member.class, (_, _) -> "a member");
+            case "member" -> isEvicted(arguments[0]) ? null : member(arguments[0]);
             case "isFenced" -> isEvicted(arguments[0]) && stableUpTo >= epoch;
             case "describeGone" -> "evicted by the test";
             case "condemned" -> condemned;
@@ -130,6 +142,8 @@ final class LoneNode implements AutoCloseable {
             case "leased", "leasedAt", "evictsInTime" -> leased;
             case "listen" -> listeners.add((Membership.Listener) arguments[0]);
             case "noticedEpoch" -> noticed ? epoch : 0L;
+            case "round" -> Round.of(epoch, 0);
+            case "horizon" -> Horizon.NONE;
             case "isExpulsionNoticed" -> false;
             case "renewalOverdueNanos" -> 0L;
             case "toClusterTime" -> FOR_EVER;
@@ -153,7 +167,7 @@ final class LoneNode implements AutoCloseable {
             listeners.forEach(Membership.Listener::joined);
             threads = runtime;
             wiring = Objects.requireNonNull(runtime.wiring());
-            wiring.saveTracker.advanced(0);
+            wiring.shardEvents().read(0, List.of());
         }
     }
 
@@ -171,27 +185,65 @@ final class LoneNode implements AutoCloseable {
         return new In(out.toBytes());
     }
 
+    private View.Member member(Object incarnation) {
+        boolean isNode = !(peerIsClient && incarnation.equals(PEER));
+        return fake(View.Member.class, (name, _) -> name.equals("isNode") ? isNode : "a member");
+    }
+
     private boolean isEvicted(Object member) {
         return peerEvicted && member.equals(PEER);
     }
 
     private Shards shards() {
         return fake(Shards.class, (name, arguments) -> switch (name) {
-            case "serves" -> primary == SELF;
-            case "refsWithTrailer" -> List.of();
+            case "serves", "isRead" -> primary == SELF;
             case "term" -> 1;
             case "read" -> stored;
             case "view" -> stored == null ? null : new In(stored);
             case "write", "patch" -> {
                 byte[] given = (byte[]) arguments[2];
                 stored = name.equals("patch") ? Patch.apply(Objects.requireNonNull(stored), given) : given;
-                loop.execute(() -> wiring.saveTracker.advanced(0));
-                yield Stamp.of(1, ++written);
+                yield append();
             }
+            case "lastRecord" -> record(0, written, (Long) arguments[0], (Long) arguments[1], 1);
+            case "keep" -> {
+                guests.addAll(stamps(Arrays.copyOf((byte[]) arguments[1], (Integer) arguments[2])));
+                yield append();
+            }
+            case "lastRest" -> Bytes.NONE;
             case "saved" -> Stamp.of(1, Math.min(written, lastSavable));
             case "written" -> Stamp.of(1, written);
             default -> false;
         });
+    }
+
+    private long append() {
+        loop.execute(this::reportSaved);
+        return Stamp.of(1, ++written);
+    }
+
+    private void reportSaved() {
+        if (primary == SELF) {
+            wiring.shardEvents().saved(0);
+        }
+    }
+
+    /** A set of one unsaved record from a shard of the peer's, whose stamp is {@link #FOREIGN}. */
+    static byte[] foreignRecord(int changeBytes) {
+        return record(1, Stamp.index(FOREIGN), FOREIGN - 1, Round.of(10, 0), changeBytes);
+    }
+
+    private static byte[] record(int shard, long index, long after, long round, int changeBytes) {
+        return Records.encode(
+                shard, Stamp.of(1, index), after, round, new Out().raw(new byte[changeBytes], 0, changeBytes), 0);
+    }
+
+    static List<Long> stamps(byte[] set) {
+        List<Long> stamps = new ArrayList<>();
+        for (Records records = new Records().over(set); records.next(); ) {
+            stamps.add(records.stamp());
+        }
+        return stamps;
     }
 
     private Application application() {
@@ -283,6 +335,7 @@ final class LoneNode implements AutoCloseable {
         try (var _ = loop.lock()) {
             wiring.loans.handOver(0);
             primary = PEER;
+            wiring.shardEvents().ended(0);
         }
     }
 
@@ -323,7 +376,7 @@ final class LoneNode implements AutoCloseable {
     void holdSaves(boolean hold) {
         try (var _ = loop.lock()) {
             lastSavable = hold ? written : Long.MAX_VALUE;
-            wiring.saveTracker.advanced(0);
+            reportSaved();
         }
     }
 
@@ -346,7 +399,7 @@ final class LoneNode implements AutoCloseable {
 
     /** The peer calls the counter. */
     void hearCall(ThreadId thread, int delayMillis) {
-        Baggage baggage = baggage(0, Deps.NONE);
+        Baggage baggage = baggage(0, Bytes.NONE);
         hear(new Call(thread, 1, delayMillis, fromPeer(), baggage, Op.INVOKE, COUNTER, Reply.EMPTY));
     }
 
@@ -356,11 +409,11 @@ final class LoneNode implements AutoCloseable {
         return callChain;
     }
 
-    static Baggage baggage(int contended, Deps deps) {
-        return baggage(contended, deps, FOR_EVER);
+    static Baggage baggage(int contended, byte[] records) {
+        return baggage(contended, records, FOR_EVER);
     }
 
-    static Baggage baggage(int contended, Deps deps, long vouchedUntil) {
+    static Baggage baggage(int contended, byte[] records, long vouchedUntil) {
         return new Baggage(
                 false,
                 false,
@@ -371,7 +424,7 @@ final class LoneNode implements AutoCloseable {
                 contended,
                 Baggage.NONE,
                 0,
-                deps,
+                records,
                 Baggage.NONE,
                 Reply.EMPTY,
                 vouchedUntil);

@@ -5,16 +5,10 @@ import static dev.weft.thread.LoneNode.PEER;
 import static dev.weft.thread.LoneNode.ended;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weft.model.Stamp;
 import dev.weft.model.ThreadId;
-import dev.weft.thread.causality.SaveMessages.AskSaved;
-import dev.weft.thread.causality.SaveMessages.TellSaved;
 import dev.weft.thread.lifecycle.LifecycleMessages.Queued;
-import dev.weft.thread.message.Deps;
 import dev.weft.thread.message.Return;
-import dev.weft.thread.state.Outcome;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -22,33 +16,6 @@ import org.junit.jupiter.api.Timeout;
 /** What becomes of threads that rest, and of those that queue behind them. */
 @Timeout(60)
 class ParkedThreadsTest {
-    /** review/03 */
-    @Test
-    void aSleeperFailsWhenAWriteThatItHasSeenIsLost() throws Exception {
-        try (LoneNode node = new LoneNode()) {
-            ended(node.call());
-            long seen = Stamp.of(2, 100); // the view has another term
-            CompletableFuture<Boolean> asleep = new CompletableFuture<>();
-            node.method = frame -> {
-                node.underLock(_ -> frame.segment.dependOn(Deps.of(0, seen)));
-                asleep.complete(true);
-                rest(Duration.ofMinutes(1));
-                return 0;
-            };
-            Outcome sleeper = node.call();
-            asleep.join();
-            node.handOver();
-            node.openBarrier();
-            node.endBarrier();
-            assertThat(((AskSaved) node.next(AskSaved.class)).pairs()).containsExactly(0, seen);
-            assertThat(sleeper.isDone()).isFalse();
-
-            node.hear(new TellSaved(new long[] {1, Stamp.of(2, 99)}));
-            sleeper.await(Duration.ofSeconds(3).toNanos());
-            assertThat(sleeper.thrown()).hasMessageContaining("was lost");
-        }
-    }
-
     /** lock-queues-hold-starts */
     @Test
     void aWaitBehindASleepingHolderIsNotReportedAsOverload() throws Exception {

@@ -18,7 +18,6 @@ import dev.weft.thread.jvm.WriteBarrier;
 import dev.weft.thread.message.Baggage;
 import dev.weft.thread.message.Call;
 import dev.weft.thread.message.CallChain;
-import dev.weft.thread.message.Deps;
 import dev.weft.thread.message.Interrupt;
 import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
@@ -26,6 +25,7 @@ import dev.weft.thread.message.Return;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FrameReports;
 import dev.weft.thread.state.Outcome;
+import dev.weft.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -111,7 +111,7 @@ class ToldDeadTest {
 
     /** The call comes on a clock that the node does not know, so it must ask. */
     private static void callWithoutVoucher(LoneNode node) {
-        Baggage baggage = LoneNode.baggage(0, Deps.NONE, 0);
+        Baggage baggage = LoneNode.baggage(0, Bytes.NONE, 0);
         node.hear(new Call(VISITOR, 1, 0, LoneNode.fromPeer(), baggage, Op.INVOKE, LoneNode.COUNTER, Reply.EMPTY));
     }
 
@@ -196,7 +196,7 @@ class ToldDeadTest {
                 node.awaitTicks(1);
             }
 
-            node.hear(new Interrupt(VISITOR, PEER, 1, Deps.NONE, Interrupt.Leg.TO_HEAD));
+            node.hear(new Interrupt(VISITOR, PEER, 1, Bytes.NONE, Interrupt.Leg.TO_HEAD));
             assertThat(interrupted.get()).isTrue();
             node.awaitTicks(2);
             assertThat(node.hasSent(Return.class)).isFalse();

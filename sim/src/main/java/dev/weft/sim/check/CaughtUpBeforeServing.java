@@ -46,12 +46,21 @@ public final class CaughtUpBeforeServing {
         });
         WatchedShards shards = stack.shards;
         if (shards != null) {
-            shards.onServing(shard -> serving(stack, shards, shard));
-            shards.onSaved(shard -> noteSaved(shards, shard));
+            shards.watch(new WatchedShards.Watcher() {
+                @Override
+                public void serving(int shard) {
+                    judge(stack, shards, shard);
+                }
+
+                @Override
+                public void saved(int shard) {
+                    noteSaved(shards, shard);
+                }
+            });
         }
     }
 
-    private void serving(Stack stack, Shards shards, int shard) {
+    private void judge(Stack stack, Shards shards, int shard) {
         if (!stack.membership.leased()) {
             return;
         }
@@ -64,7 +73,7 @@ public final class CaughtUpBeforeServing {
             timeline.fail("P1", stack + " and " + other + " both serve shard " + shard);
         }
         saved.getOrDefault(shard, Map.of()).forEach((term, stamp) -> {
-            if (term > shards.term(shard) || shards.saved(shard, term) < stamp) {
+            if (term > shards.term(shard) || shards.cut(shard, term) < stamp) {
                 timeline.fail(
                         "P10",
                         stack + " serves shard " + shard + " without saved record " + term + ":" + Stamp.index(stamp));
@@ -73,9 +82,9 @@ public final class CaughtUpBeforeServing {
     }
 
     private void noteSaved(Shards shards, int shard) {
-        if (shards.serves(shard)) {
+        if (shards.isRead(shard)) {
             int term = shards.term(shard);
-            saved.computeIfAbsent(shard, _ -> new TreeMap<>()).merge(term, shards.saved(shard, term), Math::max);
+            saved.computeIfAbsent(shard, _ -> new TreeMap<>()).merge(term, shards.saved(shard), Math::max);
         }
     }
 }

@@ -49,7 +49,16 @@ public final class Scripts {
         return new ErrorScripts(cluster, faults, workload, this);
     }
 
+    public RescueScripts rescues() {
+        return new RescueScripts(cluster, faults, workload, this);
+    }
+
     public void random() {
+        faults.planRandom();
+    }
+
+    public void largeRecords() {
+        workload.addLargeWrites();
         faults.planRandom();
     }
 
@@ -399,7 +408,7 @@ public final class Scripts {
     }
 
     /** The primary comes first. */
-    private List<MemberHost> copiesOf(Ref ref) {
+    List<MemberHost> copiesOf(Ref ref) {
         Layout layout = (Layout) view().shards();
         Entry entry = layout.entry(ref.shard(layout.count()));
         return IntStream.concat(IntStream.of(entry.primary()), entry.voters().intStream())

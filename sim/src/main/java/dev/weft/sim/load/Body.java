@@ -2,6 +2,7 @@ package dev.weft.sim.load;
 
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
+import java.util.SplittableRandom;
 
 /** A shared object's state: for each of its two fields the number of the last write, and a count of permits. */
 final class Body {
@@ -12,6 +13,9 @@ final class Body {
     int guarded;
     int permits;
     int unguarded;
+
+    /** How many bytes of noise go with the guarded field. Each write changes them all. */
+    int noiseBytes;
 
     Body(int object) {
         guarded = 2 * object;
@@ -25,16 +29,20 @@ final class Body {
         body.permits = in.count();
         in.skip(PADDING);
         body.unguarded = in.count();
+        body.noiseBytes = in.remaining();
         return body;
     }
 
     /** Padded, so that the store makes patches and not only whole values. */
     byte[] toBytes() {
+        byte[] noise = new byte[noiseBytes];
+        new SplittableRandom(guarded).nextBytes(noise);
         return new Out()
                 .i32(guarded)
                 .varint(permits)
                 .raw(new byte[PADDING], 0, PADDING)
                 .varint(unguarded)
+                .raw(noise, 0, noiseBytes)
                 .toBytes();
     }
 
@@ -42,6 +50,7 @@ final class Body {
         if ((fields & GUARDED) != 0) {
             guarded = from.guarded;
             permits = from.permits;
+            noiseBytes = from.noiseBytes;
         }
         if ((fields & UNGUARDED) != 0) {
             unguarded = from.unguarded;

@@ -79,6 +79,7 @@ final class Interpreter {
             case INTERRUPT -> interrupt(step.plan, Objects.requireNonNull(step.plan.target));
             case ASK -> ask(Objects.requireNonNull(step.plan.target));
             case WRITE -> write(step, 0);
+            case WAKE_UP -> threads.keepWakeUp(Workload.wakeUpOf(ref(step)));
             case MARK -> mark(step);
             case READ -> {
                 read(step);
@@ -150,6 +151,7 @@ final class Interpreter {
         FrameReports.assigning(Objects.requireNonNull(frame), Body.GUARDED);
         state().guarded = write.id;
         state().permits += permits;
+        state().noiseBytes = workload.noiseBytes();
     }
 
     private void mark(Step step) {

@@ -139,6 +139,7 @@ public final class BodyMaker {
         try (var _ = local.loop.lock()) {
             isBusy = resident.making() == Making.LOADING || (resident.saver() != null && resident.saver() != segment);
             state = (resident.body() == null || isBusy) && resident.exists() ? resident.state() : null;
+            segment.dependOn(resident.deps());
         }
         if (state == null) {
             return null;
@@ -216,7 +217,7 @@ public final class BodyMaker {
 
     /** Whether the new body is saved or undone with the hold that deleted the old one. That may be releasing just now. */
     private static boolean joinsDeletingHold(ThreadSegment segment, ResidentObject resident) {
-        if (!resident.isDeletedInHold() && resident.history() == null) {
+        if (!resident.isDeletedInHold() && resident.state() == null) {
             return false;
         }
         boolean[] joins = {false};

@@ -148,32 +148,34 @@ public final class Calls {
         if (segment.frame() != null) {
             segment.frame().forgetReads();
         }
-        if (app.invoking().context() != ThreadContext.NONE
-                || call.payload.length > LargeTransfers.LARGEST_WHOLE_BYTES
-                || local.isGone(call.owner)
-                || !heads.mayCallAtOnce(segment, call.owner)) {
-            call.state = State.FOUND;
-            return true;
+        if (app.invoking().context() == ThreadContext.NONE
+                && call.payload.length <= LargeTransfers.LARGEST_WHOLE_BYTES
+                && !local.isGone(call.owner)
+                && send(call, call.payload)) {
+            return false;
         }
-        call.away = heads.call(call, call.payload);
-        call.state = State.AWAY;
-        return false;
+        call.state = State.FOUND;
+        return true;
+    }
+
+    /** A step: done once the call has left. */
+    private boolean send(Outgoing call, byte[] payload) {
+        call.away = heads.call(call, payload);
+        if (call.away != null) {
+            call.state = State.AWAY;
+        }
+        return call.away != null;
     }
 
     private void prepareAndLeave(Outgoing call) {
         ThreadSegment segment = call.segment;
         segment.calls.setContext(app.invoking().context().capture());
-        heads.beforeCall(segment, call.owner);
         byte[] payload = transfers.sendAhead(segment, call.owner, call.op, call.payload);
-        try (var _ = local.loop.lock()) {
-            segment.checkAlive();
-            if (!local.isGone(call.owner)) {
-                call.away = heads.call(call, payload);
-                call.state = State.AWAY;
-                return;
-            }
+        // In a hot object, a thread that took on the others' new records at each try might never leave.
+        segment.awaitApart(() -> local.isGone(call.owner) || send(call, payload));
+        if (call.away == null) {
+            redirect(call, 0);
         }
-        redirect(call, 0);
     }
 
     private boolean comeBack(Outgoing call) {

@@ -34,7 +34,8 @@ public final class DirectoryOps {
     public void register(Operations operations) {
         operations.onObject(EXISTS, (route, resident, _) -> Reply.of(entries.exists(route.segment, resident)));
         operations.onObject(DELETE, (route, resident, _) -> Reply.of(deletions.delete(route.segment, resident)));
-        operations.onShard(LIST, (route, share) -> list(route.segment, route.shard, route.ref.type(), new In(share)));
+        operations.onWholeShard(
+                LIST, (route, share) -> list(route.segment, route.shard, route.ref.type(), new In(share)));
     }
 
     /** The request is empty, or names one of some equal shares of the shard. */
@@ -49,7 +50,6 @@ public final class DirectoryOps {
                 ref.write(out);
             }
         }
-        segment.dependOn(local.allWritten(shard));
         return Reply.done(out.toBytes());
     }
 }

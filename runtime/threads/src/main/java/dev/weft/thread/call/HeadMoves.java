@@ -2,8 +2,6 @@ package dev.weft.thread.call;
 
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.causality.Causality;
-import dev.weft.thread.causality.SaveNotices;
-import dev.weft.thread.causality.SaveTracker;
 import dev.weft.thread.deadline.Heartbeats;
 import dev.weft.thread.fencing.Fencing;
 import dev.weft.thread.head.Outcall;
@@ -17,51 +15,40 @@ import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.message.Return;
 import dev.weft.thread.state.ThreadSegment;
+import dev.weft.wire.Bytes;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Hands a thread's head to another member, and takes it back. It tells each protocol that follows the head. */
 public final class HeadMoves {
     private final LocalMember local;
-    private final SaveTracker saveTracker;
     private final Causality causality;
-    private final SaveNotices notices;
     private final Heartbeats heartbeats;
     private final Interrupts interrupts;
     private final Fencing fencing;
 
     public HeadMoves(
-            LocalMember local,
-            SaveTracker saveTracker,
-            Causality causality,
-            SaveNotices notices,
-            Heartbeats heartbeats,
-            Interrupts interrupts,
-            Fencing fencing) {
+            LocalMember local, Causality causality, Heartbeats heartbeats, Interrupts interrupts, Fencing fencing) {
         this.local = local;
-        this.saveTracker = saveTracker;
         this.causality = causality;
-        this.notices = notices;
         this.heartbeats = heartbeats;
         this.interrupts = interrupts;
         this.fencing = fencing;
     }
 
-    /** Whether the segment may {@link #call} that member without {@link #beforeCall}. Under the lock. */
-    boolean mayCallAtOnce(ThreadSegment segment, long callee) {
-        return causality.mayCallAtOnce(segment, callee);
-    }
-
-    /** May wait for the segment's saves. Without the lock. */
-    void beforeCall(ThreadSegment segment, long callee) {
-        causality.beforeCall(segment, callee);
-    }
-
-    /** Sends the head to the route's owner, and returns the segment's new innermost outcall. */
+    /**
+     * Sends the head to the route's owner, and returns the segment's new innermost outcall. Null if its records must be
+     * saved first, and the segment is then woken once they are.
+     */
+    @Nullable
     Outcall call(Route route, byte[] payload) {
         ThreadSegment segment = route.segment;
+        byte[] records = recordsFor(segment, route.owner);
+        if (records == null) {
+            return null;
+        }
         Outcall call = segment.pushOutcall(route.owner, route.op == Op.ENTER);
-        segment.setDeps(saveTracker.unsavedOf(segment.deps()));
-        Baggage baggage = depart(segment);
+        Baggage baggage = depart(segment, records);
         int delay = route.delayMillis();
         send(
                 segment,
@@ -80,10 +67,11 @@ public final class HeadMoves {
 
     /** A step: done once the head has gone back to its caller. */
     boolean answer(ThreadSegment segment, long caller, Reply reply) {
-        if (!causality.mayReturn(segment, caller)) {
+        byte[] records = recordsFor(segment, caller);
+        if (records == null) {
             return false;
         }
-        send(segment, caller, new Return(segment.id, depart(segment), reply));
+        send(segment, caller, new Return(segment.id, depart(segment, records), reply));
         return true;
     }
 
@@ -92,7 +80,14 @@ public final class HeadMoves {
         return fencing.goneFrom(callChain) != 0;
     }
 
-    private Baggage depart(ThreadSegment segment) {
+    /** A step, which gives null until the head may leave. */
+    private byte @Nullable [] recordsFor(ThreadSegment segment, long peer) {
+        byte[] records = causality.recordsFor(segment, peer);
+        return records == null && causality.allSaved(segment) ? Bytes.NONE : records;
+    }
+
+    private Baggage depart(ThreadSegment segment, byte[] records) {
+        segment.endSaveWait(); // enough of the records may have been saved before the rest
         segment.headLeaves();
         interrupts.reports.left(segment);
         int progressMillis = heartbeats.leaving(segment);
@@ -106,7 +101,7 @@ public final class HeadMoves {
                 segment.monitors.contended(),
                 segment.interrupts().raised(),
                 segment.trail().count(),
-                segment.deps(),
+                records,
                 segment.locks().anchors(),
                 segment.calls.context(),
                 segment.voucher.clusterTime());
@@ -114,7 +109,7 @@ public final class HeadMoves {
 
     /** The head arrives on this member, which has a Java thread for it. */
     void arrive(ThreadSegment segment, Baggage baggage, boolean returning) {
-        saveTracker.expect(baggage.deps(), returning);
+        causality.arrived(segment, baggage.records());
         segment.headArrives(baggage, returning);
         heartbeats.arrived(segment, baggage, returning);
         if (baggage.permit()) {
@@ -125,7 +120,7 @@ public final class HeadMoves {
         }
         interrupts.arrived(segment);
         interrupts.reports.arrived(segment, baggage.reports());
-        if (!(returning && awaitsSavesNext(segment) && causality.beginsSaveWait(segment))) {
+        if (!(returning && awaitsSavesNext(segment)) || causality.allSaved(segment)) {
             segment.wake();
         }
         fencing.checkAnchors(segment);
@@ -143,7 +138,6 @@ public final class HeadMoves {
 
     private void send(ThreadSegment segment, long to, Message message) {
         local.send(to, message);
-        notices.sent(to, segment.deps());
         heartbeats.sent(segment, to);
         if (segment.isUrgent()) {
             local.loop.expectUrgent();

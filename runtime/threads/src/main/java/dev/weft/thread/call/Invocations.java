@@ -111,6 +111,7 @@ public final class Invocations {
         if (entries.exists(segment, resident)) {
             try (var _ = segment.loop().lock()) {
                 state = resident.exists() ? resident.state() : null;
+                segment.dependOn(resident.deps());
             }
         }
         byte[] reply = state == null ? null : app.invoking().peek(resident.ref, state, request, true);

@@ -1,6 +1,7 @@
 package dev.weft.thread.call;
 
 import dev.weft.thread.base.LocalMember;
+import dev.weft.thread.causality.SaveTracker;
 import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.message.TagTable;
@@ -24,11 +25,13 @@ public final class Operations {
 
     private final TagTable<Entry> entries = new TagTable<>("operation");
     private final LocalMember local;
+    private final SaveTracker saveTracker;
     private final Invocations invocations;
     private final Frames frames;
 
-    public Operations(LocalMember local, Invocations invocations, Frames frames) {
+    public Operations(LocalMember local, SaveTracker saveTracker, Invocations invocations, Frames frames) {
         this.local = local;
+        this.saveTracker = saveTracker;
         this.invocations = invocations;
         this.frames = frames;
         on(Op.INVOKE, this::run);
@@ -54,9 +57,32 @@ public final class Operations {
     void onShard(Op op, Handler handler) {
         on(op, (route, payload) -> {
             try (var _ = local.loop.lock()) {
-                return local.serves(route.shard) && local.membership.leased() ? handler.run(route, payload) : ELSEWHERE;
+                return mayServe(route) ? handler.run(route, payload) : ELSEWHERE;
             }
         });
+    }
+
+    /**
+     * As {@link #onShard}, for a handler that sees or writes more than any set of records stands for. It is answered once the shard's
+     * own log has saved all that was written by then.
+     */
+    void onWholeShard(Op op, Handler handler) {
+        on(op, (route, payload) -> {
+            Reply reply;
+            long written;
+            try (var _ = local.loop.lock()) {
+                reply = mayServe(route) ? handler.run(route, payload) : ELSEWHERE;
+                if (reply.kind() != Reply.Kind.DONE) {
+                    return reply;
+                }
+                written = local.shards().written(route.shard);
+            }
+            return saveTracker.awaitSavedAtHome(route.segment, route.shard, written) ? reply : ELSEWHERE;
+        });
+    }
+
+    private boolean mayServe(Route route) {
+        return local.serves(route.shard) && local.membership.leased();
     }
 
     public Op withTag(int tag) {

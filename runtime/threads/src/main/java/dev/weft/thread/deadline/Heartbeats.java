@@ -288,8 +288,7 @@ public final class Heartbeats {
 
     /** A thread that waits for another to make or save an object makes as much progress as that one does. */
     private static boolean isHeldUp(@Nullable ResidentObject resident, long now) {
-        return resident != null
-                && (resident.isRepairing() || holdsUp(resident.maker(), now) || holdsUp(resident.saver(), now));
+        return resident != null && (holdsUp(resident.maker(), now) || holdsUp(resident.saver(), now));
     }
 
     /** One that makes many short saves is nearly always waiting for one. */

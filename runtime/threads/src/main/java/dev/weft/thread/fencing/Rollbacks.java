@@ -17,7 +17,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 
 /**
  * Clears up after dead threads: undoes their holds, frees their monitors, and saves what they wrote without one.
@@ -116,11 +115,12 @@ public final class Rollbacks {
         restorer.voiding(resident);
         boolean hasUnmarkedWork = resident.tasks() != null || resident.holdIsExposed();
         if (needsUndoing(resident, hasUnmarkedWork ? Frame.ALL_FIELDS : resident.heldTouched())) {
-            ThreadSegment undoer = undo(resident, () -> resident.heldTouched(), () -> {}, holder -> {
-                if (holder.death() == null) { // otherwise it is fenced in its turn
-                    passOn(holder, resident);
-                }
-            });
+            ThreadSegment undoer = startUndoer(
+                    resident, saver -> restorer.rollBack(saver, resident, resident::heldTouched), holder -> {
+                        if (holder.death() == null) { // otherwise it is fenced in its turn
+                            passOn(holder, resident);
+                        }
+                    });
             monitors.transfer(segment, undoer, resident);
         } else {
             passOn(segment, resident);
@@ -139,14 +139,9 @@ public final class Rollbacks {
     }
 
     /**
-     * Starts an undoer that puts the fields back. Both actions run under the lock, the first with no save under way.
-     * The last runs even if the undoer fails, since it gives up the use of the object that would keep newcomers out for
-     * ever.
+     * The last action runs under the lock. It runs even if the undoer fails, since it gives up the use of the object that
+     * would keep newcomers out for ever.
      */
-    ThreadSegment undo(ResidentObject resident, LongSupplier fields, Runnable first, Consumer<ThreadSegment> last) {
-        return startUndoer(resident, undoer -> restorer.rollBack(undoer, resident, fields, first), last);
-    }
-
     private ThreadSegment startUndoer(
             ResidentObject resident, Consumer<ThreadSegment> work, Consumer<ThreadSegment> last) {
         return origin.startInternal(undoer -> {

@@ -54,8 +54,7 @@ public final class InterruptLog {
             kept = new ArrayList<>(1);
         }
         for (Interrupt copy : kept) {
-            if (copy.isCopyOf(interrupt)
-                    && (copy.deps().isEmpty() || !interrupt.deps().isEmpty())) {
+            if (copy.isCopyOf(interrupt) && (!copy.hasRecords() || interrupt.hasRecords())) {
                 return false;
             }
         }

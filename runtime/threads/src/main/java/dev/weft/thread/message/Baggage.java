@@ -1,5 +1,6 @@
 package dev.weft.thread.message;
 
+import dev.weft.wire.Bytes;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import dev.weft.wire.Writable;
@@ -16,7 +17,7 @@ import dev.weft.wire.Writable;
  * @param contended see {@code MonitorUse.contended}
  * @param raised pairs of a sender and the number of its newest interrupt that has been raised
  * @param reports see {@code ReportTrail}
- * @param deps the unsaved records that the thread has seen
+ * @param records the unsaved records that the thread has seen; see {@code Causality}
  * @param anchors where the thread holds an application lock between calls; see {@code AppLocks}
  * @param context see {@code ThreadContext}
  * @param vouchedUntil a cluster time; see {@code Voucher}
@@ -31,7 +32,7 @@ public record Baggage(
         int contended,
         long[] raised,
         int reports,
-        Deps deps,
+        byte[] records,
         long[] anchors,
         byte[] context,
         long vouchedUntil)
@@ -50,7 +51,7 @@ public record Baggage(
                 flags >>> 6,
                 readNumbers(in),
                 in.count(),
-                Deps.read(in),
+                readRecords(in),
                 readNumbers(in),
                 (flags & 8) != 0 ? in.bytes() : Reply.EMPTY,
                 in.i64());
@@ -67,12 +68,17 @@ public record Baggage(
                 | (contended << 6));
         out.varint(progressMillis);
         writeNumbers(out, raised);
-        deps.write(out.varint(reports));
+        out.varint(reports).bytes(records);
         writeNumbers(out, anchors);
         if (context.length > 0) {
             out.bytes(context);
         }
         out.i64(vouchedUntil);
+    }
+
+    static byte[] readRecords(In in) {
+        int length = in.count();
+        return length == 0 ? Bytes.NONE : in.raw(length);
     }
 
     public static long[] readNumbers(In in) {

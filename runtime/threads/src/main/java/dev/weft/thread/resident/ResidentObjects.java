@@ -6,10 +6,9 @@ import dev.weft.thread.api.Application;
 import dev.weft.thread.base.HashedTable;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.base.Retention;
-import dev.weft.thread.causality.Causality;
-import dev.weft.thread.causality.SaveTracker;
-import dev.weft.thread.change.History;
+import dev.weft.thread.change.StoredValue;
 import dev.weft.thread.jvm.HeapUse;
+import dev.weft.thread.records.RecordSets;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.IdleObjects;
 import dev.weft.thread.state.ResidentLoan;
@@ -44,8 +43,8 @@ public final class ResidentObjects {
 
     private final LocalMember local;
     private final Application app;
-    private final SaveTracker saveTracker;
-    private final Causality causality;
+    private final RecordSets sets;
+    private final RecentWrites recent = new RecentWrites();
     private final Consumer<ResidentObject> giveBack;
     private final HashedTable<Ref, ResidentObject> table = new HashedTable<>() {
         @Override
@@ -70,16 +69,10 @@ public final class ResidentObjects {
     private int reuses;
 
     /** @param giveBack returns a borrowed object that has fallen idle to its primary */
-    public ResidentObjects(
-            LocalMember local,
-            Application app,
-            SaveTracker saveTracker,
-            Causality causality,
-            Consumer<ResidentObject> giveBack) {
+    public ResidentObjects(LocalMember local, Application app, RecordSets sets, Consumer<ResidentObject> giveBack) {
         this.local = local;
         this.app = app;
-        this.saveTracker = saveTracker;
-        this.causality = causality;
+        this.sets = sets;
         this.giveBack = giveBack;
     }
 
@@ -102,15 +95,20 @@ public final class ResidentObjects {
 
     public ResidentObject open(Ref ref, int shard) {
         In stored = local.shards().view(shard, ref);
-        History history = stored == null ? null : History.decode(stored, saveTracker.unsaved);
-        ResidentObject resident = new ResidentObject(ref, shard, local.shards().term(shard), history);
-        causality.opened(resident);
+        byte[] state = stored == null ? null : StoredValue.state(stored);
+        ResidentObject resident = new ResidentObject(ref, shard, local.shards().term(shard), state);
+        resident.setDeps(sets.ofKey(shard, ref));
         if (shard >= counts.length) {
             counts = Arrays.copyOf(counts, local.view().shards().count());
         }
         table.put(resident);
         counts[shard]++;
         return resident;
+    }
+
+    /** This node has written a record of the object. */
+    public void wrote(Ref ref, int shard) {
+        recent.wrote(shard, ref, local.loop.heldNanos());
     }
 
     public void use(ResidentObject resident) {
@@ -131,10 +129,10 @@ public final class ResidentObjects {
         if (resident.loan().isBorrowed()
                 || resident.isDiscarded()
                 || resident.body() == null
-                || resident.history() == null) {
+                || resident.state() == null) {
             leaveForGood(resident);
         } else if (resident.retention() != Retention.ALWAYS) {
-            keepOrDrop(resident, resident.history().state().length);
+            keepOrDrop(resident, resident.state().length);
         }
     }
 
@@ -188,7 +186,7 @@ public final class ResidentObjects {
                 && bytes < COSTLY_BYTES
                 && !resident.isExposed()
                 && !resident.isCostlyToLoad()
-                && !causality.isHot(resident.shard, resident.ref)) {
+                && !recent.isHot(resident.shard, resident.ref, local.loop.heldNanos())) {
             drop(resident);
             return;
         }

@@ -62,19 +62,15 @@ public final class Restorer {
     }
 
     /**
-     * For a thread of the runtime's own. The action runs first, under the lock, with no save under way. The fields are
-     * asked for once no other thread runs in the object. If the undoer has the monitor, they are those of that hold.
+     * For a thread of the runtime's own. The fields are asked for once no other thread runs in the object.
+     * If the undoer has the monitor, they are those of that hold.
      */
-    public void rollBack(ThreadSegment undoer, ResidentObject resident, LongSupplier fields, Runnable first) {
+    public void rollBack(ThreadSegment undoer, ResidentObject resident, LongSupplier fields) {
         undoer.await(() -> {
             if (resident.holder() == undoer && resident.isDeletedInHold()) {
                 failUsersOfNewBody(undoer, resident); // a maker may be queueing for the monitor
             }
-            if (resident.maker() != null ? resident.sleep(undoer) : Snapshots.claim(undoer, resident)) {
-                first.run();
-                return true;
-            }
-            return false;
+            return resident.maker() != null ? resident.sleep(undoer) : Snapshots.claim(undoer, resident);
         });
         try {
             if (resident.holder() == undoer) {

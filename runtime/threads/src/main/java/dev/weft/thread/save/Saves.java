@@ -5,7 +5,8 @@ import dev.weft.thread.api.Application;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.causality.Causality;
-import dev.weft.thread.change.History;
+import dev.weft.thread.change.StoredValue;
+import dev.weft.thread.records.RecordSet;
 import dev.weft.thread.resident.Loans;
 import dev.weft.thread.resident.ShardWriter;
 import dev.weft.thread.state.Frame;
@@ -26,10 +27,6 @@ import org.jspecify.annotations.Nullable;
  * {@link Causality} waits for it. The rule is in {@code docs/internals/unlocked-writes.md}.
  */
 public final class Saves {
-
-    /** A larger state waits for its dependencies, rather than be compared and stored with a patch. */
-    private static final int LARGE_BYTES = 16 * 1024;
-
     /** One kind of save. Both methods run on the object's saver. */
     interface Kind {
         /** The state to write. It freezes the object if it reads it. */
@@ -281,7 +278,7 @@ public final class Saves {
         private final ResidentObject resident;
         private final byte @Nullable [] state;
 
-        /** A huge state's stored form if it has no versions. It is a copy, so it is made before the lock is taken. */
+        /** A huge state's stored form. It is a copy, so it is made before the lock is taken. */
         private final byte @Nullable [] stored;
 
         private long deadline;
@@ -290,20 +287,21 @@ public final class Saves {
             this.segment = segment;
             this.resident = resident;
             this.state = state;
-            this.stored = state != null && state.length > Bytes.HUGE
-                    ? History.of(state).encode()
-                    : null;
+            this.stored = state != null && state.length > Bytes.HUGE ? StoredValue.of(state) : null;
         }
 
         @Override
         public boolean getAsBoolean() {
-            if (!isReady()) {
+            if (!causality.exchangeDeps(segment, resident)) {
                 return false;
             }
-            if (resident.loan().isBorrowed() || (local.serves(resident.shard) && writer.takesWrites(resident.shard))) {
-                send();
-                Causality.exchangeDepsOnExit(segment, resident);
+            if (resident.loan().isBorrowed()) {
+                written();
+                loans.write(resident);
                 return true;
+            }
+            if (local.serves(resident.shard) && writer.takesWrites(resident.shard)) {
+                return append() || (causality.allSaved(segment) && append());
             }
             long now = local.loop.nanoTime();
             if (deadline == 0) {
@@ -317,45 +315,30 @@ public final class Saves {
             return false;
         }
 
-        /** An object's existence is never undone, so making and deleting wait for their dependencies. */
-        private boolean isReady() {
-            boolean undoable = state != null
-                    && state.length < LARGE_BYTES
-                    && resident.history() != null
-                    && resident.history().state().length < LARGE_BYTES;
-            if (!causality.exchangeDeps(segment, resident)) {
+        /** False if the log lacks too many of the records that this one follows. */
+        private boolean append() {
+            byte[] before = resident.storedState();
+            byte[] patch = before == null || state == null ? null : StoredValue.patch(before, state);
+            RecordSet record = patch != null
+                    ? writer.patch(resident.shard, resident.ref, patch, resident.deps())
+                    : writer.write(resident.shard, resident.ref, storedForm(), resident.deps());
+            if (record == null) {
                 return false;
             }
-            if (undoable) {
-                return true;
-            }
-            boolean settled = causality.allSaved(segment);
-            resident.setDeps(segment.deps());
-            return settled;
+            written();
+            resident.setDeps(record);
+            resident.setRunningDeps(RecordSet.NONE); // the record has followed them
+            segment.wrote(resident.shard, record);
+            return true;
         }
 
-        private void send() {
-            History history = state == null ? null : causality.nextHistory(resident, state);
-            byte[] patch = null;
-            if (history != null
-                    && resident.history() != null
-                    && !resident.loan().isBorrowed()) {
-                patch = history.patchFrom(resident.history());
-            }
-            resident.setHistory(history);
+        private byte @Nullable [] storedForm() {
+            return stored != null || state == null ? stored : StoredValue.of(state);
+        }
+
+        private void written() {
+            resident.setState(state);
             resident.frames.countSave();
-            if (resident.loan().isBorrowed()) {
-                loans.write(resident);
-            } else if (history != null && patch != null) {
-                causality.saw(resident, writer.patch(resident.shard, resident.ref, patch, history));
-            } else {
-                causality.saw(
-                        resident, writer.write(resident.shard, resident.ref, history == null ? null : encode(history)));
-            }
-        }
-
-        private byte[] encode(History history) {
-            return stored != null && !history.hasVersions() ? stored : history.encode();
         }
     }
 

@@ -58,7 +58,7 @@ public abstract sealed class ResidentBody extends ResidentHold permits ResidentR
 
     /** Whether the object exists, as its holder sees it. */
     public final boolean exists() {
-        return resident().history() != null && !(deletedInHold && (body == null || making == Making.CONSTRUCTING));
+        return resident().state() != null && !(deletedInHold && (body == null || making == Making.CONSTRUCTING));
     }
 
     // Making
@@ -118,7 +118,7 @@ public abstract sealed class ResidentBody extends ResidentHold permits ResidentR
 
     /** Comes before {@link #dropBody}. */
     public final void deleteInHold() {
-        deletedInHold = resident().history() != null;
+        deletedInHold = resident().state() != null;
     }
 
     /**

@@ -78,7 +78,6 @@ public abstract sealed class SegmentHead extends SegmentLease permits ThreadSegm
         ThreadSegment segment = segment();
         head = Head.HERE;
         interruptsArrive(baggage.raised(), returning);
-        setDeps(baggage.deps());
         setInsideLoad(baggage.loading());
         if (baggage.named()) {
             markNamed();

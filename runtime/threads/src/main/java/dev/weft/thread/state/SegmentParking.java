@@ -66,6 +66,14 @@ public abstract sealed class SegmentParking extends SegmentActivity implements L
         parkUntil(step, false);
     }
 
+    /** As {@link #block}, but it throws if the thread is dead. The segment takes on nothing from its object meanwhile. */
+    public final void awaitApart(BooleanSupplier step) {
+        block(() -> {
+            segment().checkAlive();
+            return step.getAsBoolean();
+        });
+    }
+
     /** Waits that long, whatever interrupts come. */
     public final void pause(long nanos) {
         long until = segment().loop().nanoTime() + nanos;

@@ -140,14 +140,6 @@ class ResidentObjectTest {
     }
 
     @Test
-    void theEndOfARepairDoesNotReviveADiscardedObject() {
-        resident.beginRepair();
-        resident.discard();
-        resident.endRepair();
-        assertThat(resident.isDiscarded()).isTrue();
-    }
-
-    @Test
     void idleObjectsAreDroppedOldestFirst() {
         IdleObjects idle = new IdleObjects();
         ResidentObject used = object("b");

@@ -1,9 +1,8 @@
-package dev.weft.thread.causality;
+package dev.weft.thread.resident;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.model.Ref;
-import dev.weft.model.Stamp;
 import dev.weft.thread.base.Limits;
 import org.junit.jupiter.api.Test;
 
@@ -15,14 +14,13 @@ class RecentWritesTest {
         RecentWrites recent = new RecentWrites();
         long now = 0;
         for (int i = 1; i <= 100; i++, now += 50 * Limits.MILLI) {
-            recent.wrote(0, COUNTER, Stamp.of(1, i), now);
+            recent.wrote(0, COUNTER, now);
         }
         assertThat(recent.isHot(0, COUNTER, now)).isFalse();
         for (int i = 101; i <= 200; i++, now += 5 * Limits.MILLI) {
-            recent.wrote(0, COUNTER, Stamp.of(1, i), now);
+            recent.wrote(0, COUNTER, now);
         }
         assertThat(recent.isHot(0, COUNTER, now)).isTrue();
         assertThat(recent.isHot(0, COUNTER, now + 1_000 * Limits.MILLI)).isFalse();
-        assertThat(recent.stamp(0, COUNTER)).isEqualTo(Stamp.of(1, 200));
     }
 }

@@ -18,7 +18,8 @@ public enum Metric {
             "unreleased_saves_total", "Times that a call without the monitor saved a holder's unreleased writes."),
     TIMERS_FIRED("timers_fired_total", "Timers whose method has returned, and been saved."),
     TIMER_FAILURES("timer_failures_total", "Times that a timer threw or was undone, and was put off."),
-    TIMER_WAKE_UPS("timer_wake_ups", "Visits to objects with timers that await a time or a thread's end.");
+    TIMER_WAKE_UPS("timer_wake_ups", "Visits to objects with timers that await a time or a thread's end."),
+    MESSAGES_SENT("messages_sent_total", "Messages to other members, for threads and for replication.");
 
     private final String key;
     private final String help;

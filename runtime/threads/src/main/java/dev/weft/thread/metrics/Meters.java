@@ -194,6 +194,7 @@ public final class Meters {
             case TIMERS_FIRED -> timers.get().fired();
             case TIMER_FAILURES -> timers.get().failed();
             case TIMER_WAKE_UPS -> timers.get().waiting();
+            case MESSAGES_SENT -> local.links.messagesSent();
             case LEASED -> local.membership.leased() ? 1 : 0;
             case HEAP_USED -> jvm.totalMemory() - jvm.freeMemory();
             case HEAP_LIMIT -> jvm.maxMemory();

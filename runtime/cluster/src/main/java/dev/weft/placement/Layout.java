@@ -78,7 +78,8 @@ public final class Layout implements ShardMap {
 
     @Override
     public boolean isRecovering(int shard) {
-        return !entries[shard].serving() && entries[shard].outgoingPrimary() == Node.NONE;
+        Entry entry = entries[shard];
+        return entry.closed() || (!entry.serving() && entry.outgoingPrimary() == Node.NONE);
     }
 
     @Override

@@ -444,7 +444,7 @@ final class Leader implements Flusher.Copies {
             flusher.saved(saved);
         }
         if (saved > 0) {
-            service.advance(rose, true, stable);
+            service.advance(rose, !entry.closed(), stable);
         }
         if (!reported) {
             reportNews();

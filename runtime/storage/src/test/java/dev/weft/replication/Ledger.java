@@ -163,6 +163,7 @@ final class Ledger {
         assertThat(node.view().stableEpoch())
                 .isGreaterThanOrEqualTo(
                         ((Layout) node.view().shards()).entry(shard).fence());
+        assertThat(node.view().shards().isClosed(shard)).isFalse();
         if (waived) {
             return;
         }

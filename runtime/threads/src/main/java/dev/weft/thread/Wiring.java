@@ -131,7 +131,7 @@ final class Wiring implements Upcalls {
 
         QueueReports queueReports =
                 new QueueReports(loop, (to, millis) -> local.send(to, Links.Lane.URGENT, new Queued(millis)));
-        Meters meters = new Meters(local, segments, residents, queueReports, this::timers);
+        Meters meters = new Meters(local, segments, residents, queueReports, sets.counts(), this::timers);
 
         updates = new ContainerUpdates(local, app, residents);
         Restorer restorer = new Restorer(local, app, residents, this::signal);

@@ -13,6 +13,7 @@ import dev.weft.latency.CallTimes;
 import dev.weft.model.Ref;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.message.Op;
+import dev.weft.thread.records.RecordCounts;
 import dev.weft.thread.resident.ResidentObjects;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.Lifetime;
@@ -37,6 +38,7 @@ public final class Meters {
     private final ThreadSegments segments;
     private final ResidentObjects residents;
     private final QueueReports queueReports;
+    private final RecordCounts records;
     private final Supplier<TimerScheduler> timers;
     private final CallTimes methods = new CallTimes();
     private final Histogram callTimes = new Histogram();
@@ -59,11 +61,13 @@ public final class Meters {
             ThreadSegments segments,
             ResidentObjects residents,
             QueueReports queueReports,
+            RecordCounts records,
             Supplier<TimerScheduler> timers) {
         this.local = local;
         this.segments = segments;
         this.residents = residents;
         this.queueReports = queueReports;
+        this.records = records;
         this.timers = timers;
         called = new HeavyHitters(local.loop.nanoTime());
         contended = new HeavyHitters(local.loop.nanoTime());
@@ -195,6 +199,11 @@ public final class Meters {
             case TIMER_FAILURES -> timers.get().failed();
             case TIMER_WAKE_UPS -> timers.get().waiting();
             case MESSAGES_SENT -> local.links.messagesSent();
+            case SAVE_WAITS -> records.saveWaits();
+            case RECORD_BYTES -> records.ownBytes();
+            case GUEST_BYTES -> records.guestBytes();
+            case CARRIED_BYTES -> records.carriedBytes();
+            case KEEP_REQUESTS -> records.keepRequests();
             case LEASED -> local.membership.leased() ? 1 : 0;
             case HEAP_USED -> jvm.totalMemory() - jvm.freeMemory();
             case HEAP_LIMIT -> jvm.maxMemory();

@@ -78,7 +78,6 @@ class LatenessTest {
     }
 
     @Test
-    @KnownBug(value = "late-waiter", failsWith = "to be less than:\\s+0.2S", racy = true)
     void alsoForAWaiterWhoseCodeCannotReachTheOutside() throws Exception {
         List<Box> boxes = Box.apart(3);
         Box log = boxes.getFirst();

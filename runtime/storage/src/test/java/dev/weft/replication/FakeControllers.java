@@ -29,6 +29,7 @@ final class FakeControllers {
     /** Set when a shard changes voters and keeps only one of the former. */
     boolean oneWitness;
 
+    boolean clears = true;
     boolean clearsSlowly;
 
     /** A view in which the members are just the nodes of the map. */
@@ -137,7 +138,9 @@ final class FakeControllers {
         boolean slow = clearsSlowly && time.random.nextInt(4) == 0;
         time.after(slow ? time.random.nextLong(1_000 * Timeline.MILLI) : time.delay(), () -> {
             commit();
-            if (placer.layout().entry(shard).term() == term) {
+            if (!clears) {
+                clearLater(shard, term);
+            } else if (placer.layout().entry(shard).term() == term) {
                 placer.clear(shard, false);
                 commit();
             }

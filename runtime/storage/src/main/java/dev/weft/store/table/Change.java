@@ -54,6 +54,8 @@ public final class Change {
     /** Picks the guests that an opening applies. */
     public interface Replayer {
         /**
+         * Applies the guests that the copy lacks.
+         *
          * @param own the guests that are the shard's own records, in the order of their stamps
          * @param applies applies one. It gives false, with nothing changed, if that was made against another value
          */

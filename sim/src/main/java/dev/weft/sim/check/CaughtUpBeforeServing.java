@@ -73,7 +73,8 @@ public final class CaughtUpBeforeServing {
             timeline.fail("P1", stack + " and " + other + " both serve shard " + shard);
         }
         saved.getOrDefault(shard, Map.of()).forEach((term, stamp) -> {
-            if (term > shards.term(shard) || shards.cut(shard, term) < stamp) {
+            long last = term == shards.term(shard) ? shards.saved(shard) : shards.cut(shard, term);
+            if (term > shards.term(shard) || last < stamp) {
                 timeline.fail(
                         "P10",
                         stack + " serves shard " + shard + " without saved record " + term + ":" + Stamp.index(stamp));

@@ -350,9 +350,9 @@ public final class Workload {
         return new WakeUpKey(object, new WakeUp(Long.MAX_VALUE, "", 1));
     }
 
-    /** The last write to each field of a stored value. A key that is no object has none. */
+    /** The last write to each field of a stored value. A relay has none, nor has a key that is no object. */
     public List<Write> writesIn(Ref ref, byte @Nullable [] value) {
-        if (value == null || !objects().contains(ref)) {
+        if (value == null || !lockedObjects().contains(ref)) {
             return List.of();
         }
         Body body = Body.read(value);

@@ -1,5 +1,7 @@
 package dev.weft.sim.check;
 
+import java.util.LinkedHashMap;
+import java.util.stream.Stream;
 import dev.weft.model.Records;
 import dev.weft.model.Ref;
 import dev.weft.model.Stamp;
@@ -59,7 +61,7 @@ public final class Ledger {
     private record Appended(long stamp, Entry record) {}
 
     private final Timeline timeline;
-    private final Map<Name, Entry> entries = new HashMap<>();
+    private final Map<Name, Entry> entries = new LinkedHashMap<>();
     private final List<Listener> listeners = new ArrayList<>();
 
     public Ledger(Cluster cluster) {
@@ -110,7 +112,10 @@ public final class Ledger {
                     guests.stream().flatMap(set -> entriesIn(set).stream()).toList();
             timeline.trace(() -> "reads log " + shard + " in term " + shards.term(shard) + ", with " + found);
             unsaved.put(shard, new ArrayDeque<>());
-            noteSaved(found);
+            Stream<Entry> own = entries.values().stream()
+                    .filter(record -> record.shard == shard && !record.isSaved)
+                    .filter(record -> record.stamp <= shards.cut(shard, Stamp.term(record.stamp)));
+            noteSaved(Stream.concat(own, found.stream()).toList());
         }
 
         @Override

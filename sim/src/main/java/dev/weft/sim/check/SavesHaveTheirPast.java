@@ -1,9 +1,6 @@
 package dev.weft.sim.check;
 
-import dev.weft.model.Ref;
-import dev.weft.replication.Shards;
 import dev.weft.sim.check.Ledger.Entry;
-import dev.weft.sim.cluster.Stack;
 import dev.weft.sim.load.Observer;
 import dev.weft.sim.load.Plan;
 import dev.weft.sim.load.Workload;
@@ -12,7 +9,6 @@ import dev.weft.sim.world.Timeline;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -38,27 +34,12 @@ public final class SavesHaveTheirPast implements Observer, Ledger.Listener {
 
     @Override
     public void saved(List<Entry> records) {
-        add(records.stream()
-                .flatMap(record -> workload.writesIn(record.ref, record.value).stream())
-                .toList());
-    }
-
-    /** All that an open shard has is saved, also what its last primary never knew to be. */
-    @Override
-    public void opened(Stack primary, int shard) {
-        Shards shards = Objects.requireNonNull(primary.shards);
-        List<Write> writes = new ArrayList<>();
-        for (Ref ref : shards.refs(shard, new byte[0])) {
-            writes.addAll(workload.writesIn(ref, shards.read(shard, ref)));
-        }
-        add(writes);
-    }
-
-    private void add(List<Write> writes) {
         List<Write> news = new ArrayList<>();
-        for (Write newest : writes) {
-            for (Write write = newest; write != null && saved.add(write); write = write.parent) {
-                news.add(write);
+        for (Entry record : records) {
+            for (Write newest : workload.writesIn(record.ref, record.value)) {
+                for (Write write = newest; write != null && saved.add(write); write = write.parent) {
+                    news.add(write);
+                }
             }
         }
         news.forEach(write -> requireSaved(write.followed, write, "is saved"));

@@ -1,7 +1,5 @@
 package dev.weft.sim.check;
 
-import java.util.LinkedHashMap;
-import java.util.stream.Stream;
 import dev.weft.model.Records;
 import dev.weft.model.Ref;
 import dev.weft.model.Stamp;
@@ -12,9 +10,11 @@ import dev.weft.sim.world.Timeline;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Follows each record through the primaries' logs, for the invariants about records. It is no invariant itself. */

@@ -36,7 +36,7 @@ final class Operator {
     /** The controllers must have a leader. */
     void acceptDataLoss() {
         ControllerHost leader = Objects.requireNonNull(cluster.leader());
-        long epoch = Objects.requireNonNull(leader.status()).epoch();
+        long epoch = Objects.requireNonNull(leader.status()).fenceEpoch();
         give(new ToController.Ask(ToController.Ask.Verb.ACCEPT_DATA_LOSS, Long.toString(epoch), ""));
     }
 

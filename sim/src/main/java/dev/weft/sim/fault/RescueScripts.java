@@ -39,14 +39,17 @@ public final class RescueScripts {
         this.client = cluster.clients.getFirst();
     }
 
-    /** The power fails under load, and one machine stays off. The operator goes on without it, which must lose nothing. */
+    /** The power fails under load, and one machine's nodes stay away. The operator goes on without them, which must lose nothing. */
     public void machineStaysOff() {
-        Machine missing = timeline.any(cluster.machines.stream()
-                .filter(machine -> machine != client.machine)
-                .toList());
+        Machine missing = timeline.any(cluster.machines);
         faults.after(2 * SECOND, () -> workload.burst(50 * MILLI));
         faults.after(2 * SECOND + timeline.between(20 * MILLI, 150 * MILLI), () -> {
-            cluster.machines.forEach(machine -> cutPower(machine, machine == missing ? 40 * SECOND : SECOND));
+            cluster.machines.forEach(machine -> cutPower(machine, SECOND));
+            faults.after(
+                    SECOND,
+                    () -> cluster.nodes.stream()
+                            .filter(node -> node.machine == missing)
+                            .forEach(node -> scripts.kill(node, 40 * SECOND)));
             faults.after(15 * SECOND, faults.operator::acceptDataLoss);
             faults.after(
                     30 * SECOND,

@@ -279,6 +279,19 @@ class HeldUpTest {
         }
     }
 
+    @Test
+    void aVisitorWhoseRecordsNoLogSavesFailsAfterFourSeconds() throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            node.holdSaves(true);
+            node.peerIsClient = true;
+            node.hearCall(VISITOR, 0);
+            node.awaitTicks(35);
+            assertThat(node.hasSent(Dead.class)).isFalse();
+            assertThat(((Dead) node.next(Dead.class)).reason()).contains("could not save");
+            assertThat(node.hasSent(Return.class)).isFalse();
+        }
+    }
+
     private static void awaitReport(LoneNode node) throws InterruptedException {
         long[] heads;
         do {

@@ -105,7 +105,7 @@ final class LoneNode implements AutoCloseable {
     private final CarrierLoop loop = CarrierLoop.start(bug::complete);
     private final BlockingQueue<Message> toPeer = new LinkedBlockingQueue<>();
     private final Wiring wiring;
-    private long primary = SELF;
+    private long primary;
     private long epoch = 10;
     private long stableUpTo = Long.MAX_VALUE;
     private boolean peerEvicted;
@@ -115,6 +115,16 @@ final class LoneNode implements AutoCloseable {
     private byte @Nullable [] stored;
 
     LoneNode() {
+        this(false);
+    }
+
+    /** A client instead, which has no shard. */
+    static LoneNode client() {
+        return new LoneNode(true);
+    }
+
+    private LoneNode(boolean isClient) {
+        primary = isClient ? PEER : SELF;
         ShardMap map = fake(ShardMap.class, (name, _) -> switch (name) {
             case "primary" -> (Object) primary;
             case "isRecovering" -> recovering;
@@ -160,14 +170,16 @@ final class LoneNode implements AutoCloseable {
                     loop,
                     links,
                     membership,
-                    shards(),
+                    isClient ? null : shards(),
                     new MonitorNames(new byte[0]),
                     getClass().getClassLoader(),
                     _ -> application());
             listeners.forEach(Membership.Listener::joined);
             threads = runtime;
             wiring = Objects.requireNonNull(runtime.wiring());
-            wiring.shardEvents().read(0, List.of());
+            if (!isClient) {
+                wiring.shardEvents().read(0, List.of());
+            }
         }
     }
 

@@ -9,6 +9,7 @@ import dev.weft.ThreadFailedError;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.LoneNode.Counter;
 import dev.weft.thread.interrupt.InterruptMessages.Raised;
+import dev.weft.thread.message.Call;
 import dev.weft.thread.message.Interrupt;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.state.Frame;
@@ -149,6 +150,28 @@ class UnsavedWritesTest {
             assertThat(again.number()).isEqualTo(first.number());
             node.hear(new Raised(again.number()));
             assertThat(ended(sender).value()).isEqualTo((byte) 0);
+        }
+    }
+
+    @Test
+    void aNodeRemembersTheRecordsOfAnInterruptThatItOnlyPassesOn() throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            node.hear(new Interrupt(new ThreadId(PEER, 2), PEER, 1, UNSAVED, Interrupt.Leg.TO_HEAD));
+            assertThat(((Interrupt) node.next(Interrupt.class)).records()).isEqualTo(UNSAVED);
+            node.underLock(wiring -> assertThat(wiring.sets.remembered()).containsExactly(UNSAVED));
+        }
+    }
+
+    @Test
+    void aClientPassesOnAnInterruptOnlyIfItHasNoRecord() throws Exception {
+        try (LoneNode client = LoneNode.client()) {
+            ThreadId caller = client.call().thread();
+            client.next(Call.class);
+            client.hear(new Interrupt(caller, PEER, 1, UNSAVED, Interrupt.Leg.TO_CHAIN));
+            assertThat(client.hasSent(Interrupt.class)).isFalse();
+
+            client.hear(new Interrupt(caller, PEER, 1, Bytes.NONE, Interrupt.Leg.TO_CHAIN));
+            assertThat(client.hasSent(Interrupt.class)).isTrue();
         }
     }
 

@@ -38,7 +38,7 @@ public final class Causality {
 
     // Between members
 
-    /** The records that the head takes to the peer. Null if it must first wait until they are {@linkplain #allSaved saved}. */
+    /** The records that the head takes to the peer. Null if it may leave only once they are {@linkplain #allSaved saved}. */
     public byte @Nullable [] recordsFor(ThreadSegment segment, long peer) {
         RecordSet deps = segment.deps();
         if (deps.isEmpty()) {
@@ -46,7 +46,7 @@ public final class Causality {
         }
         if (!local.isNode(peer)) {
             // A failover does not ask clients what they hold, so a client could bring back a record that was given up.
-            return sets.isSaved(deps) ? Bytes.NONE : null;
+            return null;
         }
         return sets.encode(deps, segment.monitors.contended() > 0 ? RecordSets.LARGE_BOUND : RecordSets.SMALL_BOUND);
     }

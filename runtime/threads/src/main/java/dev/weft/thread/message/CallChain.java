@@ -79,15 +79,6 @@ public final class CallChain implements Writable {
         return false;
     }
 
-    public boolean holdsAnyOn(long member) {
-        for (int i = 0; i < size(); i++) {
-            if (member(i) == member && monitor(i) != 0) {
-                return true;
-            }
-        }
-        return false;
-    }
-
     public boolean names(long member) {
         for (int i = size - 1; i >= 0; i--) {
             if (member(i) == member) {

@@ -52,6 +52,8 @@ enum Scenario {
     TWO_OLD_DISKS(6, scripts -> scripts.rescues().twoOldDisks()),
     RECORD_PASSES_A_REPORT(6, scripts -> scripts.rescues().recordPassesAReport()),
     PAUSED_WITH_RECORDS(6, scripts -> scripts.rescues().pausedWithRecords()),
+    TWO_HOMES_LOST(8, scripts -> scripts.rescues().twoHomesLost()),
+    GUEST_IS_HANDED_OVER(8, scripts -> scripts.rescues().guestIsHandedOver()),
     TIMER_OUTLIVES_ITS_NODE(6, scripts -> scripts.rescues().timerOutlivesItsNode()),
     SHORT_LAPSE(40, Scripts::shortLapse),
     COLD_RETURN(40, Scripts::coldReturn);

@@ -264,6 +264,16 @@ class SimulationTest {
     }
 
     @Test
+    void aRescuedRecordBringsItsAncestors() throws InterruptedException {
+        assertPasses(5, Scenario.TWO_HOMES_LOST);
+    }
+
+    @Test
+    void aLogsSuccessorRescuesItsGuests() throws InterruptedException {
+        assertPasses(5, Scenario.GUEST_IS_HANDED_OVER);
+    }
+
+    @Test
     void aRescuedTimerHasItsWakeUp() throws InterruptedException {
         assertPasses(5, Scenario.TIMER_OUTLIVES_ITS_NODE);
     }

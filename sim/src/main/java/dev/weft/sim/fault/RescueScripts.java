@@ -151,6 +151,42 @@ public final class RescueScripts {
         });
     }
 
+    /** A thread writes on two nodes, and both die. Its second record must not be saved without its first, whichever log is read first. */
+    public void twoHomesLost() {
+        atRest(() -> {
+            List<Ref> objects = scripts.objectsApart(3);
+            List<Ref> written = objects.subList(1, 3);
+            List<MemberHost> homes = written.stream().map(scripts::owner).toList();
+            workload.writeEachAndSleep(objects.getFirst(), written, 2 * SECOND, client);
+            faults.after(30 * MILLI, () -> homes.forEach(home -> scripts.kill(home, SECOND)));
+        });
+    }
+
+    /**
+     * A record is saved only as a guest, and its home stays closed for long. Meanwhile the log that has the guest is handed over,
+     * and its former primary dies.
+     */
+    public void guestIsHandedOver() {
+        atRest(() -> {
+            Ref cause = workload.hotObject();
+            List<MemberHost> struck = scripts.copiesOf(cause).subList(0, 2);
+            Ref effect = workload.lockedObjects().stream()
+                    .filter(ref -> scripts.copiesOf(ref).stream().noneMatch(struck::contains))
+                    .findFirst()
+                    .orElseThrow();
+            MemberHost giver = scripts.owner(effect);
+            expectSuccess(List.of(workload.writeAfter(cause, effect, client)), 100 * MILLI);
+            faults.after(100 * MILLI, () -> {
+                struck.forEach(node -> scripts.kill(node, 12 * SECOND));
+                faults.strike(Fault.DRAIN, List.of(giver), 15 * SECOND, () -> faults.operator.drain(giver));
+            });
+            faults.after(8 * SECOND, () -> {
+                scripts.expect(scripts.owner(effect) != giver, "Progress", giver + " has not handed over " + effect);
+                scripts.kill(giver, 8 * SECOND);
+            });
+        });
+    }
+
     /** A timer is set and acknowledged, and its node dies before its own log is flushed. The wake-up must survive. */
     public void timerOutlivesItsNode() {
         atRest(() -> {

@@ -334,6 +334,15 @@ public final class Workload {
         launch(plan, origin);
     }
 
+    /** Starts a thread that goes from one object to each of the others and writes it, and then sleeps that long in the first. */
+    public void writeEachAndSleep(Ref from, List<Ref> written, long nanos, MemberHost origin) {
+        Plan plan = blank();
+        Step visit = plan.root.add(Step.Kind.VISIT, objects().indexOf(from));
+        written.forEach(ref -> write(visit, ref));
+        visit.add(Step.Kind.SLEEP, -1).nanos = nanos;
+        launch(plan, origin);
+    }
+
     /** Starts a thread that calls from one object into another, and there stores a wake-up and writes. */
     public Plan setTimer(Ref from, Ref object, MemberHost origin) {
         Plan plan = blank();

@@ -26,6 +26,9 @@ public final class CaughtUpBeforeServing {
     /** For each shard, by term. */
     private final Map<Integer, Map<Integer, Long>> saved = new HashMap<>();
 
+    /** For each shard, the last term that has saved while it served. A later one may save guests while this one's lease runs. */
+    private final Map<Integer, Integer> servedTerms = new HashMap<>();
+
     private CaughtUpBeforeServing(Timeline timeline) {
         this.timeline = timeline;
     }
@@ -74,7 +77,7 @@ public final class CaughtUpBeforeServing {
         }
         saved.getOrDefault(shard, Map.of()).forEach((term, stamp) -> {
             long last = term == shards.term(shard) ? shards.saved(shard) : shards.cut(shard, term);
-            if (term > shards.term(shard) || last < stamp) {
+            if (term > shards.term(shard) ? term <= servedTerms.getOrDefault(shard, 0) : last < stamp) {
                 timeline.fail(
                         "P10",
                         stack + " serves shard " + shard + " without saved record " + term + ":" + Stamp.index(stamp));
@@ -85,6 +88,9 @@ public final class CaughtUpBeforeServing {
     private void noteSaved(Shards shards, int shard) {
         if (shards.isRead(shard)) {
             int term = shards.term(shard);
+            if (shards.serves(shard)) {
+                servedTerms.merge(shard, term, Math::max);
+            }
             saved.computeIfAbsent(shard, _ -> new TreeMap<>()).merge(term, shards.saved(shard), Math::max);
         }
     }

@@ -211,6 +211,7 @@ final class LoneNode implements AutoCloseable {
             case "serves", "isRead" -> primary == SELF;
             case "term" -> 1;
             case "read" -> stored;
+            case "refs" -> List.of(COUNTER);
             case "view" -> stored == null ? null : new In(stored);
             case "write", "patch" -> {
                 byte[] given = (byte[]) arguments[2];

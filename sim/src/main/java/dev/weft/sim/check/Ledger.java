@@ -58,7 +58,7 @@ public final class Ledger {
 
     private record Name(int shard, long stamp) {}
 
-    private record Appended(long stamp, Entry record) {}
+    private record Appended(long stamp, List<Entry> records) {}
 
     private final Timeline timeline;
     private final Map<Name, Entry> entries = new LinkedHashMap<>();
@@ -130,29 +130,30 @@ public final class Ledger {
             timeline.trace(() -> "makes " + record + " of " + ref);
             entries.put(new Name(shard, stamp), record);
             listeners.forEach(listener -> listener.made(record));
-            append(shard, stamp, record);
+            append(shard, stamp, List.of(record));
         }
 
         @Override
         public void kept(int shard, byte[] set, long stamp) {
             List<Entry> guests = entriesIn(set);
             timeline.trace(() -> "log " + shard + " keeps " + guests);
-            guests.forEach(record -> append(shard, stamp, record));
+            append(shard, stamp, guests);
         }
 
-        private void append(int shard, long stamp, Entry record) {
-            Objects.requireNonNull(unsaved.get(shard)).add(new Appended(stamp, record));
-            listeners.forEach(listener -> listener.logged(record, stack.membership.self()));
+        private void append(int shard, long stamp, List<Entry> records) {
+            Objects.requireNonNull(unsaved.get(shard)).add(new Appended(stamp, records));
+            for (Entry record : records) {
+                listeners.forEach(listener -> listener.logged(record, stack.membership.self()));
+            }
         }
 
+        /** A crash could have left any prefix of the log, so each stamp counts as saved before the next. */
         @Override
         public void saved(int shard) {
             ArrayDeque<Appended> queue = Objects.requireNonNull(unsaved.get(shard));
-            List<Entry> records = new ArrayList<>();
             while (!queue.isEmpty() && queue.element().stamp <= shards.saved(shard)) {
-                records.add(queue.remove().record);
+                noteSaved(queue.remove().records);
             }
-            noteSaved(records);
         }
     }
 }

@@ -436,7 +436,7 @@ class LeaseTest {
                         Encodings.bytes(new Report(shard, layout.entry(shard).revision(), Report.Kind.WHOLE, 0)));
             }
         }
-        world.await(3_000, () -> cluster.status().shardsServed() == layout.count());
+        world.await(3_000, this::haveAllTermsBegun);
     }
 
     @Test
@@ -452,8 +452,12 @@ class LeaseTest {
             List.of(a, b, c).forEach(node -> node.client.place(Encodings.bytes(report)));
             world.run(20);
         }
-        world.await(1_000, () -> cluster.status().shardsServed() == layout.count());
+        world.await(1_000, this::haveAllTermsBegun);
         assertThat(a.view().epoch() - before).isLessThanOrEqualTo(layout.count() / 4);
+    }
+
+    private boolean haveAllTermsBegun() {
+        return ((Layout) a.view().shards()).shards(entry -> !entry.serving()).isEmpty();
     }
 
     private void assertStableSoonAfterKilling(Member victim, long millis) {

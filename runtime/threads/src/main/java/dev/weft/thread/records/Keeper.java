@@ -88,7 +88,7 @@ final class Keeper {
         walk.markKeptIn(log);
     }
 
-    /** Starts to save a set that nobody waits for yet, if that is cheap. Only speed depends on it. */
+    /** Starts to save a set that nobody waits for yet, if that is cheap. Only speed and memory depend on it. */
     void hurry(RecordSet set) {
         TermLog log = set.isEmpty() || local.expelled() != null ? null : readyLog(walk.nearestLog(set));
         if (log != null && append(log, set, RecordSets.LARGE_BOUND)) {

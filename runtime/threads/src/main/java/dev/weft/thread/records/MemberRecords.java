@@ -69,9 +69,20 @@ public final class MemberRecords implements RecordSets {
         }
         byte[] encoded = walk.encode();
         if (encoded.length > SMALL_BOUND) {
-            keeper.hurry(set);
+            flushNearestHome();
         }
         return encoded;
+    }
+
+    /** That shrinks what the next visitor inherits. A node that only passes the records on would gain nothing by saving them. */
+    private void flushNearestHome() {
+        for (CarriedRecord record : walk.records()) {
+            TermLog home = record.liveHome();
+            if (home != null) {
+                home.hurry(record.stamp);
+                return;
+            }
+        }
     }
 
     @Override

@@ -28,7 +28,8 @@ public interface RecordSets {
 
     /**
      * The open records, for a message; no bytes if there are none. Null if they take more than the bound, so that the set
-     * must be {@linkplain #save saved} first. A result of over {@link #SMALL_BOUND} starts a save.
+     * must be {@linkplain #save saved} first. A result of over {@link #SMALL_BOUND} starts to save what this node
+     * has written of it.
      */
     byte @Nullable [] encode(RecordSet set, int bound);
 

@@ -115,7 +115,11 @@ final class TermLog {
             waitingSinceNanos = local.loop.heldNanos();
         }
         waiters.add(new Waiter(stamp, waitersSoFar++, then));
-        if (stamp > hurried) {
+        hurry(stamp);
+    }
+
+    void hurry(long stamp) {
+        if (stamp > Math.max(saved, hurried)) {
             hurried = shards.written(shard);
             shards.hurry(shard);
         }

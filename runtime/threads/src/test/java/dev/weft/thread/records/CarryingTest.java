@@ -90,6 +90,14 @@ class CarryingTest {
     }
 
     @Test
+    void aNodeThatOnlyPassesOnALargeSetLogsNothing() {
+        RecordSet arrived = one.carry(one.write(0, "a", SMALL_BOUND, NONE), two);
+
+        assertThat(two.open(arrived)).containsExactly("a");
+        assertThat(List.of(two.guests(2), two.guests(3))).allMatch(List::isEmpty);
+    }
+
+    @Test
     void aVisitCostsNoMoreWithALongerBacklog() {
         assertThat(stepsOfAVisit(100_000))
                 .isLessThanOrEqualTo(stepsOfAVisit(1_000))

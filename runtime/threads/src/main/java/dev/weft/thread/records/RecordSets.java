@@ -15,11 +15,6 @@ public interface RecordSets {
     /** The same for a thread that others queue behind. It also bounds what a write or a loan's message carries. */
     int LARGE_BOUND = 16 << 10;
 
-    /** See {@link RecordSet#union}. */
-    default RecordSet union(RecordSet one, RecordSet other) {
-        return one.union(other);
-    }
-
     /** Whether all its records are known to be saved. If so, the set {@linkplain RecordSet#isEmpty is empty} from now on. */
     boolean isSaved(RecordSet set);
 

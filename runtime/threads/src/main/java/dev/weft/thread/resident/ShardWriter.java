@@ -55,7 +55,7 @@ public final class ShardWriter {
     }
 
     private @Nullable RecordSet write(int shard, Ref ref, byte @Nullable [] value, RecordSet followed, int bound) {
-        RecordSet all = sets.union(followed, noteFormat(shard, ref, value));
+        RecordSet all = followed.union(noteFormat(shard, ref, value));
         if (!sets.follow(shard, all, bound)) {
             return null;
         }

@@ -35,6 +35,11 @@ final class MemoryShard implements Shards {
     }
 
     @Override
+    public boolean isRead(int shard) {
+        return true;
+    }
+
+    @Override
     public int term(int shard) {
         return TERM;
     }
@@ -77,7 +82,7 @@ final class MemoryShard implements Shards {
     }
 
     @Override
-    public long saved(int shard, int term) {
+    public long saved(int shard) {
         return saved;
     }
 

@@ -139,13 +139,10 @@ final class Leader implements Flusher.Copies {
     }
 
     /**
-     * The highest stamp of that term that counts as saved. After a loss of data nobody knows where the earlier terms
+     * The highest stamp of an earlier term that counts as saved. After a loss of data nobody knows where the earlier terms
      * ended, and calling their records lost would have {@link OldVersions} undo saved writes of other shards.
      */
-    long saved(int inTerm) {
-        if (inTerm == term) {
-            return saved;
-        }
+    long oldCut(int inTerm) {
         return inTerm < entry.salvagedBefore()
                 ? Stamp.of(inTerm + 1, 0) - 1
                 : Math.max(Stamp.of(inTerm, 0), cut(inTerm));

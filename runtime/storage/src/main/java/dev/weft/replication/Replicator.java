@@ -180,11 +180,6 @@ public final class Replicator implements Shards {
     }
 
     @Override
-    public long saved(int shard, int term) {
-        return leader(shard).saved(term);
-    }
-
-    @Override
     public long cut(int shard, int term) {
         return leader(shard).cut(term);
     }
@@ -214,11 +209,6 @@ public final class Replicator implements Shards {
     @Override
     public List<Ref> refs(int shard, byte[] prefix, int part, int parts) {
         return served(shard).copy().refs(prefix, part, parts);
-    }
-
-    @Override
-    public List<Ref> refsWithTrailer(int shard, int part, int parts) {
-        return served(shard).copy().refsWithTrailer(part, parts);
     }
 
     @Override
@@ -422,7 +412,7 @@ public final class Replicator implements Shards {
             probed(replica, from, session, (int) number, new In(body, offset, length));
         } else if (item == Item.ASK_CUT) {
             if (isRead(replica.shard)) {
-                long cut = leader(replica.shard).saved((int) number);
+                long cut = leader(replica.shard).oldCut((int) number);
                 site.outbox.peer(from).live().add(Item.CUT, replica.shard, 0, cut);
             }
         } else if (item.isForLeader()) {

@@ -19,9 +19,7 @@ public interface Shards {
      * enough for {@link #keep}, {@link #term}, {@link #hurry}, {@link #written}, {@link #saved(int)} and {@link #congested}.
      * The methods for values need the shard served.
      */
-    default boolean isRead(int shard) {
-        return serves(shard);
-    }
+    boolean isRead(int shard);
 
     /** The term that writes get now. It may rise during service, and then nothing written before is lost. */
     int term(int shard);
@@ -59,9 +57,7 @@ public interface Shards {
      *
      * @param after a stamp of this term; see {@link Records#after}
      */
-    default byte[] lastRecord(long after, long round) {
-        throw new UnsupportedOperationException();
-    }
+    byte[] lastRecord(long after, long round);
 
     /** The bytes that complete {@link #lastRecord}: none, or else a huge value, which is not copied and never changes. */
     default byte[] lastRest() {
@@ -72,14 +68,10 @@ public interface Shards {
      * Appends a copy of the set's records as <em>guests</em>, which the log stores without applying them, and returns the
      * entry's stamp. The log drops them by itself once the horizon has passed them.
      */
-    default long keep(int shard, byte[] set, int length, long highestRound) {
-        throw new UnsupportedOperationException();
-    }
+    long keep(int shard, byte[] set, int length, long highestRound);
 
     /** The highest stamp that is saved. It is of the present term. */
-    default long saved(int shard) {
-        return saved(shard, term(shard));
-    }
+    long saved(int shard);
 
     /** The last stamp that the log, which must be read, has of an earlier term. It is 0 if the log has none of that term. */
     default long cut(int shard, int term) {
@@ -94,14 +86,8 @@ public interface Shards {
     /** Somebody waits for the shard's records so far. Until then they may be held back, to share a batch with later ones. */
     default void hurry(int shard) {}
 
-    /** The stamp of the shard's newest record. */
+    /** The stamp of the log's newest entry. The log also makes some itself, to open and to drop guests. */
     long written(int shard);
-
-    /**
-     * The highest stamp of that term that is saved, or the term's index 0 if none is. For a term before the present one
-     * this is final: the term's later records are lost for good. Every term is remembered for ever.
-     */
-    long saved(int shard, int term);
 
     /** Whether so much is unsaved that writers should wait for the next {@link Listener#saved}. */
     boolean congested(int shard);
@@ -112,11 +98,6 @@ public interface Shards {
     /** One of that many shares of those. A ref is always in the same share, so other work may come between two. */
     default List<Ref> refs(int shard, byte[] prefix, int part, int parts) {
         return part == 0 ? refs(shard, prefix) : List.of();
-    }
-
-    /** As {@link #refs}, for the values whose last four bytes are not all zero. */
-    default List<Ref> refsWithTrailer(int shard, int part, int parts) {
-        return List.of();
     }
 
     /** The number of its keys. */
@@ -132,10 +113,10 @@ public interface Shards {
     /** Never called from inside one of the methods above. */
     interface Listener {
         /** The term's start is saved, and so are these sets of guests, which must not be changed. It comes first in a term. */
-        default void read(int shard, List<byte[]> guests) {}
+        void read(int shard, List<byte[]> guests);
 
         /** A term whose log was read is over here, for any reason. It comes last, and the log is no longer read. */
-        default void ended(int shard) {}
+        void ended(int shard);
 
         /** Service starts, with all that can be read saved. The note is the one from a clean hand-over, if any. */
         void serving(int shard, byte @Nullable [] note);

@@ -6,7 +6,7 @@ import dev.weft.model.Records;
 import dev.weft.model.Ref;
 import dev.weft.model.Stamp;
 import dev.weft.placement.Layout;
-import dev.weft.store.delta.Patch;
+import dev.weft.store.log.Rig;
 import dev.weft.wire.Out;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -76,7 +76,7 @@ final class Ledger {
         byte[] old = node.shards.read(shard, ref);
         long stamp = old == null || value == null || value.length % 2 == 0
                 ? node.shards.write(shard, ref, value)
-                : node.shards.patch(shard, ref, Patch.between(old, value));
+                : node.shards.patch(shard, ref, Rig.patch(old, value));
         assertThat(stamp).isEqualTo(next);
         long after = Math.max(node.shards.saved(shard), term.lastWrites.getOrDefault(ref, 0L));
         byte[] rest = node.shards.lastRest();

@@ -6,9 +6,10 @@ import static dev.weft.store.log.Rig.ref;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weft.store.delta.Patch;
+import dev.weft.store.log.Rig;
 import dev.weft.wire.Out;
 import java.util.Arrays;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -19,10 +20,9 @@ class OldVersionsTest {
 
     private static final int VERSIONS = 3;
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void eachValueIsServedAsBeforeItsFirstVoidVersion(boolean crashesHalfWay) {
-        Cluster cluster = new Cluster(1, 3, 3, 2);
+    private final Cluster cluster = new Cluster(1, 3, 3, 2);
+
+    OldVersionsTest() {
         cluster.writing = false;
         cluster.controllers.clears = false;
         cluster.ledgers.forEach(ledger -> ledger.waived = true);
@@ -36,14 +36,19 @@ class OldVersionsTest {
             });
         }
         cluster.time.run(2_000 * MILLI);
-        cutPower(cluster);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void eachValueIsServedAsBeforeItsFirstVoidVersion(boolean crashesHalfWay) {
+        cutPower();
         if (crashesHalfWay) {
             long bytes = cluster.nodes.getFirst().store.copy(0).bytes();
             cluster.await(
                     "a settled value",
                     () -> cluster.nodes.stream()
                             .allMatch(node -> node.store.copy(0).bytes() < bytes));
-            cutPower(cluster);
+            cutPower();
         }
         cluster.controllers.clears = true;
         cluster.await("service", () -> cluster.served(0) && cluster.served(1));
@@ -56,7 +61,23 @@ class OldVersionsTest {
         }
     }
 
-    private static void cutPower(Cluster cluster) {
+    /** Shows the loss in storage/06. */
+    @Test
+    void whatAnAcceptedLossTookMakesNoVersionOfAnotherShardVoid() {
+        cluster.nodes.forEach(node -> node.run(() -> node.store.drop(1)));
+        cluster.time.run(2_000 * MILLI);
+        cutPower();
+        cluster.controllers.clears = true;
+        assertThat(cluster.time.runUntil(() -> cluster.served(0), 5_000 * MILLI)).isFalse();
+        assertThat(cluster.controllers.placer.acceptDataLoss()).isEqualTo(1);
+        cluster.controllers.commit();
+        cluster.await("service", () -> cluster.served(0));
+        for (int key = 0; key < KEYS; key++) {
+            assertThat(cluster.primary(0).shards.read(0, ref(key))).startsWith(state(key, VERSIONS));
+        }
+    }
+
+    private void cutPower() {
         cluster.nodes.forEach(FakeNode::crash);
         cluster.controllers.restart(cluster.controllers.backUp());
         cluster.restartTheDead();
@@ -76,7 +97,7 @@ class OldVersionsTest {
         Out value = Out.holding(newest);
         for (int version = 1; version <= VERSIONS; version++) {
             value.varint(1).varint(otherShard).varint(1).varint(version == firstVoid(key) ? KEYS + 1 : KEYS);
-            value.bytes(Patch.between(state(key, version), state(key, version - 1)));
+            value.bytes(Rig.patch(state(key, version), state(key, version - 1)));
         }
         return value.i32(value.size() - newest.length).toBytes();
     }

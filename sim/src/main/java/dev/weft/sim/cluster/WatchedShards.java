@@ -153,11 +153,6 @@ public final class WatchedShards implements Shards {
     }
 
     @Override
-    public long saved(int shard, int term) {
-        return shards.saved(shard, term);
-    }
-
-    @Override
     public long cut(int shard, int term) {
         return shards.cut(shard, term);
     }

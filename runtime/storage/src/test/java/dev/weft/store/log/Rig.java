@@ -5,6 +5,9 @@ import dev.weft.model.Records;
 import dev.weft.model.Ref;
 import dev.weft.model.Stamp;
 import dev.weft.store.Store;
+import dev.weft.store.delta.Delta;
+import dev.weft.store.delta.Patch;
+import dev.weft.wire.Out;
 import dev.weft.store.disk.MemoryDisk;
 import dev.weft.store.table.Change;
 import dev.weft.store.table.Pages;
@@ -86,6 +89,18 @@ public final class Rig implements ThreadlessLoop {
         byte[] bytes = new byte[length];
         random.nextBytes(bytes);
         return bytes;
+    }
+
+    /** The patch that turns one value into the other. */
+    public static byte[] patch(byte[] from, byte[] to) {
+        if (Patch.lineUp(from, to)) {
+            Patch patch = new Patch(to.length);
+            patch.changeInPlace(from, to);
+            return patch.finish();
+        }
+        Out steps = new Out().varint(to.length);
+        new Delta().write(from, 0, from.length, to, steps, Integer.MAX_VALUE);
+        return steps.toBytes();
     }
 
     /** Everything about a copy, for comparing. */

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import dev.weft.model.Ref;
 import dev.weft.store.Store;
-import dev.weft.store.delta.Patch;
 import dev.weft.store.disk.MemoryDisk;
 import dev.weft.store.log.Rig;
 import dev.weft.wire.Allocation;
@@ -205,7 +204,7 @@ public class TableTest {
             String before = Rig.describe(copy);
             for (Ref ref : List.of(ref(0), ref(1))) {
                 assertThatIllegalArgumentException()
-                        .isThrownBy(() -> copy.patch(9, ref, Patch.between(longer, longer), new Change()));
+                        .isThrownBy(() -> copy.patch(9, ref, Rig.patch(longer, longer), new Change()));
             }
             assertThat(Rig.describe(copy)).isEqualTo(before);
         }

@@ -248,7 +248,9 @@ class DisksTest {
         }
         cluster.ledgers.getFirst().waived = true;
         cluster.await("service", () -> cluster.entry(0).term() > term && cluster.served(0));
-        assertThat(cluster.primary(0).shards.cut(0, term)).isGreaterThanOrEqualTo(held).isLessThan(saved);
+        assertThat(cluster.primary(0).shards.cut(0, term))
+                .isGreaterThanOrEqualTo(held)
+                .isLessThan(saved);
     }
 
     /** Shows storage/09. */

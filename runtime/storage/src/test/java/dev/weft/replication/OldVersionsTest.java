@@ -68,7 +68,8 @@ class OldVersionsTest {
         cluster.time.run(2_000 * MILLI);
         cutPower();
         cluster.controllers.clears = true;
-        assertThat(cluster.time.runUntil(() -> cluster.served(0), 5_000 * MILLI)).isFalse();
+        assertThat(cluster.time.runUntil(() -> cluster.served(0), 5_000 * MILLI))
+                .isFalse();
         assertThat(cluster.controllers.placer.acceptDataLoss()).isEqualTo(1);
         cluster.controllers.commit();
         cluster.await("service", () -> cluster.served(0));

@@ -38,12 +38,13 @@ public class Runner {
     /** Runs until the power is cut. */
     static class Write {
         public static void main(String[] args) {
-            IntStream.range(0, TEAMS).forEach(team -> new Thread(() -> {
-                        while (true) {
-                            get(team, 0).run(team, 0);
-                        }
-                    })
-                    .start());
+            IntStream.range(0, TEAMS)
+                    .forEach(team -> new Thread(() -> {
+                                while (true) {
+                                    get(team, 0).run(team, 0);
+                                }
+                            })
+                            .start());
             while (get(0, 0).laps() < 4) {
                 Thread.yield();
             }

@@ -1,5 +1,7 @@
 package dev.weft.store.log;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.weft.loop.ThreadlessLoop;
 import dev.weft.model.Records;
 import dev.weft.model.Ref;
@@ -7,11 +9,11 @@ import dev.weft.model.Stamp;
 import dev.weft.store.Store;
 import dev.weft.store.delta.Delta;
 import dev.weft.store.delta.Patch;
-import dev.weft.wire.Out;
 import dev.weft.store.disk.MemoryDisk;
 import dev.weft.store.table.Change;
 import dev.weft.store.table.Pages;
 import dev.weft.store.table.Table;
+import dev.weft.wire.Out;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -72,7 +74,8 @@ public final class Rig implements ThreadlessLoop {
                         Stamp.of(Stamp.term(copy.stamp()) + 1, 1),
                         (guests, applies) -> guests.stream()
                                 .filter(_ -> random.nextBoolean())
-                                .forEach(applies::test),
+                                .forEach(
+                                        guest -> assertThat(applies.test(guest)).isTrue()),
                         change);
             default -> {
                 return keep(copy, random, keys);

@@ -30,6 +30,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Escaped state](escaped-state.md)
 - [Revising a large state](large-states.md)
 - [Large values, and too little memory](large-values.md)
+- [A budget for a node's memory](memory-budget.md)
 
 ## Saving
 

@@ -7,7 +7,9 @@ import dev.weft.local.Role;
 import dev.weft.membership.client.Admin;
 import dev.weft.membership.protocol.ClusterStatus;
 import dev.weft.membership.protocol.Profile;
+import dev.weft.survey.MemoryUse;
 import dev.weft.survey.MigrationStatus;
+import dev.weft.survey.Survey;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -41,7 +43,9 @@ public final class StatusCommand implements Callable<Integer> {
             List<Integer> shardsThatMayLackWrites,
             List<Row> members,
             List<String> evictions,
-            MigrationStatus migration) {}
+            MigrationStatus migration,
+            List<MemoryUse> memory,
+            List<String> warnings) {}
 
     private record Row(
             String name, String role, String machine, String address, long pid, String state, int serves, int copies) {}
@@ -55,7 +59,8 @@ public final class StatusCommand implements Callable<Integer> {
             status = waitSeconds > 0
                     ? admin.awaitReady(Duration.ofSeconds(waitSeconds))
                     : admin.status(Tool.ANSWER_LIMIT);
-            report = report(status, migration.look(status));
+            Survey survey = migration.survey(status);
+            report = report(status, MigrationStatus.of(survey, false), MemoryUse.of(survey));
         }
         if (json) {
             Console.printJson(report);
@@ -65,7 +70,7 @@ public final class StatusCommand implements Callable<Integer> {
         return report.ready() ? 0 : 1;
     }
 
-    private static Report report(ClusterStatus status, MigrationStatus migration) {
+    private static Report report(ClusterStatus status, MigrationStatus migration, List<MemoryUse> memory) {
         List<Row> rows = Stream.concat(
                         status.controllers().stream().map(controller -> row(controller, status.leader())),
                         status.members().stream()
@@ -90,7 +95,9 @@ public final class StatusCommand implements Callable<Integer> {
                         .map(gone ->
                                 gone.title() + " was evicted in epoch " + gone.epoch() + " because " + gone.reason())
                         .toList(),
-                migration);
+                migration,
+                memory,
+                MemoryUse.warning(memory).stream().toList());
     }
 
     private static Row row(ClusterStatus.ControllerInfo controller, int leader) {
@@ -148,6 +155,7 @@ public final class StatusCommand implements Callable<Integer> {
         String dismissal = status.ready() ? " `weft accept-data-loss --yes` dismisses this warning." : "";
         status.lossWarning().ifPresent(warning -> System.out.println("There are " + warning + "." + dismissal));
         MigrationWatch.lines(report.migration(), MigrationWatch.FEW).forEach(System.out::println);
+        report.warnings().forEach(System.out::println);
         System.out.println(report.ready() ? "Ready." : "Not ready: " + String.join("; ", report.whyNotReady()));
     }
 }

@@ -24,7 +24,8 @@ public enum Metric {
     RECORD_BYTES("record_bytes_total", "Bytes of the records that the node's shards have written."),
     GUEST_BYTES("guest_bytes_total", "Bytes of other shards' unsaved records that they have logged too."),
     CARRIED_BYTES("carried_bytes_total", "Bytes of unsaved records that have arrived in messages."),
-    KEEP_REQUESTS("keep_requests_total", "Times that the node sent records to a failed shard, or past a slow log.");
+    KEEP_REQUESTS("keep_requests_total", "Times that the node sent records to a failed shard, or past a slow log."),
+    MEMORY_USED("memory_used_percent", "How much of a node's memory budget is used. At 90, states may not grow.");
 
     private final String key;
     private final String help;

@@ -8,8 +8,11 @@ import dev.weft.objects.shared.Operation;
 import dev.weft.objects.shared.Use;
 import dev.weft.objects.task.BodyFrames;
 import dev.weft.thread.api.Threads;
+import dev.weft.thread.call.LargeTransfers;
 import dev.weft.thread.jvm.ClassInits;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.ThreadSegment;
+import dev.weft.thread.state.ThreadSegments;
 import dev.weft.values.lending.LentValues;
 import java.lang.invoke.MethodHandle;
 import java.util.Objects;
@@ -85,12 +88,33 @@ public final class Dispatch {
         Peeks.calling(operation);
         Ref ref = target.ref; // a parked thread then keeps no handle alive
         Messages.Request request = messages.request(operation, arguments, isOwnCall);
-        LentValues lent = request.lent();
-        if (lent == null) {
-            return result(ref, operation, threads.call(ref, request.bytes()), null);
+        long size = LargeTransfers.countedBytes(request.bytes());
+        if (size > 0 && !ArgumentRoom.OF_PROCESS.tryTake(size, mayBeAwaited())) {
+            request = null; // or each waiting thread would keep a copy
+            ArgumentRoom.OF_PROCESS.take(size, mayBeAwaited(), threads::poll);
         }
-        LendingCall call = new LendingCall(threads, target, operation, lent);
-        return result(ref, operation, call.perform(request.bytes()), call);
+        try {
+            if (request == null) {
+                request = messages.request(operation, arguments, isOwnCall);
+            }
+            LentValues lent = request.lent();
+            if (lent == null) {
+                return result(ref, operation, threads.call(ref, request.bytes()), null);
+            }
+            LendingCall call = new LendingCall(threads, target, operation, lent);
+            return result(ref, operation, call.perform(request.bytes()), call);
+        } finally {
+            if (size > 0) {
+                ArgumentRoom.OF_PROCESS.giveBack(size);
+            }
+        }
+    }
+
+    /** Whether the calling thread holds a monitor, or is inside a call. */
+    private static boolean mayBeAwaited() {
+        ThreadSegment segment = ThreadSegments.of(Thread.currentThread());
+        return segment != null
+                && (segment.stack.depth() > 0 || segment.callChain().holdsAny());
     }
 
     /** Whether the calling thread has only a handle to the object, and is not in it. */

@@ -145,6 +145,7 @@ final class Invoker implements Invoking {
             Frame frame, Identity identity, Operation operation, @Nullable BorrowedValues borrowed, Throwable thrown)
             throws Throwable {
         if (!frame.isDead()) {
+            awaitRoomForResult(frame, operation);
             refuseLateChanges(frame, identity, Frame.ALL_FIELDS); // an exception releases too
             byte[] reply = borrowed == null ? null : maybeGiveBack(frame, thrown, operation, borrowed);
             if (reply != null) {

@@ -32,6 +32,7 @@ public final class Replicator implements Shards {
     private final Membership membership;
     private final StoredMemory memory;
     private final Site site;
+    private final RoomReports room;
 
     /** By shard; null where there is no copy. Empty until the first join. */
     private @Nullable Replica[] replicas = new Replica[0];
@@ -56,6 +57,8 @@ public final class Replicator implements Shards {
         this.membership = membership;
         this.memory = memory;
         site = new Site(loop, store, membership, new ItemBatcher(loop, links, membership), this::tick);
+        room = new RoomReports(site);
+        store.budget().count("guests", this::guestBytes);
         links.handle(Links.Lane.REPLICATION, this::receive);
         links.handle(Links.Lane.BULK, this::receive);
         store.listen(this::durable);
@@ -143,6 +146,7 @@ public final class Replicator implements Shards {
     private long replicate(Replica replica) {
         changeShard = replica.shard;
         changeStamp = Objects.requireNonNull(replica.leader).wrote(change);
+        room.applied(change.length());
         return changeStamp;
     }
 
@@ -217,6 +221,11 @@ public final class Replicator implements Shards {
     }
 
     @Override
+    public Room room() {
+        return room;
+    }
+
+    @Override
     public long offHeapBytes() {
         return site.store.offHeapBytes();
     }
@@ -274,6 +283,7 @@ public final class Replicator implements Shards {
         givings.clear();
         site.condition.mapSays(null);
         site.outbox.clear();
+        room.follow(layout, self);
     }
 
     private void hold(int shard) {
@@ -300,6 +310,7 @@ public final class Replicator implements Shards {
         }
         memory.noted(view.epoch());
         site.outbox.forgetEvicted(view);
+        room.follow(layout, self);
         site.shareTailsAmong(held.size());
         // Old roles all end first, so that no listener hears of one shard while another is still wrongly served.
         for (Replica replica : held) {
@@ -377,7 +388,9 @@ public final class Replicator implements Shards {
             deliver(from, new In(message.array(), message.position(), message.remaining()), true);
             site.store.fetchExpected();
         }
+        int bytes = message.remaining();
         deliver(from, message, false);
+        room.applied(bytes);
         site.condition.lookSoon();
     }
 
@@ -395,6 +408,8 @@ public final class Replicator implements Shards {
                 if (item == Item.RECORD && replica != null) {
                     replica.copy().expect(message.array(), offset, length);
                 }
+            } else if (item == Item.ROOM) {
+                room.reported(from, number);
             } else if (item == Item.SYNC) {
                 // Records on disk have put their acknowledgements in the batch by the time that this runs.
                 site.whenDurable(site.outbox.peer(from).live().sendSoon);

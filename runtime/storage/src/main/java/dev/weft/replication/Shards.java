@@ -108,6 +108,10 @@ public interface Shards {
         return 0;
     }
 
+    default Room room() {
+        return Room.UNLIMITED;
+    }
+
     void listen(Listener listener);
 
     /** Never called from inside one of the methods above. */

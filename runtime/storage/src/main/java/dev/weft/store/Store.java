@@ -1,6 +1,7 @@
 package dev.weft.store;
 
 import dev.weft.model.Ref;
+import dev.weft.store.memory.MemoryBudget;
 import dev.weft.store.table.Change;
 import dev.weft.store.table.GuestBlocks;
 import dev.weft.wire.In;
@@ -75,8 +76,8 @@ public interface Store {
     /** What it has taken outside the heap, for its small values. */
     long offHeapBytes();
 
-    /** Whether its values leave memory for more than their own growth, outside the heap and in it. */
-    boolean hasMemoryToSpare();
+    /** The node's budget, in which its copies count. */
+    MemoryBudget budget();
 
     /** Listeners are called in the order they were added. */
     void listen(Listener listener);
@@ -186,6 +187,9 @@ public interface Store {
 
         /** The source's stamp as of the last chunk or change. */
         long stamp();
+
+        /** Whether the memory has room for another chunk. */
+        boolean mayGrow();
 
         /** Whether the last chunk is in. */
         boolean complete();

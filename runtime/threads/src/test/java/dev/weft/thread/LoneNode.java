@@ -16,6 +16,7 @@ import dev.weft.model.Stamp;
 import dev.weft.model.StateDiff;
 import dev.weft.model.ThreadId;
 import dev.weft.placement.ShardMap;
+import dev.weft.replication.Room;
 import dev.weft.replication.Shards;
 import dev.weft.store.delta.Patch;
 import dev.weft.thread.api.Application;
@@ -208,6 +209,7 @@ final class LoneNode implements AutoCloseable {
 
     private Shards shards() {
         return fake(Shards.class, (name, arguments) -> switch (name) {
+            case "room" -> Room.UNLIMITED;
             case "serves", "isRead" -> primary == SELF;
             case "term" -> 1;
             case "read" -> stored;

@@ -62,6 +62,11 @@ public final class Table {
         return bytes;
     }
 
+    /** What its large entries and its buckets take. */
+    public long heapBytes() {
+        return cells.heapBytes();
+    }
+
     /** No less than a scan of the table takes in the log. */
     public long imageBytes() {
         return bytes + 4 * size + 128L * (buckets + 1) + guests.bytes();
@@ -159,6 +164,7 @@ public final class Table {
             Arrays.fill(directory, first, first + width / 2, halves[0]);
             Arrays.fill(directory, first + width / 2, first + width, halves[1]);
             buckets++;
+            cells.countInHeap(Bucket.FULL_BYTES);
         }
     }
 

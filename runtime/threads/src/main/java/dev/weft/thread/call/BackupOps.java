@@ -11,6 +11,7 @@ import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.resident.BackupExports;
 import dev.weft.thread.resident.FencingTokens;
+import dev.weft.thread.resident.Growth;
 import dev.weft.thread.resident.ShardWriter;
 import dev.weft.thread.resident.StoredKeys;
 import dev.weft.timers.WakeUpKey;
@@ -92,6 +93,7 @@ public final class BackupOps {
         if (step != latest) {
             return step > latest ? Operations.ELSEWHERE : Reply.of(Reply.Kind.REFUSED, Restoration.OVERTAKEN);
         }
+        Growth.requireRoomToRestore(local, shard, page.remaining());
         for (SavedState added : SavedState.readAll(page.bytes())) {
             Ref ref = added.ref();
             if (WakeUpKey.isOne(ref)) {

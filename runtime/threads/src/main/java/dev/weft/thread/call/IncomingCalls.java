@@ -56,6 +56,7 @@ public final class IncomingCalls {
     private final LargeTransfers transfers;
     private final Operations operations;
     private final Joins joins;
+    private final IncomingArguments arguments;
     private final QueueReports queueReports;
 
     public IncomingCalls(
@@ -74,6 +75,7 @@ public final class IncomingCalls {
         this.transfers = transfers;
         this.operations = operations;
         this.joins = joins;
+        this.arguments = transfers.arguments;
         this.queueReports = queueReports;
     }
 
@@ -104,13 +106,16 @@ public final class IncomingCalls {
         ThreadContext.Attached attached = app.invoking().context().attach(segment.calls.context());
         ResultGate outerGate = segment.calls.setResultGate(call);
         Reply reply;
+        long taken = 0;
         try {
             byte[] payload = transfers.whole(segment, call.op, message.payload());
+            taken = arguments.take(call, payload);
             segment.await(call);
             reply = call.isHere() ? operations.run(call, payload) : Reply.of(Reply.Kind.MOVED, call.owner);
         } catch (RuntimeException | Error e) {
             reply = refusal(segment, e);
         } finally {
+            arguments.giveBack(taken);
             segment.stack.setDepth(call.depthBelow);
             segment.calls.setResultGate(outerGate);
             segment.calls.setContext(attached == null ? Reply.EMPTY : attached.detach());

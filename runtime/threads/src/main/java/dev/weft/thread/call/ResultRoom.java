@@ -27,6 +27,10 @@ final class ResultRoom {
     /** Written under the loop lock. */
     private volatile long bytes;
 
+    long bytes() {
+        return bytes;
+    }
+
     boolean isFull() {
         return bytes > MOST_BYTES;
     }

@@ -40,6 +40,7 @@ public final class Origin {
     private final ThreadSegments segments;
     private final ResidentObjects residents;
     private final Meters meters;
+    private final JoinResults results;
     private final EndedThreads endedThreads = new EndedThreads();
     /** Those of this process's earlier incarnations, the newest first. */
     private final Map<Long, EndedThreads> endedEarlier = new LinkedHashMap<>();
@@ -57,6 +58,7 @@ public final class Origin {
         this.segments = segments;
         this.residents = residents;
         this.meters = meters;
+        this.results = new JoinResults(local);
         this.waiting = new StartQueue(local.loop, this::hasRoom);
         this.joinedNanos = local.loop.nanoTime();
         this.admission = new Admission(joinedNanos);
@@ -298,6 +300,7 @@ public final class Origin {
             local.send(joiner.member(), new Joined(joiner.query(), Reply.DONE));
         } else if (local.expelled() == null) {
             startInternal(segment -> {
+                results.awaitRoom(segment, joiner.member());
                 Reply reply = encode(encode, lifetime);
                 try (var _ = local.loop.lock()) {
                     local.send(joiner.member(), new Joined(joiner.query(), reply));

@@ -207,6 +207,8 @@ public final class Meters {
             case LEASED -> local.membership.leased() ? 1 : 0;
             case HEAP_USED -> jvm.totalMemory() - jvm.freeMemory();
             case HEAP_LIMIT -> jvm.maxMemory();
+            case MEMORY_USED ->
+                local.hasShards() ? local.shards().room().budget().percentUsed() : 0;
             case OFF_HEAP -> local.hasShards() ? local.shards().offHeapBytes() : 0;
         };
     }

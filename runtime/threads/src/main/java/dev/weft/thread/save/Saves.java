@@ -7,6 +7,7 @@ import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.causality.Causality;
 import dev.weft.thread.change.StoredValue;
 import dev.weft.thread.records.RecordSet;
+import dev.weft.thread.resident.Growth;
 import dev.weft.thread.resident.Loans;
 import dev.weft.thread.resident.ShardWriter;
 import dev.weft.thread.state.Frame;
@@ -166,6 +167,7 @@ public final class Saves {
         requireNoUpdate(resident, body);
         byte[] state = app.encoding().save(body);
         requireNoUpdate(resident, body); // a thread that waited in a queue may have woken meanwhile
+        Growth.requireRoom(local, resident, state);
         if (resident.frames.anyWatchedOrUnsaved()
                 || resident.hasTakeBacks()
                 || resident.frames.isCrowded()

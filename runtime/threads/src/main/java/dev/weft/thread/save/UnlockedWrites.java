@@ -7,6 +7,7 @@ import dev.weft.thread.causality.Causality;
 import dev.weft.thread.change.ChangeLog;
 import dev.weft.thread.change.SharedHold;
 import dev.weft.thread.metrics.Meters;
+import dev.weft.thread.resident.Growth;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FrameReports;
 import dev.weft.thread.state.FrameSaves;
@@ -339,6 +340,7 @@ public final class UnlockedWrites {
             if (values != null) {
                 Snapshots.thaw(resident);
                 byte[] state = app.encoding().compare(frame.body(), last).save(0, values);
+                Growth.requireRoom(local, resident, state);
                 cover(resident, List.of(frame));
                 return state;
             }
@@ -448,6 +450,7 @@ public final class UnlockedWrites {
         if (own.all() != 0) {
             ContainerUpdates.requireWhole(resident, changes.diff, own.all());
             state = changes.diff.save(own.fields(), own.values());
+            Growth.requireRoom(local, resident, state);
         }
         cover(resident, own.frames());
         return state;

@@ -2,6 +2,7 @@ package dev.weft.objects;
 
 import dev.weft.RefusedError;
 import dev.weft.model.Ref;
+import dev.weft.objects.barrier.LateStores;
 import dev.weft.objects.barrier.Parts;
 import dev.weft.objects.shared.Identity;
 import dev.weft.objects.shared.Operation;
@@ -101,12 +102,23 @@ public final class Dispatch {
             if (lent == null) {
                 return result(ref, operation, threads.call(ref, request.bytes()), null);
             }
-            LendingCall call = new LendingCall(threads, target, operation, lent);
-            return result(ref, operation, call.perform(request.bytes()), call);
+            return lend(target, operation, request.bytes(), lent);
         } finally {
             if (size > 0) {
                 ArgumentRoom.OF_PROCESS.giveBack(size);
             }
+        }
+    }
+
+    private @Nullable Object lend(Identity target, Operation operation, byte[] request, LentValues lent)
+            throws Throwable {
+        LendingCall call = new LendingCall(threads, target, operation, lent);
+        int loans = lent.canChange() ? 1 : 0;
+        LateStores.countLoans(loans);
+        try {
+            return result(target.ref, operation, call.perform(request), call);
+        } finally {
+            LateStores.countLoans(-loans);
         }
     }
 

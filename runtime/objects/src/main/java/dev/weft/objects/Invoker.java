@@ -4,6 +4,8 @@ import dev.weft.RefusedError;
 import dev.weft.ThreadFailedError;
 import dev.weft.context.Contexts;
 import dev.weft.model.Ref;
+import dev.weft.objects.barrier.KeptCopies;
+import dev.weft.objects.barrier.LateStores;
 import dev.weft.objects.barrier.Parts;
 import dev.weft.objects.barrier.SemaphorePermits;
 import dev.weft.objects.shared.Identity;
@@ -43,11 +45,13 @@ final class Invoker implements Invoking {
     @Override
     public byte[] invoke(Frame frame, byte[] request) {
         Identity identity = Identity.require(frame.body());
+        List<Long> monitors = null;
         try {
             In in = new In(request);
             long id = in.i64();
             if (identity.hasLent()) {
                 LendingCall.entering(identity);
+                monitors = LateStores.arriving();
             }
             DeferredOrders orders = identity.deferredOrders;
             if (orders != null && !frame.segment.isInsideLoad()) {
@@ -66,6 +70,9 @@ final class Invoker implements Invoking {
         } catch (Throwable thrown) {
             return failureIn(frame, thrown);
         } finally {
+            if (monitors != null) {
+                LateStores.leaving(monitors);
+            }
             SemaphorePermits.settle(frame);
             identity.left();
         }
@@ -103,7 +110,7 @@ final class Invoker implements Invoking {
 
     private byte[] runBorrowing(Frame frame, Identity identity, Operation operation, BorrowedValues borrowed)
             throws Throwable {
-        Runnable endOfLoan = KeptCallbacks.borrow(borrowed.innerObjects());
+        Runnable endOfLoan = KeptCopies.borrow(borrowed.innerObjects());
         try (var _ = borrowed.watchLocks()) {
             return run(frame, identity, operation, borrowed.values(), borrowed);
         } finally {

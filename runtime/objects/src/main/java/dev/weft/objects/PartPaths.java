@@ -9,6 +9,7 @@ import dev.weft.values.reflect.Fields;
 import dev.weft.values.reflect.IdentityIndex;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.ref.WeakReference;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -97,6 +98,12 @@ final class PartPaths {
                 return parts.contains(candidate);
             }
         };
+    }
+
+    /** The candidates that the body's fields lead to now. It costs a walk unless all of them were parts at the last one. */
+    static Collection<Object> exactPartsAmong(Object body, List<Object> candidates) {
+        PartPaths last = maybeLast();
+        return last != null && last.stillLeadToAll(body, candidates) ? candidates : walk(body, candidates);
     }
 
     /** The body's transient fields count too, since its methods read those as they do any other. */

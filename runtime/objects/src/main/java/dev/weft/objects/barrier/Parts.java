@@ -641,7 +641,7 @@ public final class Parts {
     }
 
     /** Saving and restoring run a key's {@code hashCode}, which may keep its result in a field. A callback's change is no such store. */
-    private static boolean isInCodec() {
+    static boolean isInCodec() {
         String codec = Values.class.getPackageName() + ".";
         return StackWalker.getInstance()
                 .walk(frames -> frames.anyMatch(frame -> frame.getClassName().startsWith(codec)

@@ -3,7 +3,7 @@ package dev.weft.objects.barrier;
 import dev.weft.thread.jvm.WriteBarrier;
 import org.jspecify.annotations.Nullable;
 
-/** What happens around a change while the write barrier is on. It serves {@link Parts} and {@link ChangeReports}. */
+/** What happens around a change while the write barrier is on. It serves {@link Parts}, {@link KeptCopies}, {@link LateStores} and {@link ChangeReports}. */
 public final class Stores {
     /** Stands for a target whose change the thread has taken on, and had no need to report. */
     private static final Object ADMITTED = new Object();
@@ -12,11 +12,15 @@ public final class Stores {
 
     /** Returns what to give {@link #after}. */
     public static @Nullable Object before(@Nullable Object target) {
+        if (KeptCopies.any() && target != null && !PartType.isIgnored(target)) {
+            KeptCopies.changing(target);
+        }
+        checkLateStores(target);
         boolean admitted = Parts.any() && target != null && !PartType.isIgnored(target) && Parts.changing(target);
         if (WriteBarrier.armed != 0) {
             ChangeReports.changing(target);
         }
-        return admitted && !WriteBarrier.isArmed() ? ADMITTED : target;
+        return admitted && !WriteBarrier.isArmed() && !LateStores.any() ? ADMITTED : target;
     }
 
     @SuppressWarnings("ReferenceEquality") // it is a sentinel
@@ -30,6 +34,13 @@ public final class Stores {
         }
         if (WriteBarrier.armed != 0) {
             ChangeReports.changed(target);
+        }
+        checkLateStores(target);
+    }
+
+    private static void checkLateStores(@Nullable Object target) {
+        if (LateStores.any() && target != null && !PartType.isIgnored(target)) {
+            LateStores.changing(target);
         }
     }
 }

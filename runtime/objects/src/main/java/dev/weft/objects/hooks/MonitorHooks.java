@@ -1,6 +1,7 @@
 package dev.weft.objects.hooks;
 
 import dev.weft.model.Ref;
+import dev.weft.objects.barrier.LateStores;
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Identity;
 import dev.weft.objects.shared.SharedObject;
@@ -38,9 +39,12 @@ public final class MonitorHooks {
             return lock; // no other thread has it
         }
         ClassInits.requireNone();
-        LockWatch.lockingShared(identity.ref.hash());
         Hold hold = new Hold(CurrentThreads.require(), identity.ref);
         hold.threads().enter(identity.ref);
+        if (LockWatch.any()) {
+            LockWatch.lockingShared(LateStores.nameOf(identity.ref));
+        }
+        LateStores.entered(identity.ref);
         return hold;
     }
 
@@ -59,6 +63,7 @@ public final class MonitorHooks {
 
     public static void exited(Object locked) {
         if (locked instanceof Hold hold) {
+            LateStores.exiting(hold.ref());
             hold.threads().exit(hold.ref());
         } else if (Identity.of(locked) == null) {
             LockHooks.countPlainMonitors(-1);

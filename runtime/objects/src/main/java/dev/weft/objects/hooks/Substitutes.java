@@ -2,6 +2,7 @@ package dev.weft.objects.hooks;
 
 import dev.weft.ThreadFailedError;
 import dev.weft.model.ThreadId;
+import dev.weft.objects.barrier.LateStores;
 import dev.weft.objects.shared.Constructions;
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Identity;
@@ -71,8 +72,12 @@ public final class Substitutes {
             throw new IllegalArgumentException("nanosecond timeout value out of range");
         } else {
             long total = TimeUnit.MILLISECONDS.toNanos(millis) + nanos;
-            // A wait of over a century has no limit, and no deadline that could overflow.
-            threads().await(identity.ref, total < 0 || total > Long.MAX_VALUE / 2 ? 0 : total);
+            try {
+                // A wait of over a century has no limit, and no deadline that could overflow.
+                threads().await(identity.ref, total < 0 || total > Long.MAX_VALUE / 2 ? 0 : total);
+            } finally {
+                LateStores.regained(identity.ref);
+            }
         }
     }
 

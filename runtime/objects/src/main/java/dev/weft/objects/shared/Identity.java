@@ -46,9 +46,6 @@ public final class Identity {
     /** Whether this handle is the receiver in a copy of a reference such as {@code this::method}. */
     private boolean isBoundToOwnMethod;
 
-    /** The copy of a callback in which this handle stands for the maker, unless a running call has borrowed that copy. */
-    private volatile @Nullable Object keptCallback;
-
     /** Whether a thread has lent values from this body. Only that thread needs to see it. */
     private boolean hasLent;
 
@@ -151,14 +148,6 @@ public final class Identity {
 
     public void markBoundToOwnMethod() {
         isBoundToOwnMethod = true;
-    }
-
-    public @Nullable Object maybeKeptCallback() {
-        return keptCallback;
-    }
-
-    public void setKeptCallback(@Nullable Object callback) {
-        keptCallback = callback;
     }
 
     public boolean hasLent() {

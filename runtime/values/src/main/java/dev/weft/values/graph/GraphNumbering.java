@@ -2,6 +2,7 @@ package dev.weft.values.graph;
 
 import dev.weft.values.codec.TypeCodec;
 import dev.weft.values.reflect.IdentityIndex;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -24,6 +25,16 @@ public final class GraphNumbering {
 
     int numberOfObject(Object value) {
         return objects.numberOrAdd(value);
+    }
+
+    /** The numbers of those that it has numbered, in rising order. */
+    int[] numbersOf(Collection<Object> values) {
+        return values.stream()
+                .mapToInt(objects::find)
+                .filter(number -> number >= 0)
+                .sorted()
+                .distinct()
+                .toArray();
     }
 
     int numberOfString(String text) {

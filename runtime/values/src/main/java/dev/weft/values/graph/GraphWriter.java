@@ -19,6 +19,7 @@ import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.lang.reflect.Array;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
@@ -93,6 +94,7 @@ final class GraphWriter implements WriteContext {
     private @Nullable KeyCheck keys;
     private @Nullable List<ObjectCodec> untried;
     private @Nullable List<Object> callbacks;
+    private @Nullable List<Collection<Object>> listsOfCopies;
 
     /** Null to write each layout as it is. */
     private @Nullable UnaryOperator<TypeLayout> layouts;
@@ -133,6 +135,7 @@ final class GraphWriter implements WriteContext {
         keys = null;
         untried = null;
         callbacks = null;
+        listsOfCopies = null;
     }
 
     // Whole graphs
@@ -182,6 +185,7 @@ final class GraphWriter implements WriteContext {
         out.u8(purpose == Purpose.COMPARISON ? Tag.FIRST_VERSION : Tag.VERSION).varint(top.parts().length);
         try {
             walk();
+            writeListsOfCopies();
         } catch (ValueException e) {
             throw e.refusal("cannot copy " + what + top.path(top.begun - 1));
         }
@@ -206,6 +210,7 @@ final class GraphWriter implements WriteContext {
             }
             open(body, codec.forValue(body));
             walk();
+            writeListsOfCopies();
             unrepeatableIf((keys != null && !keys.isEmpty()) || carried != null);
             if (keys != null) {
                 if (codecs.partsMayBeLocked()) {
@@ -312,14 +317,42 @@ final class GraphWriter implements WriteContext {
                 listener.repeatedObject(number);
             }
         } else {
-            if (codec.is(TypeCodec.INNER) && purpose == Purpose.CALL && codecs.isCallbackWithData(value)) {
-                callbacks = callbacks == null ? new ArrayList<>() : callbacks;
-                callbacks.add(value);
+            if (codec.is(TypeCodec.INNER) && purpose != Purpose.COMPARISON && codecs.isCallbackWithData(value)) {
+                beginCallback(value);
             }
             if (codec.hasIdentity() && needsHash(value, codec)) {
                 out.u8(Tag.HASHED).i32(System.identityHashCode(value));
             }
             open(value, codec);
+        }
+    }
+
+    private void beginCallback(Object callback) {
+        if (purpose == Purpose.CALL) {
+            callbacks = callbacks == null ? new ArrayList<>() : callbacks;
+            callbacks.add(callback);
+        }
+        Collection<Object> copies = codecs.capturedCopies().copiesToList(callback, purpose == Purpose.STATE);
+        if (!copies.isEmpty()) {
+            unrepeatableIf(true);
+            out.u8(Tag.HOLDS_COPIES);
+            listsOfCopies = listsOfCopies == null ? new ArrayList<>() : listsOfCopies;
+            listsOfCopies.add(copies);
+        }
+    }
+
+    /** They come last, when each object has its number. */
+    private void writeListsOfCopies() {
+        if (listsOfCopies == null) {
+            return;
+        }
+        for (Collection<Object> copies : listsOfCopies) {
+            int[] numbers = numbering.numbersOf(copies);
+            out.varint(numbers.length);
+            for (int number : numbers) {
+                out.varint(number);
+            }
+            need(0);
         }
     }
 

@@ -31,7 +31,7 @@ public final class BorrowedValues {
     private final Shadow shadow;
     private final IdentityIndex changed = new IdentityIndex();
 
-    /** The hashes of the refs that the call has locked. */
+    /** The names of the shared monitors that the call has taken. */
     private final Set<Long> sharedLocks = new HashSet<>();
 
     public BorrowedValues(GraphCodec graphs, CodecRegistry codecs, In in) {

@@ -110,7 +110,7 @@ final class Invoker implements Invoking {
 
     private byte[] runBorrowing(Frame frame, Identity identity, Operation operation, BorrowedValues borrowed)
             throws Throwable {
-        Runnable endOfLoan = KeptCopies.borrow(borrowed.innerObjects());
+        Runnable endOfLoan = KeptCopies.borrow(borrowed.innerObjects(), borrowed.keptCopies());
         try (var _ = borrowed.watchLocks()) {
             return run(frame, identity, operation, borrowed.values(), borrowed);
         } finally {

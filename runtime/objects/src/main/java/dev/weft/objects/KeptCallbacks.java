@@ -30,9 +30,13 @@ final class KeptCallbacks implements CapturedCopies {
         Object sender = frame == null ? null : frame.maybeBody();
         if (sender != null) {
             List<Object> data = KeptCopies.reachedFrom(values(callback, false), _ -> true);
-            data.add(callback);
-            data.removeIf(one -> !KeptCopies.needsGuarding(one));
-            copies.addAll(data.isEmpty() ? data : PartPaths.exactPartsAmong(sender, data));
+            data.removeIf(KeptCopies::isExempt);
+            if (KeptCopies.needsGuarding(callback)) {
+                data.add(callback);
+            }
+            if (data.stream().anyMatch(KeptCopies::needsGuarding)) {
+                copies.addAll(PartPaths.exactPartsAmong(sender, data));
+            }
         }
         return copies;
     }
@@ -62,6 +66,11 @@ final class KeptCallbacks implements CapturedCopies {
         Identity keeper = Identity.of(body);
         return !CallbackTypes.mayBeMadeBy(callback.getClass(), body)
                 || (maker != null && keeper != null && !maker.ref.equals(keeper.ref));
+    }
+
+    @Override
+    public Predicate<Object> keptCopies(List<Object> lentCallbacks) {
+        return KeptCopies.lentForKept(lentCallbacks);
     }
 
     @Override

@@ -1,7 +1,6 @@
 package dev.weft.objects;
 
 import dev.weft.model.Ref;
-import dev.weft.objects.barrier.KeptCopies;
 import dev.weft.objects.barrier.LateStores;
 import dev.weft.objects.barrier.Stores;
 import dev.weft.objects.shared.Identity;
@@ -41,9 +40,6 @@ final class LendingCall implements LentValues.Lender {
 
     /** The same, listed after the call if the callback has taken the lender's monitor. */
     private @Nullable Predicate<Object> partsAtReturn;
-
-    /** The lent lambdas and inner objects. Listed when a change first comes back. */
-    private @Nullable List<Object> callbacks;
 
     LendingCall(Threads threads, Identity target, Operation operation, LentValues lent) {
         this.target = target;
@@ -100,14 +96,6 @@ final class LendingCall implements LentValues.Lender {
             partsAtReturn = PartPaths.partsAmong(lender, lent.changeable());
         }
         return partsAtReturn.test(original) ? lender.ref : null;
-    }
-
-    @Override
-    public boolean isCapturedByKeptCallback(Object original) {
-        if (callbacks == null) {
-            callbacks = lent.innerObjects();
-        }
-        return KeptCopies.isChangedByKept(original, callbacks);
     }
 
     @Override

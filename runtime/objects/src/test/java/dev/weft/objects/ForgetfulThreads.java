@@ -14,7 +14,11 @@ import dev.weft.thread.base.Retention;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.Outcome;
 import dev.weft.timers.WakeUpKey;
+import dev.weft.values.ValueCodec;
+import dev.weft.values.Values;
+import dev.weft.values.registry.CapturedCopies;
 import dev.weft.weave.AppCode;
+import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -300,6 +304,26 @@ public final class ForgetfulThreads implements Threads {
     /** Leaves only what was saved, as a crash does. */
     public static void dropBodies() {
         ((ForgetfulThreads) CurrentThreads.require()).cells.values().forEach(cell -> cell.body = null);
+    }
+
+    /** Saves the object in format 2, which has no lists of callbacks' copies. */
+    public static void saveAsOlder(Object shared) {
+        ForgetfulThreads threads = (ForgetfulThreads) CurrentThreads.require();
+        Ref ref = Identity.require(shared).ref;
+        Cell cell = threads.cell(ref);
+        ClassLoader loader = shared.getClass().getClassLoader();
+        Catalog catalog = new Catalog(loader, _ -> {
+            throw new UnsupportedOperationException();
+        });
+        var references = (Values.References) Proxy.newProxyInstance(
+                Values.class.getClassLoader(),
+                new Class<?>[] {Values.References.class},
+                (_, method, arguments) -> method.getReturnType() == CapturedCopies.class
+                        ? new CapturedCopies() {}
+                        : method.invoke(catalog, arguments));
+        cell.state = new ValueCodec(loader, references)
+                .save(threads.application.lifecycle().load(ref, cell.state, _ -> {}));
+        cell.state[0] = 2;
     }
 
     /** Whether the shared object is in the heap. */

@@ -13,7 +13,6 @@ import java.lang.reflect.Field;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Names the change that the calling thread is making, for a refusal. */
 final class ChangeNames {
@@ -25,17 +24,17 @@ final class ChangeNames {
                 .orElse("a " + target.getClass().getTypeName());
     }
 
-    /** For an object that a callback holds. The callback is null if only code that it has made is left. */
-    static String ofCopy(Object copy, @Nullable Object callback) {
-        return assignedField(copy).map(ChangeNames::name).orElseGet(() -> of(copy) + " in " + place(callback, copy));
+    /** For an object that a callback has captured. The roots may lead to it through a named field. */
+    static String ofCopy(Object copy, List<Object> roots) {
+        return assignedField(copy).map(ChangeNames::name).orElseGet(() -> of(copy) + " in " + place(roots, copy));
     }
 
     private static String name(Field field) {
         return "the field " + Fields.name(field);
     }
 
-    private static String place(@Nullable Object callback, Object copy) {
-        for (Object holder : KeptCopies.reachedFrom(Stream.ofNullable(callback).toList(), _ -> true)) {
+    private static String place(List<Object> roots, Object copy) {
+        for (Object holder : KeptCopies.reachedFrom(roots, _ -> true)) {
             for (Field field : Fields.of(holder.getClass())) {
                 Class<?> owner = field.getDeclaringClass();
                 if (!Classes.isJdk(owner) && !owner.isHidden() && Fields.read(field, holder) == copy) {

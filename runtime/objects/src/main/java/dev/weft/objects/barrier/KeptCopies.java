@@ -10,14 +10,18 @@ import dev.weft.values.lending.LentValues;
 import dev.weft.values.object.Reachable;
 import dev.weft.values.reflect.Classes;
 import dev.weft.values.reflect.Fields;
+import dev.weft.values.reflect.IdentityIndex;
 import dev.weft.values.reflect.WeakIdentityMap;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,10 +40,16 @@ public final class KeptCopies {
     /** For each copy, at most one holder of each class. */
     private static final WeakIdentityMap<List<Holder>> MARKS = new WeakIdentityMap<>();
 
-    /** The callbacks that the calling thread's calls have borrowed. */
-    private static final ThreadLocal<List<Object>> BORROWED = ThreadLocal.withInitial(List::of);
+    /** The innermost loan of the calling thread. */
+    private static final ThreadLocal<@Nullable Loan> LOANS = new ThreadLocal<>();
 
     private static boolean any;
+
+    /** What one running call has borrowed. */
+    private record Loan(
+            List<Object> callbacks,
+            IdentityIndex keptCopies,
+            @Nullable Loan outer) {}
 
     /** One copy of a callback. */
     private static final class Holder extends WeakReference<Object> {
@@ -97,14 +107,24 @@ public final class KeptCopies {
     }
 
     /** An iterator is there to be used up, and a semaphore may only be a lock. */
-    public static boolean needsGuarding(Object object) {
-        return !PartType.isFixed(object) && !(object instanceof Iterator) && !(object instanceof Semaphore);
+    public static boolean isExempt(Object object) {
+        return object instanceof Iterator || object instanceof Semaphore;
     }
 
-    /** A call on this thread has borrowed these callbacks, until it runs the result. */
-    public static Runnable borrow(List<Object> callbacks) {
-        if (!any || callbacks.isEmpty()) {
+    public static boolean needsGuarding(Object object) {
+        return !PartType.isFixed(object) && !isExempt(object);
+    }
+
+    /** A call on this thread has borrowed these callbacks, and these copies of a kept one's copies, until it runs the result. */
+    public static Runnable borrow(List<Object> callbacks, List<Object> keptCopies) {
+        if (keptCopies.isEmpty() && (!any || callbacks.isEmpty())) {
             return () -> {};
+        }
+        any = true;
+        Loan loan = new Loan(callbacks, new IdentityIndex(), LOANS.get());
+        for (Object copy : reachedFrom(keptCopies, _ -> true)) {
+            PartType.of(copy).claiming();
+            loan.keptCopies.number(copy); // this gives it an identity hash, without which the barrier passes over it
         }
         List<Holder> holders =
                 callbacks.stream().map(HOLDERS::get).filter(Objects::nonNull).toList();
@@ -112,14 +132,23 @@ public final class KeptCopies {
             holder.isBorrowed = true;
             holder.mayBeDropped = true;
         }
-        List<Object> outer = BORROWED.get();
-        List<Object> all = new ArrayList<>(outer);
-        all.addAll(callbacks);
-        BORROWED.set(all);
+        LOANS.set(loan);
         return () -> {
-            BORROWED.set(outer);
+            LOANS.set(loan.outer);
             holders.forEach(holder -> holder.isBorrowed = false);
         };
+    }
+
+    private static boolean anyLoan(Predicate<Loan> test) {
+        Loan loan = LOANS.get();
+        while (loan != null && !test.test(loan)) {
+            loan = loan.outer;
+        }
+        return loan != null;
+    }
+
+    private static boolean isBorrowedFromKept(Object copy) {
+        return !isExempt(copy) && anyLoan(loan -> loan.keptCopies.find(copy) >= 0);
     }
 
     /** The copies that the callback holds, whether they came with it or with the callback that has made it. */
@@ -176,21 +205,43 @@ public final class KeptCopies {
             Holder holder = maybeChanger(copy);
             if (holder != null && !Parts.isInCodec()) {
                 throw new RefusedError("A callback of " + holder.code.host.getName() + " may not change "
-                        + ChangeNames.ofCopy(copy, holder.get()) + ": " + LentValues.KEPT + ".");
+                        + ChangeNames.ofCopy(
+                                copy, Stream.ofNullable(holder.get()).toList()) + ": " + LentValues.KEPT + ".");
+            }
+            if (isBorrowedFromKept(copy) && !Parts.isInCodec()) {
+                throw new RefusedError("A callback may not change "
+                        + ChangeNames.ofCopy(
+                                copy,
+                                Objects.requireNonNull(LOANS.get()).keptCopies.items()) + ": " + LentValues.KEPT + ".");
             }
             return false;
         });
     }
 
-    /** Whether a change that has come back from a call is a kept callback's: one of those that were lent, or one that made the call. */
-    public static boolean isChangedByKept(Object copy, List<Object> lentCallbacks) {
-        for (Object callback : lentCallbacks) {
-            Holder holder = needsGuarding(copy) ? maybeHolder(copy, callback) : null;
-            if (holder != null && !holder.isBorrowed && (holder.refersTo(callback) || isKept(holder, copy))) {
-                return true;
-            }
+    /** Tells the copies that a call lends for a kept callback: one that goes with the call, or one that makes it. */
+    public static Predicate<Object> lentForKept(List<Object> lentCallbacks) {
+        if (!any) {
+            return _ -> false;
         }
-        return maybeChanger(copy) != null;
+        Map<Holder, Boolean> lenders = new HashMap<>();
+        return copy -> {
+            for (Holder holder : isExempt(copy) ? List.<Holder>of() : holdersOf(copy)) {
+                // The first answer for a holder may take the marks off some of its copies.
+                if (lenders.computeIfAbsent(holder, _ -> lends(holder, copy, lentCallbacks))
+                        && holdersOf(copy).contains(holder)) {
+                    return true;
+                }
+            }
+            return isBorrowedFromKept(copy);
+        };
+    }
+
+    private static boolean lends(Holder holder, Object copy, List<Object> lentCallbacks) {
+        if (holder.isIdle() || lentCallbacks.stream().anyMatch(holder::refersTo)) {
+            return !holder.isIdle();
+        }
+        boolean isInCall = lentCallbacks.stream().anyMatch(callback -> holder.code.includes(callback.getClass()));
+        return (isInCall || holder.code.isChanging(copy)) && isKept(holder, copy);
     }
 
     /** The kept callback that has this copy, if the calling thread is running it. */
@@ -230,7 +281,7 @@ public final class KeptCopies {
         });
         if (holder.mayBeDropped) {
             ownParts.forEach(part -> unmark(part, holder));
-            if (BORROWED.get().stream().anyMatch(later -> CallbackCode.of(later) == holder.code)) {
+            if (anyLoan(loan -> loan.callbacks.stream().anyMatch(later -> CallbackCode.of(later) == holder.code))) {
                 unmark(copy, holder);
             }
         }

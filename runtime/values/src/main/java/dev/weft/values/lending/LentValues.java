@@ -6,6 +6,7 @@ import dev.weft.values.graph.GraphCodec;
 import dev.weft.values.graph.Reuse;
 import dev.weft.values.jdk.JdkTypes;
 import dev.weft.values.lending.Shadow.Entry;
+import dev.weft.values.reflect.IdentityIndex;
 import dev.weft.values.registry.CodecRegistry;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
@@ -18,12 +19,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The caller's side of a call whose changes to some values come back. {@link BorrowedValues} is the other side.
  *
- * <p>The request is a graph, and then the numbers of the objects from which all lent ones are reached. The reply has the count of its
+ * <p>The request is a graph, the count and the numbers of the objects that are a kept callback's copies, and then the numbers of
+ * the objects from which all lent ones are reached. The reply has the count of its
  * objects, the count of the changed ones, each one's numbers in the request and in the reply, the count and the names of
  * the shared monitors that the callback has taken, and a graph. That graph's numbers
  * go on from the request's, and its roots are the outcome and the changed objects.
@@ -41,9 +44,6 @@ public final class LentValues {
         /** The shared object that has the original in its state, if its monitor is among those, and the thread lacks that now. */
         @Nullable
         Object maybeUnlockedOwner(Object original, Set<Long> lockedMeanwhile);
-
-        /** Whether the original is itself a copy, which a callback has captured whose loan is over. */
-        boolean isCapturedByKeptCallback(Object original);
 
         /** Keeps the threads that have taken those monitors since from overwriting the changes. The result is run once those are stored. */
         Runnable storingAfterRelease(List<Object> originals, Set<Long> lockedMeanwhile);
@@ -67,6 +67,9 @@ public final class LentValues {
 
     /** All objects of the request, lent or not, by their numbers. */
     private final List<Object> sent;
+
+    /** The lent objects that are themselves copies, which a kept callback has captured. */
+    private final IdentityIndex kept = new IdentityIndex();
 
     /** The names of the shared monitors that the callback has taken. */
     private final Set<Long> lockedMeanwhile = new HashSet<>();
@@ -98,13 +101,15 @@ public final class LentValues {
                 List<Object> sent =
                         graphs.writeAfter(List.of(), out, values, what).objects();
                 if (!before.overlaps(shadow)) {
+                    LentValues loan = new LentValues(graphs, codecs, shadow, sent);
+                    loan.writeKept(out);
                     for (int i = 0; i < sent.size(); i++) {
                         Entry entry = shadow.maybeEntry(sent.get(i));
                         if (entry != null && entry.holder() == null) {
                             out.varint(i);
                         }
                     }
-                    return new LentValues(graphs, codecs, shadow, sent);
+                    return loan;
                 }
             } catch (ConcurrentModificationException e) {
                 if (!before.overlaps(null)) {
@@ -112,6 +117,19 @@ public final class LentValues {
                 }
             }
         }
+    }
+
+    private void writeKept(Out out) {
+        Predicate<Object> isKept = codecs.capturedCopies().keptCopies(shadow.innerObjects());
+        List<Integer> numbers = new ArrayList<>();
+        for (int i = 0; i < sent.size(); i++) {
+            if (isKept.test(sent.get(i)) && shadow.maybeEntry(sent.get(i)) != null) {
+                kept.numberOrAdd(sent.get(i));
+                numbers.add(i);
+            }
+        }
+        out.varint(numbers.size());
+        numbers.forEach(number -> out.varint(number));
     }
 
     /** False if the values are lent only so that the outcome has the originals. */
@@ -205,7 +223,7 @@ public final class LentValues {
         String reason;
         if (!isAlike) {
             reason = "that is copied as an object of another class. Return the new value instead";
-        } else if (lender.isCapturedByKeptCallback(original)) {
+        } else if (kept.find(original) >= 0) {
             reason = KEPT;
         } else if (owner != null) {
             reason = "that is in the state of " + owner + ", which the thread entered again meanwhile. Make the change"

@@ -21,6 +21,11 @@ public interface CapturedCopies {
         return false;
     }
 
+    /** The calling thread is lending values, and these callbacks among them. Tells the copies that it lends for a kept callback. */
+    default Predicate<Object> keptCopies(List<Object> lentCallbacks) {
+        return _ -> false;
+    }
+
     /** The callback has been read. Its copies are the roots and all that those lead to, as far as the objects pass the test. */
     default void copied(Object callback, List<Object> roots, Predicate<Object> isCopy) {}
 }

@@ -449,7 +449,7 @@ public final class Borrowing {
         return carrier(run).home();
     }
 
-    @Differs({"IllegalStateException", "Berth.number", "has been kept", "field of its shared object"})
+    @Differs({"RefusedError", "Berth.number", "has been kept", "field of its shared object"})
     public static Object aKeptListener(Run run) {
         return fireTwice(run, "field");
     }

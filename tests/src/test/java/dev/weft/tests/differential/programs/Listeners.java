@@ -155,6 +155,11 @@ public final class Listeners {
             List<Booking> some = List.of(mine);
             return switch (kind) {
                 case "reset" -> () -> mine.price = 0;
+                case "at home" -> () -> notes.remove("" + prices);
+                case "task at home" ->
+                    () -> CompletableFuture.runAsync(mine::raise)
+                            .thenRun(prices::size)
+                            .join();
                 case "reference" -> mine::raise;
                 case "clear" -> notes::clear;
                 case "atomic" -> calls::incrementAndGet;
@@ -259,6 +264,11 @@ public final class Listeners {
             return booking.notes::add;
         }
 
+        Supplier<Booking> getter() {
+            Booking mine = booking;
+            return () -> mine;
+        }
+
         Supplier<String> keys() {
             Iterator<String> keys = new Countdown();
             return keys::next;
@@ -303,6 +313,16 @@ public final class Listeners {
     @Differs({"RefusedError", "Listeners$Carrier", "Booking.price", KEPT, "field of its shared object"})
     public static Object aStoreThatLeavesTheCopyAsItWas(Run run) {
         return dock(run, "reset").fire();
+    }
+
+    @Differs({"RefusedError", "ArrayList", KEPT})
+    public static Object theSameOnItsMakersNode(Run run) {
+        return dock(run, "at home").fire();
+    }
+
+    @Differs({"IllegalStateException", "Booking.price", KEPT})
+    public static Object aTaskOnItsMakersNode(Run run) {
+        return dock(run, "task at home").fire();
     }
 
     @Differs({"Booking.price", KEPT})
@@ -381,9 +401,9 @@ public final class Listeners {
         return run.get(Carrier.class).fire();
     }
 
-    @Differs({"IllegalStateException", "Booking.price", KEPT})
+    @Differs({"Booking.price", KEPT})
     public static Object aRunInAThirdObject(Run run) {
-        dock(run, "inherited").fireIn(run.fresh(Dock.class, 2));
+        dock(run, "reset").fireIn(run.fresh(Dock.class, 2));
         return "fired";
     }
 
@@ -412,6 +432,12 @@ public final class Listeners {
             }
         }
         return "refused " + refusals + " times";
+    }
+
+    @Differs("price 0")
+    public static Object whatAListenerReturnsIsACopy(Run run) {
+        carrier(run).getter().get().raise();
+        return "price " + carrier(run).getter().get().price;
     }
 
     public static Object aListenerThatItsMakerKeeps(Run run) {

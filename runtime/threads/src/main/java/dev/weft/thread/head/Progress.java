@@ -81,15 +81,15 @@ public final class Progress {
         if (calleeHasThawed) {
             calleeThawedNanos = now;
         } else {
-            endStep(now, thawedNanos);
+            endStep(now, thawedNanos, false);
         }
     }
 
-    private void endStep(long now, long thawedNanos) {
+    private void endStep(long now, long thawedNanos, boolean isSave) {
         if (thawedNanos - sinceNanos > 0 || unservedShard >= 0) {
-            slowSteps.clear();
+            slowSteps.metAFault();
         } else {
-            slowSteps.ended(now - sinceNanos);
+            slowSteps.ended(now - sinceNanos, isSave);
         }
     }
 
@@ -110,7 +110,7 @@ public final class Progress {
     public boolean change(Activity next, long now, long thawedNanos) {
         if (activity == Activity.RUNTIME && awaitsSave) {
             awaitsSave = false;
-            endStep(now, thawedNanos);
+            endStep(now, thawedNanos, true);
         }
         long elapsed = now - sinceNanos;
         if (thawedNanos - sinceNanos > 0 || (activity == Activity.RUNTIME && elapsed > LONG_WAIT_NANOS)) {

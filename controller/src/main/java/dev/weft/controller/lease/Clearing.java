@@ -72,6 +72,17 @@ final class Clearing {
         return verdicts;
     }
 
+    /** Whether reports of the newest node fence are coming in, and do not yet clear all the shards that it closed. */
+    boolean isUnderWay() {
+        long fence = state.view().nodeFence();
+        IntList closed = layout().shards(entry -> entry.closed() && entry.fence() == fence);
+        if (closed.isEmpty() || reports.values().stream().noneMatch(report -> report.nodeFence() == fence)) {
+            return false;
+        }
+        return !state.members().stream().allMatch(this::hasReported)
+                || !new IntOpenHashSet(clearable()).containsAll(closed);
+    }
+
     /** Says, for an operator, what the closed shards wait for. */
     List<String> whyClosed() {
         List<String> reasons = new ArrayList<>();

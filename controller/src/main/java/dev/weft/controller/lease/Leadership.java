@@ -35,6 +35,12 @@ final class Leadership {
 
     private static final long LONGEST_PLACING_GAP_NANOS = 300 * Timing.MILLI;
 
+    /**
+     * After a node fence, what can wait does so for up to this long, until the closed shards can be cleared. Then the barrier's
+     * end and the clearing share one entry, and no other entry is in flight ahead of it.
+     */
+    private static final int GATHERING_TICKS = Ticks.ofMillis(100);
+
     private final Loop loop;
     private final Consensus consensus;
     private final ClusterState state;
@@ -52,6 +58,8 @@ final class Leadership {
 
     private long nextProposalAt;
     private long nextPlacingAt;
+    private long nodeFence;
+    private long gatherUntil;
     private boolean awake;
     private boolean over;
 
@@ -72,6 +80,7 @@ final class Leadership {
         clearing = new Clearing(state, horizons);
         nextProposalAt = loop.nanoTime();
         nextPlacingAt = nextProposalAt;
+        nodeFence = state.view().nodeFence();
     }
 
     void take(PeerMessage.Request request) {
@@ -86,6 +95,10 @@ final class Leadership {
 
     void applied() {
         inFlightSince = 0;
+        if (nodeFence != state.view().nodeFence()) {
+            nodeFence = state.view().nodeFence();
+            gatherUntil = watch.now() + GATHERING_TICKS;
+        }
         wake();
     }
 
@@ -122,6 +135,8 @@ final class Leadership {
         if (horizons.count() > Round.MAX_COUNT / 2) {
             batch.add(new Command.EndEpoch(state.view().epoch()));
         }
+        // Each controller reports a crash. An entry of mere repeats would hold up the failover.
+        queued.removeIf(command -> command instanceof Command.Evict evict && isGone(evict.incarnation()));
         int bytes = 0;
         for (Iterator<Command> next = queued.iterator(); next.hasNext() && bytes < ENTRY_BYTES; next.remove()) {
             batch.add(next.next());
@@ -133,11 +148,29 @@ final class Leadership {
             }
         }
         batch.addAll(complaints.verdicts(state, now));
-        if (loop.nanoTime() - nextPlacingAt < 0 && batch.stream().allMatch(Leadership::canWait)) {
-            batch.reversed().forEach(queued::addFirst);
+        if (isBetterLater(batch)) {
+            // The verdicts are made afresh each time.
+            batch.reversed().stream().filter(Leadership::canWait).forEach(queued::addFirst);
         } else if (!batch.isEmpty()) {
             propose(batch);
         }
+    }
+
+    private boolean isGone(long incarnation) {
+        return incarnation <= state.view().epoch() && state.member(incarnation) == null;
+    }
+
+    private boolean isBetterLater(List<Command> batch) {
+        if (watch.now() < gatherUntil && clearing.isUnderWay()) {
+            return batch.stream().allMatch(command -> canWait(command) || endsFailover(command));
+        }
+        return loop.nanoTime() - nextPlacingAt < 0 && batch.stream().allMatch(Leadership::canWait);
+    }
+
+    private static boolean endsFailover(Command command) {
+        return command instanceof Command.StabilizeUpTo
+                || command instanceof Command.SetStuck
+                || command instanceof Command.Clear;
     }
 
     private static boolean canWait(Command command) {

@@ -136,6 +136,27 @@ class ClearingTest {
     }
 
     @Test
+    void theBarrierAndTheClearingShareAnEpochIfALogIsReadAMomentLater() {
+        unread.add(victim.led().getInt(0));
+        kill(victim);
+        world.run(30);
+        unread.clear();
+        reportAgain();
+
+        world.await(40, () -> closed().isEmpty());
+        assertThat(a.member.isStable()).isTrue();
+        assertThat(a.client.view().epoch()).isEqualTo(a.client.view().nodeFence() + 1);
+    }
+
+    @Test
+    void theBarrierWaitsOnlyBrieflyForTheClearing() {
+        unread.add(victim.led().getInt(0));
+        kill(victim);
+
+        world.await(130, a.member::isStable);
+    }
+
+    @Test
     void aShardWaitsForWhatItIsOwed() {
         int shard = victim.led().getInt(0);
         b.owed.add(shard);

@@ -8,6 +8,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Finding the head](interrupts.md)
 - [Fencing without a cluster-wide wait for each thread](fencing.md)
 - [Vouching for calls](vouching.md)
+- [Parked threads that cost nothing](rest.md)
 - [What a failed call leaves](failed-calls.md)
 - [Only a hold is undone](only-a-hold-is-undone.md)
 - [Whose permit it is](permits.md)

@@ -94,9 +94,7 @@ public final class ThreadPolls {
                 || segment.callChain().size() > 0
                 || segment.isStarted()
                 || segment.locks().anchors().length > 0;
-        if (counts
-                && segment.death() == null
-                && (keptOut || segment.hasLeaseLapsed() || segment.voucher.holdsAtPolls())) {
+        if (counts && segment.death() == null && (keptOut || segment.hasLeaseLapsed() || segment.isHeldAtPolls())) {
             segment.holdAtPoll();
         }
     }

@@ -36,7 +36,6 @@ import dev.weft.thread.change.ContainerUpdate;
 import dev.weft.thread.deadline.Deadlines;
 import dev.weft.thread.deadline.Heartbeats;
 import dev.weft.thread.deadline.PauseDetector;
-import dev.weft.thread.deadline.Visitors;
 import dev.weft.thread.deadline.Vouchers;
 import dev.weft.thread.fencing.Failovers;
 import dev.weft.thread.fencing.Fencing;
@@ -149,13 +148,12 @@ final class Wiring implements Upcalls {
 
         PauseDetector pauses = new PauseDetector(loop.nanoTime());
         Deadlines deadlines = new Deadlines(local, segments, pauses);
-        Visitors visitors = new Visitors();
-        vouchers = new Vouchers(local, segments, visitors, restorer.lateChanges);
-        heartbeats = new Heartbeats(local, segments, residents, pauses, deadlines, visitors, vouchers);
+        vouchers = new Vouchers(local, segments, restorer.lateChanges);
+        heartbeats = new Heartbeats(local, segments, residents, pauses, deadlines, vouchers);
         interrupts = new Interrupts(local, sets, segments, deadlines, meters::interrupted);
 
         Rollbacks rollbacks = new Rollbacks(local, residents, monitors, restorer, kept, origin);
-        fencing = new Fencing(local, segments, interrupts, rollbacks, origin, loans);
+        fencing = new Fencing(local, segments, heartbeats, interrupts, rollbacks, origin, loans);
         Failovers failovers = new Failovers(local, residents, loans, fencing);
 
         LargeTransfers transfers =

@@ -418,6 +418,11 @@ final class LoneNode implements AutoCloseable {
         hear(new Call(thread, 1, delayMillis, fromPeer(), baggage, Op.INVOKE, COUNTER, Reply.EMPTY));
     }
 
+    /** The call comes on a clock that the node does not know, so it must ask. */
+    void hearCallWithoutVoucher(ThreadId thread) {
+        hear(new Call(thread, 1, 0, fromPeer(), baggage(0, Bytes.NONE, 0), Op.INVOKE, COUNTER, Reply.EMPTY));
+    }
+
     static CallChain fromPeer() {
         CallChain callChain = new CallChain(1);
         callChain.push(PEER, 0);

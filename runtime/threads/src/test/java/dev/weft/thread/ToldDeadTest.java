@@ -15,7 +15,6 @@ import dev.weft.thread.fencing.FencingMessages.Dead;
 import dev.weft.thread.fencing.FencingMessages.Heard;
 import dev.weft.thread.fencing.FencingMessages.Stopped;
 import dev.weft.thread.jvm.WriteBarrier;
-import dev.weft.thread.message.Baggage;
 import dev.weft.thread.message.Call;
 import dev.weft.thread.message.CallChain;
 import dev.weft.thread.message.Interrupt;
@@ -109,14 +108,8 @@ class ToldDeadTest {
         }
     }
 
-    /** The call comes on a clock that the node does not know, so it must ask. */
-    private static void callWithoutVoucher(LoneNode node) {
-        Baggage baggage = LoneNode.baggage(0, Bytes.NONE, 0);
-        node.hear(new Call(VISITOR, 1, 0, LoneNode.fromPeer(), baggage, Op.INVOKE, LoneNode.COUNTER, Reply.EMPTY));
-    }
-
     private static void callWithVoucher(LoneNode node, long millis) throws InterruptedException {
-        callWithoutVoucher(node);
+        node.hearCallWithoutVoucher(VISITOR);
         vouch(node, millis);
     }
 
@@ -134,7 +127,7 @@ class ToldDeadTest {
                 ran.complete(true);
                 return 0;
             };
-            callWithoutVoucher(node);
+            node.hearCallWithoutVoucher(VISITOR);
             node.awaitTicks(3);
             assertThat(ran).isNotDone();
 
@@ -160,7 +153,7 @@ class ToldDeadTest {
                 return result;
             };
             callWithVoucher(node, 2_000);
-            while (!inside.get().segment.voucher.hasLapsed()) {
+            while (!inside.get().segment.hasVoucherLapsed()) {
                 node.awaitTicks(1);
             }
             value.complete((byte) 7);
@@ -192,7 +185,7 @@ class ToldDeadTest {
                 return 0;
             };
             callWithVoucher(node, 2_000);
-            while (!inside.get().segment.voucher.hasLapsed()) {
+            while (!inside.get().segment.hasVoucherLapsed()) {
                 node.awaitTicks(1);
             }
 

@@ -104,7 +104,7 @@ public final class HeadMoves {
                 records,
                 segment.locks().anchors(),
                 segment.calls.context(),
-                segment.voucher.clusterTime());
+                segment.vouchedUntil());
     }
 
     /** The head arrives on this member, which has a Java thread for it. */

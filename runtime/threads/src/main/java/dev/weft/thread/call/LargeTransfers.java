@@ -251,7 +251,7 @@ public final class LargeTransfers {
             return segment.death() != null || !segment.hasHead() || segments.get(segment.id) != segment;
         });
         if (loop.nanoTime() - stream.movedNanos > STALLED_NANOS) {
-            stream.waiting.forEach(sending -> sending.segment.progress.stall(loop.nanoTime()));
+            stream.waiting.forEach(sending -> sending.segment.stallAt(loop.nanoTime()));
             forLarge.stall(to, loop.nanoTime());
             forSizeable.stall(to, loop.nanoTime());
         }

@@ -42,7 +42,7 @@ public final class Owners {
     /** A step: done once the route has an owner. Fails the thread if there is none for too long. */
     boolean find(Route route) {
         ThreadSegment segment = route.segment;
-        segment.progress.setAtGate(false);
+        segment.setAtGate(false);
         route.owner = locate(route);
         if (route.delayed && !route.isHere() && route.delayNanos() > Limits.SEARCH_NANOS) {
             segment.kill(route.ref + " cannot be served: " + whyUnserved(route));
@@ -119,7 +119,7 @@ public final class Owners {
             return false;
         }
         boolean atGate = isGateClosed(route);
-        route.segment.progress.setAtGate(atGate);
+        route.segment.setAtGate(atGate);
         return atGate || (found.queueLength() > 0 && route.delayNanos() < COURTESY_NANOS);
     }
 

@@ -73,7 +73,7 @@ final class ResultRoom {
     void stall(long to, long now) {
         Peer peer = peers.get(to);
         if (peer != null) {
-            peer.waiting.forEach(segment -> segment.progress.stall(now));
+            peer.waiting.forEach(segment -> segment.stallAt(now));
         }
     }
 

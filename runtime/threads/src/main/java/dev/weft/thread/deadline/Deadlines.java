@@ -4,20 +4,17 @@ import dev.weft.link.Links;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
+import dev.weft.thread.base.SlicedScan;
 import dev.weft.thread.deadline.DeadlineMessages.AskVouchers;
 import dev.weft.thread.deadline.DeadlineMessages.Heartbeat;
-import dev.weft.thread.deadline.DeadlineMessages.Ping;
 import dev.weft.thread.deadline.DeadlineMessages.Unserved;
 import dev.weft.thread.deadline.DeadlineMessages.Vouched;
 import dev.weft.thread.head.PendingCall;
-import dev.weft.thread.message.Baggage;
 import dev.weft.thread.message.Inbox;
 import dev.weft.thread.message.OutageLength;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
@@ -41,6 +38,7 @@ import org.jspecify.annotations.Nullable;
  * after it began.
  *
  * <p>The origin vouches for each call until just after that deadline, so the head knows it too; see {@link Vouchers}.
+ * Calls whose heads stay where they are need none of this work until something changes; see {@link Rests}.
  */
 public final class Deadlines {
     /** A busy member says so once a period, and may be late with that. */
@@ -55,39 +53,13 @@ public final class Deadlines {
     /** Busy members are slow to renew, so an excused call's voucher has this much more. The excuse may end at any time. */
     private static final long EXCUSED_NANOS = 250 * Limits.MILLI;
 
-    /** What the origin knows of one thread's present call. Times are by {@link #clock}. */
-    private static final class Watch {
-        private final PendingCall call;
-
-        /** The member whose heartbeat last named the thread, or 0. */
-        private long head;
-
-        private long progressAt;
-        private long[] chain = Baggage.NONE;
-
-        private OutageLength outage = OutageLength.NONE;
-        private int unservedShard;
-        private long unservedAt;
-
-        private Watch(PendingCall call) {
-            this.call = call;
-        }
-    }
-
-    /** A member that heartbeats or the call chains here name. Times are by {@link #clock}. */
-    private static final class Peer {
-        private long heardAt;
-        private long namedAt;
-        private long pingedAt;
-    }
-
     private final LocalMember local;
     private final ThreadSegments segments;
     private final PauseDetector pauses;
-    private final Long2ObjectLinkedOpenHashMap<Peer> peers = new Long2ObjectLinkedOpenHashMap<>();
-    private final LongOpenHashSet silent = new LongOpenHashSet();
+    private final Peers peers;
+    private final Rests rests;
 
-    /** Only calls that have been seen to last have one. Those that are over are swept out once a period. */
+    /** Those of the calls that have been seen to last, and are not at rest. The others are swept out once a period. */
     private final Map<ThreadSegment, Watch> watches = new HashMap<>();
 
     private long sweptAt;
@@ -96,9 +68,8 @@ public final class Deadlines {
     private final Set<ThreadSegment> near = new LinkedHashSet<>();
 
     private final long joinedNanos;
-    private long pausedNanos;
 
-    /** By {@link #clock}. */
+    /** By {@link Peers#clock}. */
     private long busyUntil;
 
     /** As of the last tick. */
@@ -108,6 +79,8 @@ public final class Deadlines {
         this.local = local;
         this.segments = segments;
         this.pauses = pauses;
+        peers = new Peers(local);
+        rests = new Rests(local, segments, peers, watch -> watches.put(watch.segment, watch));
         joinedNanos = local.loop.nanoTime();
         busyUntil = joinedNanos;
         sweptAt = joinedNanos;
@@ -119,13 +92,8 @@ public final class Deadlines {
         inbox.on(Unserved.TAG, (_, in) -> told(Unserved.read(in)));
     }
 
-    /** It stands still while this process is paused. */
-    private long clock() {
-        return local.loop.nanoTime() - pausedNanos;
-    }
-
     private void heard(long from, Heartbeat heartbeat) {
-        long now = clock();
+        long now = peers.clock();
         if (heartbeat.busy()) {
             busyUntil = now + BUSY_NANOS;
         }
@@ -137,45 +105,50 @@ public final class Deadlines {
             }
             Watch watch = watch(segments.get(new ThreadId(local.self, heads[start])));
             if (watch != null) {
+                rests.wake(watch, now);
                 watch.head = from;
                 madeProgress(watch, Arrays.copyOfRange(heads, start + 1, end), now);
             }
         }
-        Peer peer = peers.get(from);
-        if (peer != null) {
-            peer.heardAt = now;
-            silent.remove(from);
+        for (long change : heartbeat.rests()) {
+            restChanged(from, DeadlineMessages.threadOf(change), DeadlineMessages.isAtRest(change), now);
+        }
+        peers.heard(from, now);
+    }
+
+    private void restChanged(long from, long thread, boolean atRest, long now) {
+        Watch watch = atRest ? watch(segments.get(new ThreadId(local.self, thread))) : rests.get(thread);
+        if (watch == null || watch.head != from) {
+            return;
+        }
+        if (!atRest) {
+            rests.wake(watch, now);
+        } else if (!watch.atRest && watch.progressAt == now && watch.outage == OutageLength.NONE) {
+            rests.add(watch, now);
+        }
+        if (watch.atRest) {
+            watches.remove(watch.segment);
+        }
+    }
+
+    /** Whatever has been promised for the thread is then in its own voucher, and nothing more will be. */
+    void died(ThreadSegment segment) {
+        Watch watch = rests.get(segment.id.number());
+        if (watch != null) {
+            rests.wake(watch, peers.clock());
         }
     }
 
     private void madeProgress(Watch watch, long[] chain, long now) {
         for (long member : chain) {
             // The head passed it after the last report, and it may have been silent ever since.
-            name(member, Math.min(now - watch.progressAt, Limits.FAULT_TIMEOUT_NANOS - FIRST_ANSWER_NANOS), now);
+            peers.name(member, Math.min(now - watch.progressAt, Limits.FAULT_TIMEOUT_NANOS - FIRST_ANSWER_NANOS), now);
         }
         watch.chain = chain;
         watch.progressAt = now;
         if (now - watch.unservedAt > Heartbeats.PERIOD_NANOS) { // otherwise it may tell of the time before
             watch.outage = OutageLength.NONE;
         }
-    }
-
-    /** Has the member watched. If that is new, it counts as silent for that long already. */
-    private void name(long member, long silentNanos, long now) {
-        Peer peer = peers.get(member);
-        if (peer == null) {
-            peer = new Peer();
-            peer.heardAt = now - silentNanos;
-            peer.pingedAt = peer.heardAt;
-            peers.put(member, peer);
-        }
-        peer.namedAt = now;
-    }
-
-    /** 0 for a member that is not watched. */
-    private long silentNanos(long member, long now) {
-        Peer peer = peers.get(member);
-        return peer == null ? 0 : now - peer.heardAt;
     }
 
     /** Promises what keeps the error in time: the slack, from the earliest time at which this origin could give up. */
@@ -185,10 +158,14 @@ public final class Deadlines {
         long used = Math.max(heldUpNanos(segment, now), local.membership.renewalOverdueNanos(now));
         // A new call gains no time for a monitor that the thread holds on a silent member.
         for (int i = 0; i < segment.callChain().size() && !peers.isEmpty(); i++) {
-            used = Math.max(used, silentNanos(segment.callChain().member(i), now - pausedNanos));
+            used = Math.max(used, peers.silentNanos(segment.callChain().member(i), peers.clockAt(now)));
         }
-        long until = now + Math.max(0, Limits.FAULT_TIMEOUT_NANOS - used) + Limits.VOUCHER_SLACK_NANOS;
-        segment.voucher.extend(until, local.membership.toClusterTime(until));
+        long until = now + voucherNanos(used);
+        segment.extendVoucher(until, local.membership.toClusterTime(until));
+    }
+
+    static long voucherNanos(long usedNanos) {
+        return Math.max(0, Limits.FAULT_TIMEOUT_NANOS - usedNanos) + Limits.VOUCHER_SLACK_NANOS;
     }
 
     /** How much of its 4 s the thread's call has used. */
@@ -202,11 +179,9 @@ public final class Deadlines {
         if (watch == null) {
             return age;
         }
-        long now = clock();
-        long used = now - watch.progressAt;
-        for (long member : watch.chain) {
-            used = Math.max(used, silentNanos(member, now));
-        }
+        long now = peers.clock();
+        long unreported = watch.atRest ? peers.silentNanos(watch.head, now) : now - watch.progressAt;
+        long used = Math.max(unreported, peers.longestSilence(watch.chain, now));
         return isExcused(watch) ? Math.min(used, Limits.FAULT_TIMEOUT_NANOS - EXCUSED_NANOS) : used;
     }
 
@@ -217,11 +192,18 @@ public final class Deadlines {
             if (segment != null && segment.death() == null) {
                 vouchFor(segment);
                 triples.add(number);
-                triples.add(Math.max(0, segment.voucher.nanosLeft(local.loop.nanoTime())) / Limits.MILLI);
-                triples.add(segment.voucher.clusterTime());
+                triples.add(Math.max(0, segment.voucherNanosLeft(local.loop.nanoTime())) / Limits.MILLI);
+                triples.add(segment.vouchedUntil());
+                Watch atRest = rests.get(number);
+                if (atRest != null) {
+                    rests.coverAgain(atRest, by);
+                }
             }
         }
-        local.send(by, Links.Lane.URGENT, new Vouched(question.askedNanos(), triples.toLongArray()));
+        if (!triples.isEmpty()) {
+            local.send(by, Links.Lane.URGENT, new Vouched(question.askedNanos(), triples.toLongArray()));
+        }
+        rests.asked(by, question.askedNanos());
     }
 
     private static @Nullable PendingCall outermostCall(ThreadSegment segment) {
@@ -240,9 +222,10 @@ public final class Deadlines {
         ThreadSegment segment = segments.get(unserved.thread());
         Watch watch = watch(segment);
         if (segment != null && watch != null) {
+            rests.wake(watch, peers.clock());
             watch.unservedShard = unserved.shard();
             watch.outage = Collections.max(List.of(watch.outage, unserved.outage()));
-            watch.unservedAt = clock();
+            watch.unservedAt = peers.clock();
             examine(segment);
         }
     }
@@ -256,9 +239,15 @@ public final class Deadlines {
         if (call == null) {
             return null;
         }
+        Watch atRest = rests.get(segment.id.number());
+        if (atRest != null && atRest.call == call) {
+            return atRest;
+        } else if (atRest != null) {
+            rests.wake(atRest, peers.clock());
+        }
         Watch watch = watches.get(segment);
         if (watch == null || watch.call != call) {
-            watch = newWatch(call);
+            watch = newWatch(segment, call);
             watches.put(segment, watch);
         }
         return watch;
@@ -277,26 +266,26 @@ public final class Deadlines {
     /**
      * A call is seen within a period. If it seems older, it waited for this member to join, or this process was slow.
      */
-    private Watch newWatch(PendingCall call) {
+    private Watch newWatch(ThreadSegment segment, PendingCall call) {
         boolean waitedToJoin = joinedNanos - call.sinceNanos > 0;
         boolean paused = !waitedToJoin && pauses.thawedNanos(local.loop.nanoTime()) - call.sinceNanos > 0;
-        Watch watch = new Watch(call);
-        watch.progressAt = clock() - (paused ? Math.min(age(call), Heartbeats.PERIOD_NANOS) : age(call));
+        Watch watch = new Watch(segment, call);
+        watch.progressAt = peers.clock() - (paused ? Math.min(age(call), Heartbeats.PERIOD_NANOS) : age(call));
         watch.unservedAt = watch.progressAt;
         watch.outage = waitedToJoin ? OutageLength.SHORT : OutageLength.NONE;
         return watch;
     }
 
     public boolean isIdle() {
-        return peers.isEmpty() && watches.isEmpty();
+        return peers.isEmpty() && watches.isEmpty() && rests.isEmpty();
     }
 
-    /** Call for each thread of this origin once a period. */
+    /** Call for each active thread of this origin once a period. */
     void examine(ThreadSegment segment) {
         for (int i = 0; i < segment.callChain().size() && segment.lifetime() != null; i++) {
             long member = segment.callChain().member(i);
             if (member != local.self) {
-                name(member, Heartbeats.PERIOD_NANOS, clock());
+                peers.name(member, Heartbeats.PERIOD_NANOS, peers.clock());
             }
         }
         if (mayFallDue(segment)) {
@@ -308,18 +297,17 @@ public final class Deadlines {
     public void tick(long elapsed) {
         long real = local.loop.nanoTime();
         if (pauses.thawedNanos(real) == real) {
-            pausedNanos += elapsed;
+            peers.paused(elapsed);
         }
         if (pauses.isBusy()) {
-            busyUntil = clock() + BUSY_NANOS;
+            busyUntil = peers.clock() + BUSY_NANOS;
         }
         boolean excusedBefore = loadExcuses;
-        loadExcuses = busyUntil - clock() > 0 && local.membership.evictsInTime();
-        int silentBefore = silent.size();
-        long now = clock();
-        peers.long2ObjectEntrySet().removeIf(entry -> !keepWatching(entry.getLongKey(), entry.getValue(), now));
-        if ((excusedBefore && !loadExcuses) || silent.size() > silentBefore) {
-            segments.scan(this::examine, () -> {});
+        loadExcuses = busyUntil - peers.clock() > 0 && local.membership.evictsInTime();
+        long now = peers.clock();
+        rests.tick(now);
+        if (peers.tick(now) || (excusedBefore && !loadExcuses)) {
+            new SlicedScan<>(local.loop, this::examine, () -> {}).run(segments.active.copy());
         }
         near.removeIf(segment -> !mayFallDue(segment));
         if (now - sweptAt >= Heartbeats.PERIOD_NANOS) {
@@ -328,33 +316,14 @@ public final class Deadlines {
         }
     }
 
-    private boolean keepWatching(long member, Peer peer, long now) {
-        // By then each thread that named it has named another chain, or failed. An eviction changes nothing here: the
-        // head may have left that member, and if it has not, those that know so may be paused.
-        if (now - peer.namedAt > Limits.FAULT_TIMEOUT_NANOS) {
-            silent.remove(member);
-            return false;
-        }
-        if (now - peer.heardAt > Limits.FAULT_TIMEOUT_NANOS) {
-            silent.add(member);
-        }
-        // A member with a head of this origin's speaks by itself, a tick late at most.
-        if (now - Math.max(peer.heardAt, peer.pingedAt) > Heartbeats.PERIOD_NANOS + Limits.TICK_NANOS
-                && !local.isGone(member)) {
-            peer.pingedAt = now;
-            local.send(member, Links.Lane.URGENT, new Ping());
-        }
-        return true;
-    }
-
     /** Fails the thread if it is due. Otherwise returns whether it may be before it is next examined. */
     private boolean mayFallDue(ThreadSegment segment) {
         Watch watch = watch(segment);
-        if (watch == null) {
+        if (watch == null || watch.atRest) {
             return false;
         }
         boolean excused = isExcused(watch);
-        long used = watch.outage == OutageLength.LONG ? age(watch.call) : clock() - watch.progressAt;
+        long used = watch.outage == OutageLength.LONG ? age(watch.call) : peers.clock() - watch.progressAt;
         String reason = !excused && used > Limits.FAULT_TIMEOUT_NANOS ? whyLate(watch) : silence(watch, excused);
         if (reason != null) {
             segment.kill(reason);
@@ -364,9 +333,8 @@ public final class Deadlines {
 
     /** Others' load does not excuse a member's silence. But a slow thread may have left an evicted one unreported. */
     private @Nullable String silence(Watch watch, boolean excused) {
-        for (int i = 0; i < watch.chain.length && !silent.isEmpty(); i++) {
-            long member = watch.chain[i];
-            if (silent.contains(member) && !(excused && local.isGone(member))) {
+        for (long member : watch.chain) {
+            if (peers.isSilent(member) && !(excused && local.isGone(member))) {
                 return local.isGone(member)
                         ? local.view().describeGone(member)
                         : local.nameOf(member) + " has not answered " + local.nameOf(local.self) + " for 4 s";

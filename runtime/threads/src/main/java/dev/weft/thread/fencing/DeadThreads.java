@@ -252,7 +252,7 @@ final class DeadThreads {
     private boolean isWaitOver(DeadThread thread) {
         long now = local.loop.nanoTime();
         if (thread.segment.lifetime() != null) {
-            return thread.segment.voucher.nanosLeft(now) <= 0;
+            return thread.segment.voucherNanosLeft(now) <= 0;
         }
         return local.expelled() != null
                 || now - thread.death.atNanos > Limits.FAULT_TIMEOUT_NANOS + Limits.VOUCHER_SLACK_NANOS;

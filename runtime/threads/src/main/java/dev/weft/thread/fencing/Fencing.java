@@ -7,6 +7,7 @@ import dev.weft.model.ThreadId;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.base.SlicedScan;
+import dev.weft.thread.deadline.Heartbeats;
 import dev.weft.thread.fencing.FencingMessages.Dead;
 import dev.weft.thread.fencing.FencingMessages.Heard;
 import dev.weft.thread.fencing.FencingMessages.Reclaim;
@@ -41,6 +42,7 @@ public final class Fencing implements TerminationEcho.Cluster {
 
     private final LocalMember local;
     private final ThreadSegments segments;
+    private final Heartbeats heartbeats;
     private final Interrupts interrupts;
     private final BarrierReport report;
     private final DeadThreads dead;
@@ -61,12 +63,14 @@ public final class Fencing implements TerminationEcho.Cluster {
     public Fencing(
             LocalMember local,
             ThreadSegments segments,
+            Heartbeats heartbeats,
             Interrupts interrupts,
             Rollbacks rollbacks,
             Origin origin,
             Loans loans) {
         this.local = local;
         this.segments = segments;
+        this.heartbeats = heartbeats;
         this.interrupts = interrupts;
         evictionScan = new EvictionScan(local, segments, this);
         reclaims = new Reclaims(local, rollbacks.monitors, handlerOrder);
@@ -129,6 +133,7 @@ public final class Fencing implements TerminationEcho.Cluster {
         LOG.debug("thread {} failed: {}", segment.id, reason);
         Death death = Death.mark(segment, reason);
         DeadThread thread = new DeadThread(segment, death, this);
+        heartbeats.died(segment);
         interrupts.died(segment);
         segment.wake();
         dead.add(thread);

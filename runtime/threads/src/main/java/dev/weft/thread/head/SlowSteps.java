@@ -11,7 +11,7 @@ import dev.weft.thread.base.Limits;
  */
 final class SlowSteps {
     /** Quicker calls and saves count enough by themselves. */
-    private static final long SLOW_NANOS = 150 * Limits.MILLI;
+    static final long SLOW_NANOS = 150 * Limits.MILLI;
 
     private static final long VERY_SLOW_NANOS = 500 * Limits.MILLI;
     private static final int SEVERAL = 3;
@@ -42,12 +42,6 @@ final class SlowSteps {
     /** How much of their time counts as progress. */
     long countedNanos() {
         return Math.max(twoSavesNanos, count < SEVERAL ? 0 : totalNanos - longestNanos);
-    }
-
-    /** A fault is known to have held up a step, so those before it say nothing of the pace. */
-    void metAFault() {
-        lastSaveNanos = 0;
-        clear();
     }
 
     void clear() {

@@ -92,7 +92,7 @@ public final class HeadReports {
 
     private void checkAfter(ThreadSegment segment, long nanos) {
         segment.ownTrail().setTimer(loop.schedule(nanos, () -> {
-            if (segment.progress.isInApplication() && !loop.isOverloaded()) {
+            if (segment.isInApplication() && !loop.isOverloaded()) {
                 report(segment);
             } else {
                 checkAfter(segment, Math.min(2 * nanos, LONGEST_RECHECK_NANOS));

@@ -20,7 +20,7 @@ import dev.weft.wire.Writable;
  * @param records the unsaved records that the thread has seen; see {@code Causality}
  * @param anchors where the thread holds an application lock between calls; see {@code AppLocks}
  * @param context see {@code ThreadContext}
- * @param vouchedUntil a cluster time; see {@code Voucher}
+ * @param vouchedUntil a cluster time; see {@code SegmentVoucher}
  */
 public record Baggage(
         boolean interrupted,

@@ -10,7 +10,8 @@ import java.util.Objects;
  * A thread's interrupt status on one member, and the waits outside the runtime during which that is kept off its Java thread. This is a
  * layer of every {@link ThreadSegment}. Its two parts are made and written under the loop lock, once the thread has something to put there.
  */
-public abstract sealed class SegmentInterrupts extends SegmentDeps implements SocketWaits.Waiter permits SegmentLease {
+public abstract sealed class SegmentInterrupts extends SegmentDeps implements SocketWaits.Waiter
+        permits SegmentVoucher {
     /** The interrupt status, while it is taken off the Java thread so that the thread can park. */
     private boolean interrupted;
 
@@ -69,7 +70,7 @@ public abstract sealed class SegmentInterrupts extends SegmentDeps implements So
 
     public final void interruptJavaThread() {
         ThreadSegment segment = segment();
-        segment.voucher.interruptRaised();
+        segment.letInterruptPassPolls();
         if (waitsForLock()) {
             interrupted = true;
             return;

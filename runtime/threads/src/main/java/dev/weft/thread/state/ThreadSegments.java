@@ -31,6 +31,8 @@ public final class ThreadSegments {
         }
     }
 
+    public final ActiveSegments active = new ActiveSegments();
+
     private final LocalMember local;
     private final Upcalls upcalls;
     private final BiFunction<ThreadSegment, Runnable, Thread> javaThreads;
@@ -84,6 +86,7 @@ public final class ThreadSegments {
     public ThreadSegment create(ThreadId id, CallChain callChain) {
         ThreadSegment segment = new ThreadSegment(local, upcalls, id, callChain);
         tableOf(id).put(segment);
+        active.add(segment);
         upcalls.created(segment);
         return segment;
     }
@@ -118,6 +121,7 @@ public final class ThreadSegments {
     /** Forgets the segment, unless a newer one of the same thread has taken its place. */
     public void remove(ThreadSegment segment) {
         tableOf(segment.id).remove(segment);
+        active.remove(segment);
     }
 
     public int size() {

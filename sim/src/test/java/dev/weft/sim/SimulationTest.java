@@ -172,13 +172,9 @@ class SimulationTest {
         Assumptions.abort("the known bug busy-errors shows");
     }
 
-    /** The open bug {@code faults-in-a-row}. It is reported as skipped while it shows, and fails once it does not. */
     @Test
     void alsoIfOneMethodMeetsFourFreezesInARow() throws InterruptedException {
-        assertThat(sweep(5, Scenario.FAULTS_IN_A_ROW))
-                .as("if faults-in-a-row is fixed, require these seeds to pass, and take its line from the known issues")
-                .allMatch(result -> String.valueOf(result.violation()).endsWith("has no error after 5 s"));
-        Assumptions.abort("the known bug faults-in-a-row shows");
+        assertPasses(5, Scenario.FAULTS_IN_A_ROW);
     }
 
     @Test

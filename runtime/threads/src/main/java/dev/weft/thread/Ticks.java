@@ -49,7 +49,8 @@ final class Ticks {
     void keepTicking() {
         if (!ticking) {
             ticking = true;
-            pauses.resume(local.loop.nanoTime());
+            long now = local.loop.nanoTime();
+            pauses.resume(now, local.membership.renewalOverdueNanos(now));
             local.loop.schedule(Limits.TICK_NANOS, this::tick);
         }
     }

@@ -28,7 +28,8 @@ public final class DeadlineMessages {
      * To an origin; see {@code Heartbeats}.
      *
      * @param busy the sender is slow with that origin's threads because of its load
-     * @param heads for each thread that is making progress: its number, the other members of its chain, and 0
+     * @param heads for each thread that is making progress: its number, the other members of its chain, and 0. The number is
+     *     negated if the thread has only ended some slow steps
      * @param rests {@linkplain #change changes}, in order: which of these reports stand, and which reports are retracted
      */
     public record Heartbeat(boolean busy, long[] heads, long[] rests) implements Message {

@@ -1,6 +1,7 @@
 package dev.weft.thread.deadline;
 
 import dev.weft.link.Links;
+import dev.weft.membership.View;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
@@ -31,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A call fails when 4 s have passed since it began and since {@link Heartbeats} last said that its head was making
  * progress, or when a member of the chain in that heartbeat has not been heard for 4 s.
  *
+ * <p>Faults in a row look like a slow disk or link. So a slow pace takes a call past its first 4 s only if this member has
+ * seen no sign of a fault by then.
+ *
  * <p>Load must fail nobody, so an overdue call is spared while this member, or one that has its threads, is short of
  * CPU. The excuse gains it no time, and holds only while evictions do the job instead: the controllers evict in time,
  * and the thread has not waited to join or for a shard that is out of service. Threads that queue for a lock would each
@@ -53,6 +57,9 @@ public final class Deadlines {
     /** Busy members are slow to renew, so an excused call's voucher has this much more. The excuse may end at any time. */
     private static final long EXCUSED_NANOS = 250 * Limits.MILLI;
 
+    /** A slow pace is judged this late, just before the call's first voucher lapses. */
+    private static final long PACE_JUDGED_NANOS = Limits.FAULT_TIMEOUT_NANOS - 2 * Limits.TICK_NANOS;
+
     private final LocalMember local;
     private final ThreadSegments segments;
     private final PauseDetector pauses;
@@ -72,6 +79,11 @@ public final class Deadlines {
     /** By {@link Peers#clock}. */
     private long busyUntil;
 
+    /** When this member last saw a new fence, an open barrier, or controllers that could not evict. */
+    private long troubledNanos;
+
+    private long fenceEpoch;
+
     /** As of the last tick. */
     private boolean loadExcuses;
 
@@ -84,6 +96,8 @@ public final class Deadlines {
         joinedNanos = local.loop.nanoTime();
         busyUntil = joinedNanos;
         sweptAt = joinedNanos;
+        troubledNanos = joinedNanos - Limits.START_WAIT_NANOS; // long before any call that it can meet
+        fenceEpoch = local.view().fenceEpoch();
     }
 
     public void register(Inbox inbox) {
@@ -103,11 +117,11 @@ public final class Deadlines {
             while (heads[end] != 0) {
                 end++;
             }
-            Watch watch = watch(segments.get(new ThreadId(local.self, heads[start])));
+            Watch watch = watch(segments.get(new ThreadId(local.self, Math.abs(heads[start]))));
             if (watch != null) {
                 rests.wake(watch, now);
                 watch.head = from;
-                madeProgress(watch, Arrays.copyOfRange(heads, start + 1, end), now);
+                reported(watch, heads[start] > 0, Arrays.copyOfRange(heads, start + 1, end), now);
             }
         }
         for (long change : heartbeat.rests()) {
@@ -139,15 +153,34 @@ public final class Deadlines {
         }
     }
 
-    private void madeProgress(Watch watch, long[] chain, long now) {
+    private void reported(Watch watch, boolean hasWorked, long[] chain, long now) {
         for (long member : chain) {
             // The head passed it after the last report, and it may have been silent ever since.
             peers.name(member, Math.min(now - watch.progressAt, Limits.FAULT_TIMEOUT_NANOS - FIRST_ANSWER_NANOS), now);
         }
         watch.chain = chain;
-        watch.progressAt = now;
-        if (now - watch.unservedAt > Heartbeats.PERIOD_NANOS) { // otherwise it may tell of the time before
+        if (hasWorked || watch.isLong || age(watch.call) > voucherNanos(0)) {
+            madeProgress(watch, now);
+        } else {
+            watch.paced = true;
+            watch.pacedAt = now;
+        }
+    }
+
+    private static void madeProgress(Watch watch, long at) {
+        watch.isLong = true;
+        watch.paced = false;
+        watch.progressAt = at;
+        if (at - watch.unservedAt > Heartbeats.PERIOD_NANOS) { // otherwise it may tell of the time before
             watch.outage = OutageLength.NONE;
+        }
+    }
+
+    private void judgePace(Watch watch) {
+        if (watch.paced
+                && age(watch.call) > PACE_JUDGED_NANOS
+                && watch.call.sinceNanos - troubledNanos > Limits.FAULT_TIMEOUT_NANOS) {
+            madeProgress(watch, watch.pacedAt);
         }
     }
 
@@ -179,6 +212,7 @@ public final class Deadlines {
         if (watch == null) {
             return age;
         }
+        judgePace(watch);
         long now = peers.clock();
         long unreported = watch.atRest ? peers.silentNanos(watch.head, now) : now - watch.progressAt;
         long used = Math.max(unreported, peers.longestSilence(watch.chain, now));
@@ -302,6 +336,11 @@ public final class Deadlines {
         if (pauses.isBusy()) {
             busyUntil = peers.clock() + BUSY_NANOS;
         }
+        View view = local.view();
+        if (view.fenceEpoch() != fenceEpoch || view.stableEpoch() < fenceEpoch || !local.membership.evictsInTime()) {
+            fenceEpoch = view.fenceEpoch();
+            troubledNanos = real;
+        }
         boolean excusedBefore = loadExcuses;
         loadExcuses = busyUntil - peers.clock() > 0 && local.membership.evictsInTime();
         long now = peers.clock();
@@ -322,6 +361,7 @@ public final class Deadlines {
         if (watch == null || watch.atRest) {
             return false;
         }
+        judgePace(watch);
         boolean excused = isExcused(watch);
         long used = watch.outage == OutageLength.LONG ? age(watch.call) : peers.clock() - watch.progressAt;
         String reason = !excused && used > Limits.FAULT_TIMEOUT_NANOS ? whyLate(watch) : silence(watch, excused);

@@ -164,8 +164,13 @@ public final class Heartbeats {
         }
         retract(segment);
         if (segment.endStretch(activity(segment), now, pauses.thawedNanos(now))) {
-            segment.restartProgress();
-            report(segment);
+            boolean hasWorked = segment.hasWorked();
+            if (hasWorked) {
+                segment.restartProgress();
+            } else {
+                segment.paceReported();
+            }
+            report(segment, hasWorked);
         }
     }
 
@@ -272,7 +277,7 @@ public final class Heartbeats {
             }
         } else if (segment.hasHead() && makesProgress(segment, now)) {
             segment.reportedAt(now);
-            report(segment);
+            report(segment, true);
         } else if (pauses.isBusy()) {
             headsOf(segment.id.origin()); // a busy member tells every origin so
             // A node that has just taken the shard over may be too slow to run the thread, which would say so itself.
@@ -300,13 +305,13 @@ public final class Heartbeats {
                 && segment.isUnreported()
                 && makesProgress(segment, now)) {
             segment.reportedAt(now);
-            report(segment);
+            report(segment, true);
         }
     }
 
     private boolean makesProgress(ThreadSegment segment, long now) {
         Thread thread = segment.thread();
-        if (thread == null) {
+        if (thread == null || (segment.isAtGate() && !segment.isReported())) {
             return false;
         }
         boolean lasted = segment.hasLasted(now, pauses.thawedNanos(now));
@@ -351,13 +356,13 @@ public final class Heartbeats {
         return busy != null && waitsForCluster(busy, now) && (busy.isStalled(now) || busy.waitsLong(now));
     }
 
-    private void report(ThreadSegment segment) {
+    private void report(ThreadSegment segment, boolean hasWorked) {
         long origin = segment.id.origin();
         if (isBetweenCalls(segment)) {
             return;
         }
         LongArrayList heads = headsOf(origin);
-        heads.add(segment.id.number());
+        heads.add(hasWorked ? segment.id.number() : -segment.id.number());
         int chain = heads.size();
         for (int i = 0; i < segment.callChain().size(); i++) {
             long member = segment.callChain().member(i);

@@ -21,9 +21,12 @@ public final class PauseDetector {
         thawedNanos = now - Limits.START_WAIT_NANOS; // before any call that it can meet
     }
 
-    /** The ticks go on after the member was idle. */
-    public void resume(long now) {
+    /** The ticks go on after the member was idle. Only the lateness of its lease's renewal can show a pause in that time. */
+    public void resume(long now, long renewalOverdueNanos) {
         tickNanos = now;
+        if (renewalOverdueNanos > PAUSED_NANOS) {
+            thawedNanos = now;
+        }
     }
 
     /** Returns the time since the last tick. */

@@ -19,6 +19,14 @@ final class Watch {
     /** While the call is at rest, each heartbeat of the head's member counts instead. */
     long progressAt;
 
+    /** Whether any report has counted. From then on, all do. */
+    boolean isLong;
+
+    /** A slow pace was last reported at {@link #pacedAt}, and that has not counted yet. */
+    boolean paced;
+
+    long pacedAt;
+
     /** Whether it is among the {@link Rests}. */
     boolean atRest;
 

@@ -55,8 +55,11 @@ public class Progress {
     /** When the head last came back from a member that had just been paused. */
     private long calleeThawedNanos;
 
-    /** The head is kept out of an object that a drain is emptying. That is no fault, so it counts as queueing. */
+    /** The head is kept out of an object that a drain is emptying. That is no fault, and no work either. */
     private boolean atGate;
+
+    /** It has been in the present stretch. */
+    private boolean wasAtGate;
 
     /** The longest outage that the origin has been told of since it was last told of progress. */
     private OutageLength toldOfOutage = OutageLength.NONE;
@@ -113,7 +116,9 @@ public class Progress {
             awaitsSave = false;
             endStep(now, thawedNanos, true);
         }
-        long elapsed = now - sinceNanos;
+        boolean passedGate = wasAtGate && !atGate;
+        wasAtGate = atGate;
+        long elapsed = passedGate ? 0 : now - sinceNanos;
         if (thawedNanos - sinceNanos > 0 || (activity == Activity.RUNTIME && elapsed > LONG_WAIT_NANOS)) {
             countedNanos = 0;
         } else if (activity == Activity.REPORTED) {
@@ -125,7 +130,12 @@ public class Progress {
         sinceNanos = now;
         unservedShard = -1;
         savesAwaited = 0;
-        return countedNanos >= ENOUGH_NANOS || (slowSteps != null && slowSteps.countedNanos() >= ENOUGH_NANOS);
+        return hasWorked() || passedGate || (slowSteps != null && slowSteps.countedNanos() >= ENOUGH_NANOS);
+    }
+
+    /** Whether what there is to tell is more than a slow pace, which faults in a row look like too. */
+    public final boolean hasWorked() {
+        return countedNanos >= ENOUGH_NANOS;
     }
 
     /** The head begins a wait for a save. Returns when the first one of this stretch began. */
@@ -149,10 +159,14 @@ public class Progress {
 
     /** The origin has been told, or the thread begins a call there. */
     public final void restartProgress() {
+        paceReported();
+        countedNanos = 0;
+    }
+
+    public final void paceReported() {
         if (slowSteps != null) {
             slowSteps.clear();
         }
-        countedNanos = 0;
         toldOfOutage = OutageLength.NONE;
     }
 
@@ -205,6 +219,7 @@ public class Progress {
 
     public final void setAtGate(boolean keptOut) {
         atGate = keptOut;
+        wasAtGate |= keptOut;
     }
 
     public final boolean isAtGate() {

@@ -33,7 +33,7 @@ class JdkNamesTest {
 
     /** These look up only public names, or those of the application, of a library or of Weft. */
     private static final String MAY_LOOK_UP = """
-            AppClasses AppLambdas Attention CallSites Catalog Classes ConstructorAnalysis DefaultArguments Gateway Guard
+            AppClasses AppLambdas Attention CallSites Catalog Classes CompleterPatch ConstructorAnalysis DefaultArguments Gateway Guard
             GuardedThreads IdentitySites IndirectCalls Initialisers Invocation KnownClasses Loggers LookupSubstitutes Program
             ProtocolClasses RefusedClasses RunningVersion ScalaEnums SerialHooks SharedClasses SharedType SocketPatch Staging
             Task TimerOwner WarmUp""";

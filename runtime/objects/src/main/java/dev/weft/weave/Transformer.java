@@ -1,6 +1,7 @@
 package dev.weft.weave;
 
 import dev.weft.RefusedError;
+import dev.weft.loop.CompleterPatch;
 import dev.weft.loop.SocketPatch;
 import dev.weft.values.bytecode.Weaving;
 import dev.weft.weave.code.Names;
@@ -84,6 +85,7 @@ public final class Transformer implements ClassFileTransformer {
         }
         try {
             Instrumentation instrumentation = SocketPatch.instrumentation();
+            CompleterPatch.install();
             Transformer transformer = new Transformer(false);
             instrumentation.addTransformer(transformer);
             Weaving.byAgent(transformer::weave);

@@ -495,6 +495,7 @@ final class ChangeSites {
     private String hookOfCall(InvokeInstruction call, Operand operand) {
         boolean fills = operand.hook.equals(ARGUMENT)
                 && (reachesOutside(call)
+                        || TaskSites.forks(call)
                         || site.owner.hierarchy.isWoven(call.owner().asInternalName())
                         || call.type().stringValue().contains("Ljava/util/function/"));
         return fills ? "readingInto" : operand.hook;

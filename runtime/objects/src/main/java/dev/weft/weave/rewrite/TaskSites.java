@@ -47,7 +47,7 @@ final class TaskSites {
         }
     }
 
-    private static boolean forks(InvokeInstruction call) {
+    static boolean forks(InvokeInstruction call) {
         String owner = call.owner().asInternalName();
         return call.name().stringValue().startsWith("parallel")
                 || owner.equals("java/util/stream/StreamSupport")

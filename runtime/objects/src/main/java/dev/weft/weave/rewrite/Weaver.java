@@ -1,5 +1,6 @@
 package dev.weft.weave.rewrite;
 
+import dev.weft.objects.task.StreamPieces;
 import dev.weft.values.identity.IdentityHashes;
 import dev.weft.weave.analysis.Polls;
 import dev.weft.weave.analysis.SharedRules;
@@ -45,6 +46,7 @@ public final class Weaver {
 
     public Weaver(Hierarchy hierarchy) {
         IdentityHashes.prepare();
+        StreamPieces.prepare();
         this.hierarchy = hierarchy;
         this.classFile = ClassFile.of(ClassFile.ClassHierarchyResolverOption.of(hierarchy));
     }

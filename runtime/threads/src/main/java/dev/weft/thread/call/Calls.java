@@ -11,6 +11,7 @@ import dev.weft.thread.head.Outcall;
 import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.state.Death;
+import dev.weft.thread.state.StreamStep;
 import dev.weft.thread.state.TaskGroup;
 import dev.weft.thread.state.ThreadSegment;
 import java.util.Objects;
@@ -128,6 +129,7 @@ public final class Calls {
     private Outgoing begin(ThreadSegment segment, Op op, Ref ref, byte[] payload) {
         if (op != Op.EXIT) {
             TaskGroup.refuseIfUndone(ref);
+            StreamStep.operating(segment);
         }
         frames.pause(segment, op != Op.EXIT);
         Outgoing call = new Outgoing(segment, op, ref, payload);

@@ -8,6 +8,7 @@ import dev.weft.thread.state.Death;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FrameTasks;
 import dev.weft.thread.state.ResidentObject;
+import dev.weft.thread.state.StreamStep;
 import dev.weft.thread.state.ThreadSegment;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,7 @@ public final class TaskFrames {
 
     /** Null if the body is no longer the live one of its object here. */
     public @Nullable Frame begin(ThreadSegment segment, Ref ref, Object body) {
+        StreamStep.visiting(segment, ref);
         unlocked.calling(segment);
         Frame frame = null;
         ResidentObject resident = null;

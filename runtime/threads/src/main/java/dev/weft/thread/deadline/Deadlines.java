@@ -13,6 +13,7 @@ import dev.weft.thread.deadline.DeadlineMessages.Vouched;
 import dev.weft.thread.head.PendingCall;
 import dev.weft.thread.message.Inbox;
 import dev.weft.thread.message.OutageLength;
+import dev.weft.thread.state.StreamWorkers;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -59,6 +60,9 @@ public final class Deadlines {
 
     /** A slow pace is judged this late, just before the call's first voucher lapses. */
     private static final long PACE_JUDGED_NANOS = Limits.FAULT_TIMEOUT_NANOS - 2 * Limits.TICK_NANOS;
+
+    /** A stream's worker gets only what its call has. A shorter answer than this would bring the question straight back. */
+    private static final long LEAST_VOUCHED_NANOS = 2 * Limits.TICK_NANOS;
 
     private final LocalMember local;
     private final ThreadSegments segments;
@@ -135,8 +139,8 @@ public final class Deadlines {
         if (watch == null || watch.head != from) {
             return;
         }
-        if (!atRest) {
-            rests.wake(watch, now);
+        if (!atRest || !StreamWorkers.leadersOf(watch.segment).isEmpty()) {
+            rests.wake(watch, now); // a blanket could outlast the call that a worker is bound to
         } else if (!watch.atRest && watch.progressAt == now && watch.outage == OutageLength.NONE) {
             rests.add(watch, now);
         }
@@ -194,11 +198,33 @@ public final class Deadlines {
             used = Math.max(used, peers.silentNanos(segment.callChain().member(i), peers.clockAt(now)));
         }
         long until = now + voucherNanos(used);
+        if (!StreamWorkers.leadersOf(segment).isEmpty()) {
+            until = now + Math.min(until - now, boundNanos(segment, now));
+        }
         segment.extendVoucher(until, local.membership.toClusterTime(until));
     }
 
     static long voucherNanos(long usedNanos) {
         return Math.max(0, Limits.FAULT_TIMEOUT_NANOS - usedNanos) + Limits.VOUCHER_SLACK_NANOS;
+    }
+
+    /** For how long all the threads that a stream's worker is bound to are vouched for. It ends any rest of the worker's. */
+    private long boundNanos(ThreadSegment worker, long now) {
+        Watch atRest = rests.get(worker.id.number());
+        if (atRest != null) {
+            rests.wake(atRest, peers.clock());
+            if (atRest.call != outermostCall(worker)) {
+                worker.withdrawVoucher(now);
+            }
+        }
+        long least = Long.MAX_VALUE;
+        for (ThreadSegment leader : StreamWorkers.leadersOf(worker)) {
+            if (leader.lifetime() != null) {
+                vouchFor(leader);
+            }
+            least = Math.min(least, leader.coveredNanosLeft(now));
+        }
+        return least;
     }
 
     /** How much of its 4 s the thread's call has used. */
@@ -221,10 +247,16 @@ public final class Deadlines {
 
     private void asked(long by, AskVouchers question) {
         LongArrayList triples = new LongArrayList(3 * question.threads().length);
+        LongArrayList postponed = new LongArrayList(0);
         for (long number : question.threads()) {
             ThreadSegment segment = segments.get(new ThreadId(local.self, number));
             if (segment != null && segment.death() == null) {
                 vouchFor(segment);
+                if (!StreamWorkers.leadersOf(segment).isEmpty()
+                        && segment.voucherNanosLeft(local.loop.nanoTime()) < LEAST_VOUCHED_NANOS) {
+                    postponed.add(number);
+                    continue;
+                }
                 triples.add(number);
                 triples.add(Math.max(0, segment.voucherNanosLeft(local.loop.nanoTime())) / Limits.MILLI);
                 triples.add(segment.vouchedUntil());
@@ -238,6 +270,10 @@ public final class Deadlines {
             local.send(by, Links.Lane.URGENT, new Vouched(question.askedNanos(), triples.toLongArray()));
         }
         rests.asked(by, question.askedNanos());
+        if (!postponed.isEmpty()) {
+            AskVouchers again = new AskVouchers(question.askedNanos(), postponed.toLongArray());
+            local.loop.schedule(Limits.TICK_NANOS, () -> asked(by, again));
+        }
     }
 
     private static @Nullable PendingCall outermostCall(ThreadSegment segment) {

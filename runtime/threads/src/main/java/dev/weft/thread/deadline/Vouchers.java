@@ -13,6 +13,7 @@ import dev.weft.thread.message.Inbox;
 import dev.weft.thread.save.LateChanges;
 import dev.weft.thread.state.Blanket;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.StreamWorkers;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -61,6 +62,9 @@ public final class Vouchers {
 
     /** {@link Attention} is raised while there are any. */
     private final Set<ThreadSegment> lapsed = new HashSet<>();
+
+    /** This member's own threads that are held back, since they are bound to one of those; see {@link StreamWorkers}. */
+    private final Set<ThreadSegment> heldWorkers = new HashSet<>();
 
     private boolean attention;
 
@@ -201,14 +205,14 @@ public final class Vouchers {
 
     /**
      * Whether the segment could still make a change that stays. It could if it has the head, or a frame outside its object's
-     * monitor, whose handlers no undoing covers. The others need no voucher until the head is back.
+     * monitor, whose handlers no undoing covers, or a parallel stream. The others need no voucher until the head is back.
      */
     private static boolean needsVoucher(ThreadSegment segment) {
         if (segment.hasHead()) {
             return true;
         }
         for (Frame frame = segment.frame(); frame != null; frame = frame.outer) {
-            if (frame.resident.holder() != segment) {
+            if (frame.resident.holder() != segment || StreamWorkers.anyOf(frame)) {
                 return true;
             }
         }
@@ -221,21 +225,42 @@ public final class Vouchers {
                 lapse(segment);
             }
         } else if (segment.hasVoucherLapsed()) {
-            segment.setVoucherLapsed(false);
-            lateChanges.acquit(segment);
-            lapsed.remove(segment);
-            updateAttention();
-            segment.wake();
+            letGo(segment);
         }
     }
 
-    private void lapse(ThreadSegment segment) {
+    private void letGo(ThreadSegment segment) {
+        segment.setVoucherLapsed(false);
+        lateChanges.acquit(segment);
+        lapsed.remove(segment);
+        updateAttention();
+        segment.wake();
+        StreamWorkers.boundTo(segment).forEach(this::reviewWorker);
+    }
+
+    private void reviewWorker(ThreadSegment worker) {
+        if (StreamWorkers.leadersOf(worker).stream().noneMatch(leader -> leader.hasVoucherLapsed())
+                && heldWorkers.remove(worker)
+                && !isOver(worker)) {
+            letGo(worker);
+        }
+    }
+
+    private void holdBack(ThreadSegment segment) {
         if (!segment.hasVoucherLapsed()) {
             segment.setVoucherLapsed(true);
             lateChanges.suspect(segment);
             lapsed.add(segment);
             updateAttention();
+            for (ThreadSegment worker : StreamWorkers.boundTo(segment)) {
+                heldWorkers.add(worker);
+                holdBack(worker);
+            }
         }
+    }
+
+    private void lapse(ThreadSegment segment) {
+        holdBack(segment);
         renew(segment);
         if (!askIsDue && !toAsk.isEmpty()) {
             askIsDue = true;
@@ -294,6 +319,7 @@ public final class Vouchers {
 
     /** Call at each tick, and when this member is expelled. */
     public void forgetDead() {
+        List.copyOf(heldWorkers).forEach(this::reviewWorker);
         lapsed.removeIf(this::isOver);
         updateAttention();
     }

@@ -21,6 +21,7 @@ import dev.weft.thread.message.Message;
 import dev.weft.thread.resident.Loans;
 import dev.weft.thread.state.Death;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.StreamWorkers;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -134,6 +135,13 @@ public final class Fencing implements TerminationEcho.Cluster {
         Death death = Death.mark(segment, reason);
         DeadThread thread = new DeadThread(segment, death, this);
         heartbeats.died(segment);
+        for (ThreadSegment worker : StreamWorkers.boundTo(segment)) {
+            StreamWorkers.kill(worker, segment);
+            if (Death.isUntold(worker)) {
+                thread.notices.alsoAwait(() -> !Death.isUntold(worker));
+                death.setUntold(true);
+            }
+        }
         interrupts.died(segment);
         segment.wake();
         dead.add(thread);

@@ -43,6 +43,10 @@ public final class Lifetime implements Outcome {
     public final boolean ordinary;
 
     public final @Nullable String name;
+
+    /** The calls that the thread is bound to; see {@link StreamStep}. */
+    List<Frame> boundTo = List.of();
+
     public final long startNanos;
 
     private List<Joiner> joiners = List.of();

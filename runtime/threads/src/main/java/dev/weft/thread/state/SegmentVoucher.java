@@ -44,6 +44,17 @@ public abstract sealed class SegmentVoucher extends SegmentInterrupts permits Se
         return untilNanos - now;
     }
 
+    /** As {@link #voucherNanosLeft}, but a blanket that covers the segment counts too. */
+    public final long coveredNanosLeft(long now) {
+        return blanket == null ? voucherNanosLeft(now) : Math.max(voucherNanosLeft(now), blanket.nanosLeft(now));
+    }
+
+    /** On the origin, between two calls: nobody relies on the earlier promises, so the next may be shorter. */
+    public final void withdrawVoucher(long now) {
+        untilNanos = now;
+        clusterTime = 0;
+    }
+
     /** A cluster time. */
     public final long vouchedUntil() {
         return clusterTime;

@@ -136,6 +136,9 @@ public final class Births {
         Queue<OwnedChange> ofClass = IN_INITIALISERS.get(object.getClass());
         return ofClass.isEmpty()
                 ? List.of()
-                : ofClass.stream().filter(one -> one.owner.refersTo(object)).map(OwnedChange::change).toList();
+                : ofClass.stream()
+                        .filter(one -> one.owner.refersTo(object))
+                        .map(OwnedChange::change)
+                        .toList();
     }
 }

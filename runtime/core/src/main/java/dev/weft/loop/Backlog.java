@@ -1,5 +1,6 @@
 package dev.weft.loop;
 
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.Queue;
 
@@ -13,7 +14,9 @@ final class Backlog {
     private final Queue<Task> ready;
 
     /** The queues that go ahead of the ready one. After a mass cancel they have all the work. */
-    private final List<Queue<Task>> ahead;
+    private final Queue<Task> urgent;
+
+private final InterruptedQueue interrupted;
 
     /** The loop's last look at the clock, and its last look that found no long wait in the queue. */
     private long coarseNanos = System.nanoTime();
@@ -25,8 +28,9 @@ final class Backlog {
 
     private boolean drainedAhead;
 
-    Backlog(Queue<Task> ready, List<Queue<Task>> ahead) {
-        this.ahead = ahead;
+    Backlog(Queue<Task> ready, Queue<Task> urgent, InterruptedQueue interrupted) {
+        this.urgent = urgent;
+this.interrupted = interrupted;
         this.ready = ready;
     }
 
@@ -36,26 +40,20 @@ final class Backlog {
 
     void batchBegins(long now) {
         coarseNanos = now;
-        boolean lags = !drained && lags(ready, now);
-        for (int i = 0; i < ahead.size() && !drainedAhead; i++) {
-            lags |= lags(ahead.get(i), now);
-        }
+        boolean lags = !drained && lags(ready.peek(), now);
+        lags |= !drainedAhead && (lags(urgent.peek(), now) || lags(interrupted.peek(), now));
         if (!lags) {
             promptNanos = now;
         }
     }
 
-    private static boolean lags(Queue<Task> queue, long now) {
-        Task first = queue.peek();
+    private static boolean lags(@Nullable Task first, long now) {
         return first != null && now - first.queuedNanos >= LAG_NANOS;
     }
 
     void batchEnds() {
         drained = ready.isEmpty();
-        drainedAhead = true;
-        for (int i = 0; i < ahead.size(); i++) {
-            drainedAhead &= ahead.get(i).isEmpty();
-        }
+        drainedAhead = urgent.isEmpty() && interrupted.isEmpty();
     }
 
     boolean isDrained() {

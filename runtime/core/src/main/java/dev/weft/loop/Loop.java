@@ -95,6 +95,11 @@ public interface Loop {
             return false;
         }
 
+        /** The member that has last interrupted the thread, or 0. */
+        default long interrupter() {
+            return 0;
+        }
+
         /** Whether the thread is being woken to act on an interrupt, though its status may be clear. It says so once. */
         default boolean takeHurry() {
             return false;

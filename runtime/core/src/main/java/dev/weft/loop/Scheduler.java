@@ -48,7 +48,8 @@ final class Scheduler {
     /** Interrupted threads may compute on, and the next interrupt is not raised until the loop has read it. */
     private static final long INTERRUPTED_TURN_NANOS = 20_000_000;
 
-    private static final int MOST_INTERRUPTED_IN_A_TURN = 64;
+    /** The other threads then get a quarter as long, since an interrupted thread may need a monitor that one of them has. */
+    private static final int INTERRUPTED_PER_READY = 4;
 
     /** The leader's time spent waiting for a core, over its time on one. */
     private static final double SHORT_OF_CORES = 0.5;
@@ -68,10 +69,10 @@ final class Scheduler {
     private final Runnable wakeLoop;
     private final Queue<Task> ready = new ConcurrentLinkedQueue<>();
     private final Queue<Task> urgent = new ConcurrentLinkedQueue<>();
-    private final Queue<Task> interrupted = new ConcurrentLinkedQueue<>();
+    private final InterruptedQueue interrupted = new InterruptedQueue();
     private final Queue<Task> refused = new ConcurrentLinkedQueue<>();
 
-    final Backlog backlog = new Backlog(ready, List.of(urgent, interrupted));
+    final Backlog backlog = new Backlog(ready, urgent, interrupted);
 
     /** May hold tasks that have since been hurried; {@link Task#claim} tells. */
     private final Queue<Task> preempted = new ConcurrentLinkedQueue<>();
@@ -114,7 +115,11 @@ final class Scheduler {
 
     void submit(Task task) {
         backlog.queued(task);
-        (task.hurriedStretches > 0 ? interrupted : task.gate.isUrgent() ? urgent : ready).add(task);
+        if (task.hurriedStretches > 0) {
+interrupted.add(task);
+} else {
+(task.gate.isUrgent() ? urgent : ready).add(task);
+}
         wakeLeader();
     }
 
@@ -257,10 +262,15 @@ final class Scheduler {
         if (!hasReady() || pool.isStopped()) {
             return true;
         }
-        if (!interrupted.isEmpty() && !runInterrupted(carrier)) {
-            return false;
-        }
         long now = System.nanoTime();
+        if (!interrupted.isEmpty()) {
+            long start = now;
+            if (!runInterrupted(carrier, start)) {
+                return false;
+            }
+            now = System.nanoTime();
+            owedNanos = Math.max(owedNanos, Math.min(now - start, INTERRUPTED_TURN_NANOS) / INTERRUPTED_PER_READY);
+        }
         long owedUntil = now + owedNanos;
         for (Task task = takeReady();
                 task != null;
@@ -274,16 +284,14 @@ final class Scheduler {
     }
 
     /** False if the carrier lost its role meanwhile. */
-    private boolean runInterrupted(Carrier carrier) {
-        long start = System.nanoTime();
-        for (int left = MOST_INTERRUPTED_IN_A_TURN; left > 0 && !interrupted.isEmpty() && pool.hasRoom(); left--) {
-            long now = System.nanoTime();
-            if (now - start > INTERRUPTED_TURN_NANOS) {
-                break;
-            }
-            if (!run(carrier, interrupted.remove(), now)) {
+    private boolean runInterrupted(Carrier carrier, long start) {
+        for (long now = start; now - start < INTERRUPTED_TURN_NANOS && !interrupted.isEmpty() && pool.hasRoom(); ) {
+            long began = now;
+            if (!run(carrier, interrupted.take(), began)) {
                 return false;
             }
+            now = System.nanoTime();
+            interrupted.ran(now - began);
         }
         return true;
     }

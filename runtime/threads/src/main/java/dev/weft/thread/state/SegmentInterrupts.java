@@ -66,6 +66,11 @@ public abstract sealed class SegmentInterrupts extends SegmentDeps implements So
         return was;
     }
 
+    @Override
+    public final long interrupter() {
+        return interrupts.latestSender();
+    }
+
     // The interrupt status
 
     public final void interruptJavaThread() {

@@ -1,8 +1,7 @@
 package dev.weft.loop;
 
-import org.jspecify.annotations.Nullable;
-import java.util.List;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /** Tells from the age of the queues for a carrier whether the process is overloaded. It only steers, so races do no harm. */
 final class Backlog {
@@ -16,7 +15,7 @@ final class Backlog {
     /** The queues that go ahead of the ready one. After a mass cancel they have all the work. */
     private final Queue<Task> urgent;
 
-private final InterruptedQueue interrupted;
+    private final InterruptedQueue interrupted;
 
     /** The loop's last look at the clock, and its last look that found no long wait in the queue. */
     private long coarseNanos = System.nanoTime();
@@ -30,7 +29,7 @@ private final InterruptedQueue interrupted;
 
     Backlog(Queue<Task> ready, Queue<Task> urgent, InterruptedQueue interrupted) {
         this.urgent = urgent;
-this.interrupted = interrupted;
+        this.interrupted = interrupted;
         this.ready = ready;
     }
 

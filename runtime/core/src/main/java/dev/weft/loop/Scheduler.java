@@ -1,6 +1,5 @@
 package dev.weft.loop;
 
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
@@ -116,10 +115,10 @@ final class Scheduler {
     void submit(Task task) {
         backlog.queued(task);
         if (task.hurriedStretches > 0) {
-interrupted.add(task);
-} else {
-(task.gate.isUrgent() ? urgent : ready).add(task);
-}
+            interrupted.add(task);
+        } else {
+            (task.gate.isUrgent() ? urgent : ready).add(task);
+        }
         wakeLeader();
     }
 

@@ -48,13 +48,15 @@ final class OtherThreads {
     }
 
     Outcome start(@Nullable String name, Callable<?> task, Function<Outcome, byte[]> encoder) {
-        return start((origin, triedNanos) -> origin.start(name, task, encoder, triedNanos), () -> false);
+        return start((origin, triedNanos) -> origin.start(name, task, encoder, triedNanos), () -> false, true);
     }
 
     Outcome startStandIn(String name, Callable<?> task, Function<Outcome, byte[]> encoder) {
         ThreadSegment caller = runtime.segment();
         return start(
-                (origin, _) -> origin.startStandIn(caller, name, task, encoder), () -> Origin.wasInterrupted(caller));
+                (origin, _) -> origin.startStandIn(caller, name, task, encoder),
+                () -> Origin.wasInterrupted(caller),
+                false);
     }
 
     /** Makes one start. Under the lock. */
@@ -62,14 +64,14 @@ final class OtherThreads {
         Lifetime at(Origin origin, long triedNanos);
     }
 
-    private Outcome start(Start making, BooleanSupplier needsNoRoom) {
+    /** Only new work is refused at once. A stand-in goes on with work that has been taken on. */
+    private Outcome start(Start making, BooleanSupplier needsNoRoom, boolean isNewWork) {
         beforeActingOnAnother();
         long asked = loop.nanoTime();
         while (true) {
             long tried = loop.nanoTime();
             Function<ThreadParts, Lifetime> start = here -> making.at(here.origin(), tried);
-            Optional<Lifetime> started = current.awaitThreadParts(here ->
-                            here.origin().admits() ? Optional.of(start.apply(here)) : Optional.<Lifetime>empty())
+            Optional<Lifetime> started = current.awaitThreadParts(here -> startAtOnce(here, start, isNewWork))
                     .or(() -> startInTurn(asked, start, needsNoRoom));
             if (started.isPresent()) {
                 return started.get();
@@ -80,6 +82,20 @@ final class OtherThreads {
                                 + Limits.LIVE_THREADS + " live threads, which is the limit. Start fewer at a time.");
             }
         }
+    }
+
+    /** Empty if it must wait. Under the lock. */
+    private static Optional<Lifetime> startAtOnce(
+            ThreadParts here, Function<ThreadParts, Lifetime> start, boolean isNewWork) {
+        if (here.origin().admits()) {
+            return Optional.of(start.apply(here));
+        }
+        if (isNewWork && here.origin().refuses()) {
+            throw new RefusedError(
+                    "Weft.start was refused, because the cluster is overloaded: threads are being started"
+                            + " faster than they end, and many starts wait already. Try again later, or start fewer at a time.");
+        }
+        return Optional.empty();
     }
 
     /** Empty if it has waited too long, or if the caller has failed meanwhile and goes on under a new ID. */

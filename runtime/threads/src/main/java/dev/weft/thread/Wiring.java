@@ -2,7 +2,6 @@ package dev.weft.thread;
 
 import dev.weft.inspect.Query;
 import dev.weft.inspect.Witness;
-import dev.weft.link.Links;
 import dev.weft.loop.Loop;
 import dev.weft.model.Ref;
 import dev.weft.spi.TimerClock;
@@ -41,13 +40,12 @@ import dev.weft.thread.fencing.Failovers;
 import dev.weft.thread.fencing.Fencing;
 import dev.weft.thread.fencing.Rollbacks;
 import dev.weft.thread.interrupt.Interrupts;
+import dev.weft.thread.lifecycle.Census;
 import dev.weft.thread.lifecycle.Drain;
 import dev.weft.thread.lifecycle.Joins;
-import dev.weft.thread.lifecycle.LifecycleMessages.Queued;
 import dev.weft.thread.lifecycle.Origin;
 import dev.weft.thread.message.Inbox;
 import dev.weft.thread.metrics.Meters;
-import dev.weft.thread.metrics.QueueReports;
 import dev.weft.thread.migration.Migration;
 import dev.weft.thread.migration.OlderStates;
 import dev.weft.thread.monitor.Monitors;
@@ -128,9 +126,7 @@ final class Wiring implements Upcalls {
         loans = new Loans(local, residents, sets, writer, this::reportToBarrier);
         FencingTokens tokens = new FencingTokens(local, writer, sets, causality);
 
-        QueueReports queueReports =
-                new QueueReports(loop, (to, millis) -> local.send(to, Links.Lane.URGENT, new Queued(millis)));
-        Meters meters = new Meters(local, segments, residents, queueReports, sets.counts(), this::timers);
+        Meters meters = new Meters(local, segments, residents, sets.counts(), this::timers);
 
         updates = new ContainerUpdates(local, app, residents);
         Restorer restorer = new Restorer(local, app, residents, this::signal);
@@ -167,8 +163,7 @@ final class Wiring implements Upcalls {
         operations = new Operations(local, saveTracker, invocations, frames);
         HeadMoves heads = new HeadMoves(local, causality, heartbeats, interrupts, fencing);
         Owners owners = new Owners(local, residents, loans, fencing::isLockedByStuck);
-        IncomingCalls incoming =
-                new IncomingCalls(app, segments, owners, heads, transfers, operations, joins, queueReports);
+        IncomingCalls incoming = new IncomingCalls(app, segments, owners, heads, transfers, operations, joins);
         Arrivals arrivals = new Arrivals(local, segments, heads, transfers, operations, incoming);
         Calls calls = new Calls(local, app, owners, heads, transfers, frames, operations, incoming);
         TaskCalls taskCalls = new TaskCalls(calls);
@@ -203,6 +198,7 @@ final class Wiring implements Upcalls {
         interrupts.register(inbox);
         fencing.register(inbox);
         origin.register(inbox);
+        new Census(local, segments).register(inbox);
         joins.register(inbox);
         loans.register(inbox);
         new Drain(local, segments, loans, fencing::hasStuck).register(inbox);

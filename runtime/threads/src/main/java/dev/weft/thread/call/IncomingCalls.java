@@ -10,7 +10,6 @@ import dev.weft.thread.jvm.OutOfMemory;
 import dev.weft.thread.lifecycle.Joins;
 import dev.weft.thread.message.Call;
 import dev.weft.thread.message.Reply;
-import dev.weft.thread.metrics.QueueReports;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
 import java.util.Objects;
@@ -57,7 +56,6 @@ public final class IncomingCalls {
     private final Operations operations;
     private final Joins joins;
     private final IncomingArguments arguments;
-    private final QueueReports queueReports;
 
     public IncomingCalls(
             Application app,
@@ -66,8 +64,7 @@ public final class IncomingCalls {
             HeadMoves heads,
             LargeTransfers transfers,
             Operations operations,
-            Joins joins,
-            QueueReports queueReports) {
+            Joins joins) {
         this.app = app;
         this.segments = segments;
         this.owners = owners;
@@ -76,7 +73,6 @@ public final class IncomingCalls {
         this.operations = operations;
         this.joins = joins;
         this.arguments = transfers.arguments;
-        this.queueReports = queueReports;
     }
 
     /** The life of a Java thread that was made for an incoming call. It outlasts the call only while pinned. */
@@ -126,11 +122,7 @@ public final class IncomingCalls {
     }
 
     private boolean takeUp(Incoming call) {
-        ThreadSegment segment = call.segment;
-        if (segment.calls.incoming() != null) {
-            segment.calls.clearIncoming();
-            queueReports.waited(segment.id, call.sinceNanos - segment.calls.calledNanos());
-        }
+        call.segment.calls.clearIncoming();
         return owners.find(call);
     }
 

@@ -35,8 +35,6 @@ public final class OpenCalls {
     /** The member that made the latest incoming call. */
     long caller;
 
-    long calledNanos;
-
     /** How long the thread waited for this member to join. Its next call counts that as its own time. */
     int waitedMillis;
 
@@ -80,10 +78,9 @@ public final class OpenCalls {
         incoming = null;
     }
 
-    public void receive(long from, Call call, long nowNanos) {
+    public void receive(long from, Call call) {
         incoming = call;
         caller = from;
-        calledNanos = nowNanos;
     }
 
     public void clearIncoming() {
@@ -114,10 +111,6 @@ public final class OpenCalls {
 
     public long caller() {
         return caller;
-    }
-
-    public long calledNanos() {
-        return calledNanos;
     }
 
     public int waitedMillis() {

@@ -37,7 +37,6 @@ public final class Meters {
     private final LocalMember local;
     private final ThreadSegments segments;
     private final ResidentObjects residents;
-    private final QueueReports queueReports;
     private final RecordCounts records;
     private final Supplier<TimerScheduler> timers;
     private final CallTimes methods = new CallTimes();
@@ -60,13 +59,11 @@ public final class Meters {
             LocalMember local,
             ThreadSegments segments,
             ResidentObjects residents,
-            QueueReports queueReports,
             RecordCounts records,
             Supplier<TimerScheduler> timers) {
         this.local = local;
         this.segments = segments;
         this.residents = residents;
-        this.queueReports = queueReports;
         this.records = records;
         this.timers = timers;
         called = new HeavyHitters(local.loop.nanoTime());
@@ -132,10 +129,9 @@ public final class Meters {
         contended.add(resident.ref, segment.monitors.awaitingSinceNanos());
     }
 
-    public void dequeued(ThreadSegment segment, ResidentObject resident) {
+    public void dequeued(ThreadSegment segment) {
         long nanos = segment.monitors.stopClock(local.loop.heldNanos());
         queueTimes.add(nanos);
-        queueReports.waitedFor(resident, segment.id, nanos);
     }
 
     public void started() {

@@ -300,7 +300,7 @@ public final class Monitors {
     public void free(ThreadSegment segment, ResidentObject resident) {
         ThreadSegment next = resident.endHold(segment);
         if (next != null) {
-            meters.dequeued(next, resident);
+            meters.dequeued(next);
             grant(next, resident);
         }
         residents.leave(resident);

@@ -59,22 +59,8 @@ public abstract sealed class Monitor permits ResidentHold {
     private int queueLength;
     private int waiterCount;
 
-    /** When the monitor last passed to a thread in its queue, and since when it has done so without standing still. */
-    private long passedNanos;
-
-    private long movingSinceNanos;
-
     private ResidentObject resident() {
         return (ResidentObject) this;
-    }
-
-    /** The monitor passes to a thread in its queue. Returns how long that has moved with no gap of the given length. */
-    public final long notePassedOn(long now, long stillNanos) {
-        if (Math.abs(now - passedNanos) > stillNanos) {
-            movingSinceNanos = now;
-        }
-        passedNanos = now;
-        return now - movingSinceNanos;
     }
 
     /** Moves the segment to the end of the queue, or of the waiters. */

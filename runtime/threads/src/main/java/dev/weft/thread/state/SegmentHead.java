@@ -54,7 +54,7 @@ public abstract sealed class SegmentHead extends SegmentLease permits ThreadSegm
     /** A call has come from that member. {@link #headArrives} follows. */
     public final void receive(long from, Call call) {
         callChain = call.callChain();
-        calls.receive(from, call, segment().loop().heldNanos());
+        calls.receive(from, call);
     }
 
     /** The head is about to leave in a call. The call chain then names this member. */

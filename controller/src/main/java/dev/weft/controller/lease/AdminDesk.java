@@ -59,7 +59,7 @@ final class AdminDesk {
 
     void ask(ClusterState state, Session session, ToController.Ask ask) {
         Command command = switch (ask.verb()) {
-            case STATUS, VIEW -> null;
+            case STATUS, VIEW, GO_ON_WITH_MAJORITY -> null;
             case DRAIN -> new Command.Drain(ask.subject(), true);
             case UNDRAIN -> new Command.Drain(ask.subject(), false);
             case EVICT -> new Command.Evict(Long.parseLong(ask.subject()), ask.reason());
@@ -107,6 +107,7 @@ final class AdminDesk {
         if (leader == null) {
             reasons.add(
                     "the controllers have no leader; if most of them have restarted, all must run before they go on");
+            ClusterStatus.adviceOnAbsent(controllers).ifPresent(reasons::add);
         }
         ClusterView view = state == null ? ClusterView.EMPTY : state.view();
         if (view.restoration().isUnderWay()) {

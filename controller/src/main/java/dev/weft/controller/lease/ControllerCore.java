@@ -187,6 +187,7 @@ public final class ControllerCore {
                 }
             }
             case PeerMessage.Found found -> lifecycle.pledge(found);
+            case PeerMessage.GoOnWithMajority _ -> lifecycle.goOnWithMajority();
             case PeerMessage.Request request -> {
                 // Incarnation numbers mean something only within one era.
                 if (leadership != null
@@ -206,6 +207,12 @@ public final class ControllerCore {
         ClusterState state = lifecycle.state();
         if (message instanceof ToController.Ask ask && ask.verb() == ToController.Ask.Verb.STATUS) {
             session.send(new FromController.Answer(Encodings.bytes(status())));
+            return;
+        }
+        if (message instanceof ToController.Ask ask && ask.verb() == ToController.Ask.Verb.GO_ON_WITH_MAJORITY) {
+            lifecycle.goOnWithMajority();
+            peers.sendToAll(new PeerMessage.GoOnWithMajority());
+            session.send(new FromController.Answer(new byte[0]));
             return;
         }
         if (state == null) {

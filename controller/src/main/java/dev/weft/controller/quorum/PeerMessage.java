@@ -30,6 +30,7 @@ public sealed interface PeerMessage extends Writable {
             case 3 -> new Reported(in.varint(), ToController.Report.read(in));
             case 4 -> new Complained(in.varint(), in.varint());
             case 5 -> new Rescued(in.varint(), ToController.Rescued.read(in));
+            case 6 -> new GoOnWithMajority();
             default -> throw new IllegalArgumentException("malformed input: message type " + tag);
         };
     }
@@ -115,6 +116,14 @@ public sealed interface PeerMessage extends Writable {
             group.write(Encodings.tag(out, FIRST_TAG + 1));
             Encodings.list(out, instances);
             out.bytes(state);
+        }
+    }
+
+    /** Passes on an operator's word; see {@link InstanceLifecycle#goOnWithMajority}. */
+    record GoOnWithMajority() implements PeerMessage {
+        @Override
+        public void write(Out out) {
+            Encodings.tag(out, FIRST_TAG + 6);
         }
     }
 

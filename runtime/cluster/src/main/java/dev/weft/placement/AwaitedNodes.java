@@ -8,23 +8,15 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /** Tells an operator which absent nodes keep shards' logs from starting, and what it would cost to go on without them. */
-final class AwaitedNodes {
+public final class AwaitedNodes {
     private AwaitedNodes() {}
 
     /** Empty if no log waits for an absent node. */
     static Optional<String> advice(Layout layout) {
         Map<String, Set<String>> byMachine = new TreeMap<>();
-        boolean quorumIsAbsent = false;
         for (int shard : layout.shards(entry -> !entry.serving() && entry.outgoingPrimary() == Node.NONE)) {
-            List<Node> voters = layout.entry(shard)
-                    .voters()
-                    .intStream()
-                    .mapToObj(layout::node)
-                    .toList();
-            List<Node> absent = voters.stream().filter(node -> !node.live()).toList();
-            for (Node node : absent) {
+            for (Node node : absentVoters(layout, layout.entry(shard))) {
                 byMachine.computeIfAbsent(node.machine(), _ -> new TreeSet<>()).add(node.name());
-                quorumIsAbsent |= absent.size() >= Entry.quorum(voters.size());
             }
         }
         if (byMachine.isEmpty()) {
@@ -36,9 +28,24 @@ final class AwaitedNodes {
         return Optional.of("shards wait for the copies on " + String.join(", ", Health.abridged(machines))
                 + ": start those nodes, or if they are gone for good, go on without them with"
                 + " `weft accept-data-loss --yes`, which "
-                + (quorumIsAbsent
+                + (mayHaveTheOnlyCopies(layout)
                         ? "loses the writes that only they had"
                         : "loses nothing if the other disks are sound"));
+    }
+
+    /** Whether some write may have been saved on none but absent nodes. */
+    public static boolean mayHaveTheOnlyCopies(Layout layout) {
+        return !layout.shards(entry -> absentVoters(layout, entry).size()
+                        >= Entry.quorum(entry.voters().size()))
+                .isEmpty();
+    }
+
+    private static List<Node> absentVoters(Layout layout, Entry entry) {
+        return entry.voters()
+                .intStream()
+                .mapToObj(layout::node)
+                .filter(node -> !node.live())
+                .toList();
     }
 
     /** A node that is known only from another's memory has no machine yet. */

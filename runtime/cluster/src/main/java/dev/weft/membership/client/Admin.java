@@ -101,6 +101,17 @@ public final class Admin implements AutoCloseable {
         ask(new Ask(Verb.ACCEPT_DATA_LOSS, Long.toString(seen.fenceEpoch()), ""), limit);
     }
 
+    /** Has a majority of the controllers go on without the others, and returns once they have a leader. */
+    public void goOnWithMajority(Duration limit) {
+        long deadline = deadline(limit);
+        for (Survey survey; (survey = survey(deadline)).status.leader() < 0; ) {
+            try (Round round = new Round(List.of(survey.controller), new Ask(Verb.GO_ON_WITH_MAJORITY, "", ""))) {
+                var _ = round.next(LEADER_GRACE);
+            }
+            pauseOrFail(deadline, "the controllers did not go on: " + String.join("; ", survey.status.whyNotReady()));
+        }
+    }
+
     /**
      * Takes a restore to its next step, unless another command has made one meanwhile. A step to {@code CHECKING} evicts
      * every member, and numbers members and terms from then on well above that epoch and term. So does one that

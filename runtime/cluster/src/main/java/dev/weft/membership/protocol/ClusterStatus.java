@@ -48,6 +48,26 @@ public record ClusterStatus(
         return whyNotReady.equals(List.of(Restoration.UNDER_WAY));
     }
 
+    /** Whether the controllers have no leader, and those that answer could go on without the others. */
+    public boolean awaitsAbsentControllers() {
+        return leader < 0 && adviceOnAbsent(controllers).isPresent();
+    }
+
+    /** What an operator can do for controllers that have no leader. Empty unless a minority of them is absent. */
+    public static Optional<String> adviceOnAbsent(List<ControllerInfo> controllers) {
+        List<String> absent = controllers.stream()
+                .filter(controller -> !controller.reachable())
+                .map(controller ->
+                        "machine " + controller.address().host() + " (controller-" + (controller.index() + 1) + ")")
+                .toList();
+        if (absent.isEmpty() || 2 * absent.size() >= controllers.size()) {
+            return Optional.empty();
+        }
+        return Optional.of(
+                "start " + String.join(" and ", absent) + ", or if that is gone for good, go on without it with"
+                        + " `weft accept-data-loss --yes`, which loses nothing if the other disks are sound");
+    }
+
     /** Words for {@link #shardsThatMayLackWrites}, if there are any. */
     public Optional<String> lossWarning() {
         if (shardsThatMayLackWrites.isEmpty()) {

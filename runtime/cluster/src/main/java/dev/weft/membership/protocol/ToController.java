@@ -190,7 +190,9 @@ public sealed interface ToController extends Writable {
             EVICT,
             ACCEPT_DATA_LOSS,
             CONDEMN,
-            RESTORE;
+            RESTORE,
+            /** Needs no leader: it lets a majority of the controllers choose one without the others. */
+            GO_ON_WITH_MAJORITY;
 
             static Verb of(int ordinal) {
                 if (ordinal >= values().length) {

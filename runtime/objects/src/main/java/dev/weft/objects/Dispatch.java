@@ -126,7 +126,7 @@ public final class Dispatch {
     private static boolean mayBeAwaited() {
         ThreadSegment segment = ThreadSegments.of(Thread.currentThread());
         return segment != null
-                && (segment.stack.depth() > 0 || segment.callChain().holdsAny());
+                && (segment.callDepth() > 0 || segment.callChain().holdsAny());
     }
 
     /** Whether the calling thread has only a handle to the object, and is not in it. */

@@ -164,7 +164,7 @@ final class Invoker implements Invoking {
 
     private static void awaitRoomForResult(Frame frame, Operation operation) {
         if (frame.segment != null) {
-            frame.segment.calls.awaitRoomForResult(operation.method);
+            frame.segment.awaitRoomForResult(operation.method);
         }
     }
 

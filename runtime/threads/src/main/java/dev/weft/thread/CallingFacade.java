@@ -35,23 +35,23 @@ interface CallingFacade extends Calling, Facade {
     @Override
     default byte[] call(Ref target, byte[] request) {
         ThreadSegment segment = prepareCall(target);
-        segment.stack.enterCall();
+        segment.enterCall();
         try {
             return CallParts.of(segment).taskCalls().call(segment, target, request);
         } finally {
             RemoteHold.called(segment);
-            segment.stack.leaveCall();
+            segment.leaveCall();
         }
     }
 
     private ThreadSegment prepareCall(Ref target) {
         ThreadSegment segment = process().segment();
-        if (segment.stack.depth() >= Limits.CALL_DEPTH) {
+        if (segment.callDepth() >= Limits.CALL_DEPTH) {
             throw new StackOverflowError("over " + Limits.CALL_DEPTH + " nested calls on shared objects, at " + target);
         }
         segment.checkAlive();
         BodyMaker.calling(segment);
-        if (segment.stack.depth() % CALLS_BEFORE_YIELD == CALLS_BEFORE_YIELD - 1) {
+        if (segment.callDepth() % CALLS_BEFORE_YIELD == CALLS_BEFORE_YIELD - 1) {
             Thread.yield();
         }
         return segment;

@@ -52,7 +52,7 @@ public final class JavaThreads {
                 return;
             }
             if (segment.hasHead()
-                    || segment.calls.outcall() == null
+                    || segment.outcall() == null
                     || segment.thread() != thread
                     || segment.death() != null) {
                 thread.interrupt();

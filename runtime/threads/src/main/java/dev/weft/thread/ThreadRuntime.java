@@ -170,7 +170,7 @@ public final class ThreadRuntime
         return wiring == null
                 || wiring.segments().stream()
                         .noneMatch(segment ->
-                                segment.isInside() || segment.monitors.held() != null || segment.death() != null);
+                                segment.isInside() || segment.heldMonitor() != null || segment.death() != null);
     }
 
     /** Whether that member has a thread, or an object on loan: leaving now would fail the thread. Asks it. */

@@ -17,7 +17,8 @@ public final class Arrivals {
     private final HeadMoves heads;
     private final LargeTransfers transfers;
     private final IntFunction<Op> ops;
-    private final Runnable visit;
+    private final IncomingCalls incoming;
+private final Runnable visit;
 
     public Arrivals(
             LocalMember local,
@@ -31,7 +32,8 @@ public final class Arrivals {
         this.heads = heads;
         this.transfers = transfers;
         this.ops = operations::withTag;
-        this.visit = incoming::visit;
+        this.incoming = incoming;
+this.visit = incoming::visit;
     }
 
     public void register(Inbox inbox) {
@@ -44,13 +46,13 @@ public final class Arrivals {
         ThreadSegment segment = segments.get(message.thread());
         if (segment == null
                 || segment.death() != null
-                || segment.calls.outcall() == null
-                || segment.calls.outcall().target != from) {
+                || segment.outcall() == null
+                || segment.outcall().target() != from) {
             return;
         }
-        segment.calls.outcall().answer(message.reply());
-        if (segment.monitors.held() != null) {
-            local.willUse(segment.monitors.held().ref); // its release probably comes next
+        segment.outcall().answer(message.reply());
+        if (segment.heldMonitor() != null) {
+            local.willUse(segment.heldMonitor().ref); // its release probably comes next
         }
         heads.arrive(segment, message.baggage(), true);
     }
@@ -64,7 +66,7 @@ public final class Arrivals {
             return; // the caller will hear of the same death or eviction
         }
         ThreadSegment segment = known != null ? known : segments.create(call.thread(), call.callChain());
-        segment.receive(from, call);
+        incoming.receive(segment, from, call);
         local.willUse(call.ref());
 
         Thread fresh = segment.thread() == null ? segments.newThread(segment, visit) : null;

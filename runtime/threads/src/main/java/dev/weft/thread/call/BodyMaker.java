@@ -145,7 +145,7 @@ public final class BodyMaker {
             return null;
         }
         migration.requireOpenable(resident, state);
-        return app.invoking().peek(resident.ref, state, request, isBusy || segment.stack.depth() > DEEP_CALLS);
+        return app.invoking().peek(resident.ref, state, request, isBusy || segment.callDepth() > DEEP_CALLS);
     }
 
     private Object load(ThreadSegment segment, ResidentObject resident) {

@@ -107,7 +107,7 @@ public final class BodyWaits {
             wait = new Wait(segment, awaited, resident.entrants().isMakersTask());
             waits.put(segment, wait);
             ResidentEntrants.beginBodyWait(resident, segment);
-            segment.monitors.startClock(local.loop.nanoTime());
+            segment.startWaitClock(local.loop.nanoTime());
             wait.probe();
         }
         return wait.closesCycle;
@@ -115,7 +115,7 @@ public final class BodyWaits {
 
     /** Does nothing if the segment is not waiting. */
     void end(ThreadSegment segment) {
-        ResidentObject resident = segment.monitors.awaitedBody();
+        ResidentObject resident = segment.awaitedBody();
         if (resident != null) {
             resident.entrants().endBodyWait(segment);
             Objects.requireNonNull(Objects.requireNonNull(waits.remove(segment)).timer)
@@ -133,8 +133,8 @@ public final class BodyWaits {
                 return;
             }
             if (segment == null || !segment.hasHead()) {
-                Outcall call = segment == null ? null : segment.calls.outcall();
-                long next = call == null ? thread.origin() : call.target;
+                Outcall call = segment == null ? null : segment.outcall();
+                long next = call == null ? thread.origin() : call.target();
                 if (next != local.self && !local.isGone(next)) {
                     local.send(next, new Probe(probe.waiter(), thread, steps + 1, path, probe.expected()));
                 }
@@ -148,7 +148,7 @@ public final class BodyWaits {
                 }
                 return;
             }
-            thread = segment.monitors.blocker() != null ? segment.monitors.blocker() : parkedFor(segment);
+            thread = segment.blocker() != null ? segment.blocker() : parkedFor(segment);
             if (thread == null) {
                 askForHolder(segment, new Probe(probe.waiter(), segment.id, steps + 1, path, probe.expected()));
             }
@@ -160,7 +160,7 @@ public final class BodyWaits {
      * itself that it is one, so the waiter and the other threads in the same object are asked.
      */
     private void askForHolder(ThreadSegment blocked, Probe probe) {
-        Object lock = blocked.monitors.plain();
+        Object lock = blocked.plainMonitor();
         if (lock == null || blocked.thread() == null || blocked.thread().getState() != Thread.State.BLOCKED) {
             return;
         }
@@ -168,7 +168,7 @@ public final class BodyWaits {
                 .filter(other -> other != blocked)
                 .distinct()
                 .forEach(other -> other.ask(() -> {
-                    if (Thread.holdsLock(lock) && blocked.monitors.plain() == lock) {
+                    if (Thread.holdsLock(lock) && blocked.plainMonitor() == lock) {
                         follow(new Probe(probe.waiter(), other.id, probe.steps(), probe.path(), probe.expected()));
                     }
                 }));
@@ -221,13 +221,13 @@ public final class BodyWaits {
         Thread thread = segment.thread();
         return thread != null
                 && !segment.isBlocked()
-                && segment.monitors.blocker() == null
+                && segment.blocker() == null
                 && (thread.getState() == Thread.State.WAITING || LockSupport.getBlocker(thread) != null);
     }
 
     /** Adds the segment's present wait to a path. Never 0. */
     private static long pass(long path, ThreadSegment segment) {
-        long mixed = (path * 31 + segment.id.hashCode()) * 0x9E3779B97F4A7C15L + segment.monitors.awaitingSinceNanos();
+        long mixed = (path * 31 + segment.id.hashCode()) * 0x9E3779B97F4A7C15L + segment.awaitingSinceNanos();
         return mixed == 0 ? 1 : mixed;
     }
 }

@@ -67,8 +67,8 @@ public final class Deletions {
     private static boolean isInTheWay(ThreadSegment holder, ResidentObject resident) {
         return resident.maker() != null
                 || resident.frames.all().stream()
-                        .anyMatch(frame -> holder.id.equals(frame.segment.monitors.blocker())
-                                && frame.segment.monitors.awaited() == resident);
+                        .anyMatch(frame -> holder.id.equals(frame.segment.blocker())
+                                && frame.segment.awaitedMonitor() == resident);
     }
 
     /** A step: done once the holder is alone in the object, which then lets nobody in. */

@@ -46,7 +46,7 @@ public final class Entries {
      * One thread's way into an object. As a step, it goes as far as it can under one hold of the lock, which is all the
      * way if the body is in the heap and nobody else is there. It is also done when the thread has work to do first.
      */
-    final class Entry implements BooleanSupplier {
+    private final class Entry implements BooleanSupplier {
         private final ThreadSegment segment;
         private final ResidentObject resident;
         private final boolean locks;
@@ -189,14 +189,25 @@ public final class Entries {
         this.bodies = bodies;
     }
 
-    /** The way in for a call, which {@link #begin} takes. */
-    Entry ofCall(ThreadSegment segment, ResidentObject resident, boolean isSynchronized, boolean mustExist) {
-        return new Entry(segment, resident, isSynchronized && resident.holder() != segment, true, mustExist);
+    /** Gives the call its frame. Even if this throws, the call says whether it has a frame to end and a monitor to leave. */
+    Frame begin(Route call, boolean isSynchronized) {
+        ThreadSegment segment = call.segment;
+        ResidentObject resident = Objects.requireNonNull(call.resident);
+        boolean locks = isSynchronized && resident.holder() != segment;
+        Entry entry = new Entry(segment, resident, locks, true, call.op == InvocationOps.INVOKE_EXISTING);
+        try {
+            pass(entry);
+        } finally {
+            call.holds = entry.holds();
+        }
+        call.frame = segment.frame();
+        return entered(segment);
     }
 
     /** Makes a new frame without the monitor, which the thread must {@linkplain Frames#end end}. */
     Frame begin(ThreadSegment segment, ResidentObject resident) {
-        return begin(ofCall(segment, resident, false, false));
+        pass(new Entry(segment, resident, false, true, false));
+        return entered(segment);
     }
 
     /** Takes the monitor for a block that runs elsewhere. */
@@ -212,9 +223,8 @@ public final class Entries {
         }
     }
 
-    Frame begin(Entry entry) {
-        pass(entry);
-        Frame frame = Objects.requireNonNull(entry.segment.frame());
+    private Frame entered(ThreadSegment segment) {
+Frame frame = Objects.requireNonNull(segment.frame());
         unlocked.entered(frame);
         return frame;
     }

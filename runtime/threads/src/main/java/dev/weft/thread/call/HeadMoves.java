@@ -36,18 +36,9 @@ public final class HeadMoves {
         this.fencing = fencing;
     }
 
-    /**
-     * Sends the head to the route's owner, and returns the segment's new innermost outcall. Null if its records must be
-     * saved first, and the segment is then woken once they are.
-     */
-    @Nullable
-    Outcall call(Route route, byte[] payload) {
+    /** Sends the head to the route's owner, with what {@link #recordsFor} has given. The route is the segment's innermost outcall. */
+    void call(Route route, byte[] payload, byte[] records) {
         ThreadSegment segment = route.segment;
-        byte[] records = recordsFor(segment, route.owner);
-        if (records == null) {
-            return null;
-        }
-        Outcall call = segment.pushOutcall(route.owner, route.op == Op.ENTER);
         Baggage baggage = depart(segment, records);
         int delay = route.delayMillis();
         send(
@@ -55,14 +46,13 @@ public final class HeadMoves {
                 route.owner,
                 new Call(
                         segment.id,
-                        segment.stack.depth(),
+                        segment.callDepth(),
                         delay,
                         segment.callChain(),
                         baggage,
                         route.op,
                         route.ref,
                         payload));
-        return call;
     }
 
     /** A step: done once the head has gone back to its caller. */
@@ -80,8 +70,8 @@ public final class HeadMoves {
         return fencing.goneFrom(callChain) != 0;
     }
 
-    /** A step, which gives null until the head may leave. */
-    private byte @Nullable [] recordsFor(ThreadSegment segment, long peer) {
+    /** A step, which gives null until the head may leave, since its records must be saved first. */
+byte @Nullable [] recordsFor(ThreadSegment segment, long peer) {
         byte[] records = causality.recordsFor(segment, peer);
         return records == null && causality.allSaved(segment) ? Bytes.NONE : records;
     }
@@ -98,12 +88,12 @@ public final class HeadMoves {
                 segment.isNamed(),
                 heartbeats.hasMetAPause(segment),
                 progressMillis,
-                segment.monitors.contended(),
+                segment.contended(),
                 segment.interrupts().raised(),
                 segment.trail().count(),
                 records,
                 segment.locks().anchors(),
-                segment.calls.context(),
+                segment.context(),
                 segment.vouchedUntil());
     }
 
@@ -128,11 +118,11 @@ public final class HeadMoves {
 
     /** Whether the call that has returned is one of the thread's own code, which must wait for all its saves next. */
     private static boolean awaitsSavesNext(ThreadSegment segment) {
-        Outcall call = Objects.requireNonNull(segment.calls.outcall());
+        Outcall call = Objects.requireNonNull(segment.outcall());
         return segment.lifetime() != null
                 && segment.frame() == null
-                && call.outer == null
-                && !call.enters
+                && call.outerOutcall() == null
+                && !call.enters()
                 && Objects.requireNonNull(call.reply()).kind() == Reply.Kind.DONE;
     }
 

@@ -34,7 +34,7 @@ public final class Operations {
         this.saveTracker = saveTracker;
         this.invocations = invocations;
         this.frames = frames;
-        on(Op.INVOKE, this::run);
+        on(Op.INVOKE, (route, _) -> invocations.invoke(route));
     }
 
     /** The handler runs without the lock, and nothing is done around it. */
@@ -90,9 +90,11 @@ public final class Operations {
     }
 
     /** An ordinary call skips the table, since each method below a call adds to every parked stack. */
-    Reply run(Route route, byte[] payload) {
-        return route.op == Op.INVOKE
-                ? Reply.done(invocations.invoke(route.segment, Objects.requireNonNull(route.resident), route, payload))
-                : entries.get(route.op.tag()).handler.run(route, payload);
+    Reply run(Route route) {
+        return route.op == Op.INVOKE ? invocations.invoke(route) : runByTable(route);
+    }
+
+    private Reply runByTable(Route route) {
+        return entries.get(route.op.tag()).handler.run(route, route.payload);
     }
 }

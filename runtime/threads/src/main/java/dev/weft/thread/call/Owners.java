@@ -140,7 +140,7 @@ public final class Owners {
         int turn = Math.floorMod(Math.floorDiv(local.loop.nanoTime(), GATE_TURN_NANOS), 4);
         return turn % 2 == 0
                 && route.delayNanos() < GATE_TURN_NANOS
-                && segment.monitors.held() == null
+                && segment.heldMonitor() == null
                 && local.view().shards().isDraining(local.self)
                 && (turn == 0 || !mayHoldOthersUp(segment));
     }

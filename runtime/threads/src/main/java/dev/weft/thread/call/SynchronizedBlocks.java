@@ -128,7 +128,7 @@ public final class SynchronizedBlocks {
     /** Runs an operation for which the segment must hold the monitor. */
     public Reply use(ThreadSegment segment, Op op, Ref ref, byte[] payload) {
         requireHold(segment, ref);
-        if (op != Op.WAIT || segment.monitors.remoteHolds() == null) {
+        if (op != Op.WAIT || segment.remoteHolds() == null) {
             return calls.perform(segment, op, ref, payload);
         }
         TaskGroup.State outcome = TaskGroup.State.UNDONE;

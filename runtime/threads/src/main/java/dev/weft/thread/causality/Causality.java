@@ -48,7 +48,7 @@ public final class Causality {
             // A failover does not ask clients what they hold, so a client could bring back a record that was given up.
             return null;
         }
-        return sets.encode(deps, segment.monitors.contended() > 0 ? RecordSets.LARGE_BOUND : RecordSets.SMALL_BOUND);
+        return sets.encode(deps, segment.contended() > 0 ? RecordSets.LARGE_BOUND : RecordSets.SMALL_BOUND);
     }
 
     /** The head has brought these records. They stand for all that it had when it last left this member. */

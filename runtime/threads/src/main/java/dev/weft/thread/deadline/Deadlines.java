@@ -277,7 +277,7 @@ public final class Deadlines {
     }
 
     private static @Nullable PendingCall outermostCall(ThreadSegment segment) {
-        PendingCall outermost = segment.calls.pending();
+        PendingCall outermost = segment.pendingCall();
         while (outermost != null && outermost.outer != null) {
             outermost = outermost.outer;
         }
@@ -387,7 +387,7 @@ public final class Deadlines {
         near.removeIf(segment -> !mayFallDue(segment));
         if (now - sweptAt >= Heartbeats.PERIOD_NANOS) {
             sweptAt = now;
-            watches.keySet().removeIf(segment -> segment.calls.pending() == null || segment.death() != null);
+            watches.keySet().removeIf(segment -> segment.pendingCall() == null || segment.death() != null);
         }
     }
 

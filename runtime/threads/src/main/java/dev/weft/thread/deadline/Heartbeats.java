@@ -180,13 +180,13 @@ public final class Heartbeats {
         endStretch(segment);
         if (segment.lifetime() != null) {
             deadlines.vouchFor(segment);
-        } else if (segment.calls.outcall() != null) {
+        } else if (segment.outcall() != null) {
             vouchers.calling(segment);
         }
         if (segment.lifetime() != null
                 && segment.frame() == null
-                && segment.calls.outcall() != null
-                && segment.calls.outcall().outer == null) {
+                && segment.outcall() != null
+                && segment.outcall().outerOutcall() == null) {
             segment.restartProgress();
         }
         return segment.progressMillis();
@@ -205,8 +205,8 @@ public final class Heartbeats {
     }
 
     private static Activity activity(ThreadSegment segment) {
-        boolean queues = segment.monitors.awaited() != null || segment.isAtGate();
-        boolean inRuntime = segment.isBlocked() ? !queues : segment.calls.incoming() != null;
+        boolean queues = segment.awaitedMonitor() != null || segment.isAtGate();
+        boolean inRuntime = segment.isBlocked() ? !queues : segment.incomingCall() != null;
         return inRuntime ? Activity.RUNTIME : Activity.APPLICATION;
     }
 
@@ -294,7 +294,7 @@ public final class Heartbeats {
     }
 
     private static boolean isBetweenCalls(ThreadSegment segment) {
-        return segment.lifetime() != null && segment.calls.pending() == null;
+        return segment.lifetime() != null && segment.pendingCall() == null;
     }
 
     private void examineIfUnreported(ThreadSegment segment) {
@@ -320,7 +320,7 @@ public final class Heartbeats {
                     || thread.getState() == Thread.State.WAITING
                     || thread.getState() == Thread.State.TIMED_WAITING;
         }
-        Ref target = segment.calls.latestTarget();
+        Ref target = segment.latestTarget();
         return lasted
                 && !waitsForCluster(segment, now)
                 && !isHeldUp(target == null ? null : residents.get(target), now)

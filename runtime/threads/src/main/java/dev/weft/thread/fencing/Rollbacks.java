@@ -69,7 +69,7 @@ public final class Rollbacks {
 
     /** Whether {@link #fenced} has anything to do for the stopped segment. */
     boolean awaitsFence(ThreadSegment segment) {
-        return segment.monitors.held() != null
+        return segment.heldMonitor() != null
                 || monitors.isDeadWaiter(segment)
                 || dirty.containsKey(segment)
                 || segment.locks().hasPinned();
@@ -79,8 +79,8 @@ public final class Rollbacks {
     void fenced(ThreadSegment segment) {
         residents.unpinAll(segment);
         monitors.forgetDeadWaiter(segment);
-        while (segment.monitors.held() != null) {
-            freeMonitor(segment, segment.monitors.held());
+        while (segment.heldMonitor() != null) {
+            freeMonitor(segment, segment.heldMonitor());
         }
         List<DirtyFields> left = dirty.remove(segment);
         if (left != null) {

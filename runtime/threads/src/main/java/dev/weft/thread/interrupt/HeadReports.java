@@ -103,7 +103,7 @@ public final class HeadReports {
     /** The head leaves this member, or the thread has died. A report stands while the head is in a call from here. */
     public void left(ThreadSegment segment) {
         segment.trail().cancelTimer();
-        if (segment.calls.outcall() == null || segment.death() != null) {
+        if (segment.outcall() == null || segment.death() != null) {
             retract(segment);
         }
     }

@@ -86,14 +86,14 @@ public final class HeadRequests {
         }
         if (segment.hasHead()) {
             serve(segment, request);
-        } else if (segment.calls.outcall() != null) {
+        } else if (segment.outcall() != null) {
             Kept waiting = kept.computeIfAbsent(segment, _ -> new Kept());
             if (request.isUnpark()) {
                 waiting.unpark = true;
             } else if (waiting.questions.add(request) && waiting.questions.size() > MOST_KEPT_QUESTIONS) {
                 waiting.questions.removeFirst();
             }
-            messenger.send(segment.calls.outcall().target, Lane.THREADS, request);
+            messenger.send(segment.outcall().target(), Lane.THREADS, request);
         }
     }
 
@@ -126,8 +126,8 @@ public final class HeadRequests {
      * In one process there would be no waiting for the runtime, and a thread that waits on a socket counts as running.
      */
     private static Thread.State stateOf(ThreadSegment segment) {
-        if (segment.monitors.place() != Monitor.Place.NONE) {
-            return switch (segment.monitors.place()) {
+        if (segment.place() != Monitor.Place.NONE) {
+            return switch (segment.place()) {
                 case WAITING -> Thread.State.WAITING;
                 case TIMED_WAITING -> Thread.State.TIMED_WAITING;
                 default -> Thread.State.BLOCKED;

@@ -216,7 +216,7 @@ public final class Interrupts {
 
     private boolean chaseIfCalling(Interrupt interrupt) {
         ThreadSegment segment = segments.get(interrupt.thread());
-        if (segment == null || segment.calls.outcall() == null) {
+        if (segment == null || segment.outcall() == null) {
             return false;
         }
         chase(segment, interrupt);
@@ -264,8 +264,8 @@ public final class Interrupts {
 
     /** The copy takes the call's own lane, so it cannot overtake the head. */
     private void chase(ThreadSegment segment, Interrupt interrupt) {
-        if (segment.ownInterrupts().keep(interrupt) && segment.calls.outcall() != null) {
-            messenger.send(segment.calls.outcall().target, Lane.THREADS, interrupt.on(Leg.TO_CHAIN));
+        if (segment.ownInterrupts().keep(interrupt) && segment.outcall() != null) {
+            messenger.send(segment.outcall().target(), Lane.THREADS, interrupt.on(Leg.TO_CHAIN));
         }
     }
 

@@ -114,7 +114,7 @@ public final class Origin {
         encoder = outcomeEncoder;
         admission.starting(local.loop.heldNanos());
         ThreadSegment started = spawn(name, segment -> task);
-        started.calls.waitedToJoin((int) (Math.max(0, joinedNanos - askedNanos) / Limits.MILLI));
+        started.waitedToJoin((int) (Math.max(0, joinedNanos - askedNanos) / Limits.MILLI));
         return Objects.requireNonNull(started.lifetime());
     }
 

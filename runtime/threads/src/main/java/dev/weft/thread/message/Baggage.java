@@ -14,7 +14,7 @@ import dev.weft.wire.Writable;
  * @param named see {@code Lifetime.markNamed}
  * @param thawed whether the sender, or a member that the thread called from there, has just been paused
  * @param progressMillis see {@code Progress}
- * @param contended see {@code MonitorUse.contended}
+ * @param contended see {@code SegmentMonitors.contended}
  * @param raised pairs of a sender and the number of its newest interrupt that has been raised
  * @param reports see {@code ReportTrail}
  * @param records the unsaved records that the thread has seen; see {@code Causality}

@@ -72,7 +72,7 @@ public final class Meters {
 
     /** The frame has begun, or has taken its own object's monitor. For its own thread, without the lock. */
     public static void entered(Frame frame) {
-        frame.queued(frame.segment.monitors.takeQueuedNanos());
+        frame.queued(frame.segment.takeQueuedNanos());
     }
 
     /** An operation that the frame asked for at that time is over. For its own thread, without the lock. */
@@ -91,7 +91,7 @@ public final class Meters {
 
     /** An operation that arrived at that time has ended here, and has released. It has a frame if it was a call. */
     public void served(ThreadSegment segment, @Nullable Frame frame, long sinceNanos) {
-        segment.monitors.takeQueuedNanos();
+        segment.takeQueuedNanos();
         if (frame == null) {
             return;
         }
@@ -119,14 +119,14 @@ public final class Meters {
 
     /** The segment joins a monitor's queue or its waiters. */
     public void awaits(ThreadSegment segment) {
-        segment.monitors.startClock(local.loop.heldNanos());
+        segment.startWaitClock(local.loop.heldNanos());
     }
 
     /** The segment found the monitor held. */
     public void contends(ThreadSegment segment, ResidentObject resident) {
         awaits(segment);
         lockWaits++;
-        contended.add(resident.ref, segment.monitors.awaitingSinceNanos());
+        contended.add(resident.ref, segment.awaitingSinceNanos());
     }
 
     public void dequeued(ThreadSegment segment) {

@@ -100,7 +100,7 @@ public final class Monitors {
                 return false;
             }
             grant(segment, resident);
-        } else if (resident.holder() != segment && segment.monitors.awaited() == null) {
+        } else if (resident.holder() != segment && segment.awaitedMonitor() == null) {
             if (segment.death() == null && resident.holder().death() == null && heldByStuckThread.test(resident.ref)) {
                 local.retryLater(segment); // it passed on while that thread's member was evicted; the queue must end
                 return false;
@@ -179,7 +179,7 @@ public final class Monitors {
         boolean step() {
             if (!begun) {
                 begun = true;
-                segment.monitors.setReleased(resident);
+                segment.setReleasedMonitor(resident);
                 Causality.exchangeDepsOnExit(segment, resident);
                 free(segment, resident);
                 resident.putInLine(segment, nanos > 0 ? Place.TIMED_WAITING : Place.WAITING);
@@ -191,7 +191,7 @@ public final class Monitors {
                     });
                 }
             }
-            if (segment.monitors.place().isWaiting()) {
+            if (segment.place().isWaiting()) {
                 interrupted = segment.isInterrupted();
                 if (!interrupted && !timedOut) {
                     return false;
@@ -201,7 +201,7 @@ public final class Monitors {
             if (!take(segment, resident) || !causality.exchangeDeps(segment, resident)) {
                 return false;
             }
-            segment.monitors.setReleased(null);
+            segment.setReleasedMonitor(null);
             if (interrupted) {
                 segment.clearInterrupt();
             }
@@ -211,9 +211,9 @@ public final class Monitors {
 
     /** The segment's own thread or a {@link #reclaim} may be the first to find that it has died in {@code wait}. */
     private void endWaitOfDead(ThreadSegment segment) {
-        ResidentObject resident = segment.monitors.released();
+        ResidentObject resident = segment.releasedMonitor();
         if (resident != null) {
-            segment.monitors.setReleased(null);
+            segment.setReleasedMonitor(null);
             residents.use(resident);
             withdraw(segment, resident);
             resident.countDeadWaiters(1);
@@ -258,7 +258,7 @@ public final class Monitors {
      * Takes a segment that has failed out of line. It has run no code under this hold, so it may give that up at once.
      */
     private void withdraw(ThreadSegment segment, ResidentObject resident) {
-        boolean notified = segment.monitors.place() == Place.NOTIFIED
+        boolean notified = segment.place() == Place.NOTIFIED
                 || (resident.holder() == segment && resident.wasHolderNotified());
         if (resident.holder() == segment) {
             free(segment, resident);

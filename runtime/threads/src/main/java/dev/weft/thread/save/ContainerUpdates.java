@@ -177,7 +177,7 @@ public final class ContainerUpdates {
     }
 
     private static boolean needs(Frame frame, ThreadSegment saver) {
-        ResidentObject awaited = frame.segment.monitors.awaited();
+        ResidentObject awaited = frame.segment.awaitedMonitor();
         return frame.segment == saver || (awaited != null && awaited.holder() == saver);
     }
 

@@ -44,7 +44,7 @@ public abstract sealed class Monitor permits ResidentHold {
     /** The holder had to queue, and left others in the queue. */
     private boolean holderQueued;
 
-    /** The monitor that the holder took on this member before this one. Only {@link MonitorUse} writes it. */
+    /** The monitor that the holder took on this member before this one. Only {@link SegmentMonitors} writes it. */
     @Nullable
     ResidentObject heldBelow;
 
@@ -66,46 +66,46 @@ public abstract sealed class Monitor permits ResidentHold {
     /** Moves the segment to the end of the queue, or of the waiters. */
     public final void putInLine(ThreadSegment segment, Place place) {
         move(segment, place);
-        segment.monitors.awaited = resident();
+        segment.awaitedMonitor = resident();
     }
 
     /** Takes the segment out of the queue or the waiters of a monitor, if it is in one. */
     public static void leaveLine(ThreadSegment segment) {
-        if (segment.monitors.awaited != null) {
-            segment.monitors.awaited.move(segment, Place.NONE);
-            segment.monitors.awaited = null;
+        if (segment.awaitedMonitor != null) {
+            segment.awaitedMonitor.move(segment, Place.NONE);
+            segment.awaitedMonitor = null;
         }
     }
 
     /** The monitor must be free. */
     public final void beginHold(ThreadSegment segment) {
         holder = segment;
-        holderNotified = segment.monitors.place == Place.NOTIFIED;
-        segment.monitors.add(resident());
+        holderNotified = segment.place == Place.NOTIFIED;
+        segment.addHeld(resident());
         leaveLine(segment);
     }
 
     /** Frees the monitor. Returns the first in the queue, which the caller must make the next holder. */
     public final @Nullable ThreadSegment endHold(ThreadSegment segment) {
-        segment.monitors.remove(resident());
+        segment.removeHeld(resident());
         holder = null;
         holderNotified = false;
         resident().holdEnded(segment);
         resident().wakeSleepers();
-        if (holderQueued && segment.monitors.contended > 0) {
-            segment.monitors.contended--;
+        if (holderQueued && segment.contended > 0) {
+            segment.contended--;
         }
         ThreadSegment next = firstQueued;
         holderQueued = queueLength > 1;
         if (next != null && holderQueued) {
-            next.monitors.contended++;
+            next.contended++;
         }
         return next;
     }
 
     final void changeHolder(ThreadSegment from, ThreadSegment to) {
-        from.monitors.remove(resident());
-        to.monitors.add(resident());
+        from.removeHeld(resident());
+        to.addHeld(resident());
         holder = to;
     }
 
@@ -165,14 +165,14 @@ public abstract sealed class Monitor permits ResidentHold {
 
     /** Takes the segment out of its line here, if it is in one, and puts it at the end of the line for that place. */
     final void move(ThreadSegment segment, Place to) {
-        if (segment.monitors.place.isWaiting()) {
+        if (segment.place.isWaiting()) {
             firstWaiter = without(firstWaiter, segment);
             waiterCount--;
-        } else if (segment.monitors.place != Place.NONE) {
+        } else if (segment.place != Place.NONE) {
             firstQueued = without(firstQueued, segment);
             queueLength--;
         }
-        segment.monitors.place = to;
+        segment.place = to;
         if (to.isWaiting()) {
             firstWaiter = with(firstWaiter, segment);
             waiterCount++;
@@ -184,27 +184,27 @@ public abstract sealed class Monitor permits ResidentHold {
 
     private static ThreadSegment with(@Nullable ThreadSegment first, ThreadSegment last) {
         ThreadSegment behind = first == null ? last : first;
-        ThreadSegment ahead = first == null ? last : Objects.requireNonNull(first.monitors.aheadInLine);
-        last.monitors.aheadInLine = ahead;
-        last.monitors.behindInLine = behind;
-        ahead.monitors.behindInLine = last;
-        behind.monitors.aheadInLine = last;
+        ThreadSegment ahead = first == null ? last : Objects.requireNonNull(first.aheadInLine);
+        last.aheadInLine = ahead;
+        last.behindInLine = behind;
+        ahead.behindInLine = last;
+        behind.aheadInLine = last;
         return behind;
     }
 
     private static @Nullable ThreadSegment without(@Nullable ThreadSegment first, ThreadSegment segment) {
-        ThreadSegment ahead = Objects.requireNonNull(segment.monitors.aheadInLine);
-        ThreadSegment behind = Objects.requireNonNull(segment.monitors.behindInLine);
-        ahead.monitors.behindInLine = behind;
-        behind.monitors.aheadInLine = ahead;
-        segment.monitors.aheadInLine = null;
-        segment.monitors.behindInLine = null;
+        ThreadSegment ahead = Objects.requireNonNull(segment.aheadInLine);
+        ThreadSegment behind = Objects.requireNonNull(segment.behindInLine);
+        ahead.behindInLine = behind;
+        behind.aheadInLine = ahead;
+        segment.aheadInLine = null;
+        segment.behindInLine = null;
         return behind == segment ? null : first == segment ? behind : first;
     }
 
     private static List<ThreadSegment> list(@Nullable ThreadSegment first, int count) {
         List<ThreadSegment> segments = new ArrayList<>(count);
-        for (ThreadSegment next = first; next != null && segments.size() < count; next = next.monitors.behindInLine) {
+        for (ThreadSegment next = first; next != null && segments.size() < count; next = next.behindInLine) {
             segments.add(next);
         }
         return segments;

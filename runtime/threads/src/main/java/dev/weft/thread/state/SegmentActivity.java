@@ -155,6 +155,6 @@ public abstract sealed class SegmentActivity extends SegmentLoading implements L
     /** A saver that yields would otherwise keep its object frozen for a whole trip through the ready queue. */
     @Override
     public final boolean isUrgent() {
-        return segment().monitors.contended > 0 || snapshots() > 0;
+        return segment().contended > 0 || snapshots() > 0;
     }
 }

@@ -1,7 +1,7 @@
 package dev.weft.thread.state;
 
+import dev.weft.thread.head.PendingCall;
 import dev.weft.model.Ref;
-import dev.weft.thread.head.OpenCalls;
 import dev.weft.thread.head.Outcall;
 import dev.weft.thread.message.Baggage;
 import dev.weft.thread.message.Call;
@@ -28,7 +28,7 @@ public abstract sealed class SegmentHead extends SegmentLease permits ThreadSegm
         AHEAD
     }
 
-    public final OpenCalls calls = new OpenCalls();
+    
 
     private Head head = Head.BEHIND;
     private CallChain callChain;
@@ -51,25 +51,15 @@ public abstract sealed class SegmentHead extends SegmentLease permits ThreadSegm
         head = Head.HERE;
     }
 
-    /** A call has come from that member. {@link #headArrives} follows. */
-    public final void receive(long from, Call call) {
-        callChain = call.callChain();
-        calls.receive(from, call);
-    }
-
-    /** The head is about to leave in a call. The call chain then names this member. */
-    public final Outcall pushOutcall(long target, boolean entersMonitor) {
-        long self = segment().member();
-        int before = callChain.size();
-        if (!callChain.names(self)) {
-            callChain.push(self, 0);
-        }
-        return calls.push(target, callChain.size(), before, entersMonitor);
+    /** A call has come with this call chain. {@link #headArrives} follows. */
+    public final void receive(PendingCall call, CallChain brought) {
+        callChain = brought;
+        setIncomingCall(call);
     }
 
     public final void headLeaves() {
         ThreadSegment segment = segment();
-        head = calls.outcall() == null ? Head.BEHIND : Head.AHEAD;
+        head = outcall() == null ? Head.BEHIND : Head.AHEAD;
         segment.locks.updateAnchors(segment.member(), segment.local.monitorNames);
     }
 
@@ -82,8 +72,8 @@ public abstract sealed class SegmentHead extends SegmentLease permits ThreadSegm
         if (baggage.named()) {
             markNamed();
         }
-        segment.monitors.contended = baggage.contended();
-        calls.setContext(baggage.context());
+        segment.contended = baggage.contended();
+        setContext(baggage.context());
         if (baggage.anchors().length > 0 || segment.locks != AppLocks.NONE) {
             segment.ownLocks().arrive(baggage.anchors());
         }
@@ -133,7 +123,7 @@ public abstract sealed class SegmentHead extends SegmentLease permits ThreadSegm
     public final void popHold(Ref ref) {
         callChain.pop(monitorName(ref));
         int top = callChain.size() - 1;
-        if (top >= (calls.outcall() == null ? 0 : calls.outcall().chainSize)
+        if (top >= (outcall() == null ? 0 : outcall().chainSize())
                 && callChain.member(top) == segment().member()
                 && callChain.monitor(top) == 0) {
             callChain.truncate(top);

@@ -41,7 +41,7 @@ public abstract sealed class SegmentLease extends SegmentVoucher permits Segment
 
     /** An interrupted thread may pass a poll, and take back the monitor that it has waited on. */
     private boolean needsVoucher() {
-        return (atPoll || segment().monitors.released() != null) ? isHeldAtPolls() : hasVoucherLapsed();
+        return (atPoll || segment().releasedMonitor() != null) ? isHeldAtPolls() : hasVoucherLapsed();
     }
 
     /** Has the segment woken when this member's circumstances change. The wait counts towards the call's deadline. */

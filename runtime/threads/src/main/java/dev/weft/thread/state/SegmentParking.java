@@ -57,7 +57,7 @@ public abstract sealed class SegmentParking extends SegmentActivity implements L
     }
 
     public final void park() {
-        segment().stack.parked();
+        segment().noteParked();
         LockSupport.park(this);
     }
 
@@ -133,37 +133,44 @@ public abstract sealed class SegmentParking extends SegmentActivity implements L
         }
     }
 
+    /** It is small, so that each caller inlines it and then knows its step, which need be no object. The two ends are shared. */
     private boolean tryStep(BooleanSupplier step, boolean alive) {
-        boolean done = tryLocked(step, alive);
+        boolean done = true;
+        Loop.Held lock = segment().local.loop.lock();
+        try {
+            done = beginStep(alive) && step.getAsBoolean();
+        } catch (OutOfMemoryError e) {
+            OutOfMemory.inRuntime(e);
+            throw e;
+        } finally {
+            endStep(done, lock);
+        }
         if (done) {
             awaitSaver();
         }
         return done;
     }
 
-    private boolean tryLocked(BooleanSupplier step, boolean alive) {
+    /** Returns whether the step may run. */
+    private boolean beginStep(boolean alive) {
         ThreadSegment segment = segment();
-        try (var _ = segment.local.loop.lock()) {
-            boolean done = true;
-            try {
-                if (isBlocked()) {
-                    segment.collectInterrupt();
-                    answer();
-                }
-                done = (!alive || mayRun(segment)) && step.getAsBoolean();
-                return done;
-            } catch (OutOfMemoryError e) {
-                OutOfMemory.inRuntime(e);
-                throw e;
-            } finally {
-                waiting = done ? Wait.NOTHING : Wait.STEP;
-                if (segment.hasHead()) {
-                    segment.upcalls.stepped(segment);
-                }
-                updateActivity();
-                if (done) {
-                    segment.restoreInterrupt();
-                }
+        if (isBlocked()) {
+            segment.collectInterrupt();
+            answer();
+        }
+        return !alive || mayRun(segment);
+    }
+
+    private void endStep(boolean done, Loop.Held lock) {
+        try (lock) {
+            ThreadSegment segment = segment();
+            waiting = done ? Wait.NOTHING : Wait.STEP;
+            if (segment.hasHead()) {
+                segment.upcalls.stepped(segment);
+            }
+            updateActivity();
+            if (done) {
+                segment.restoreInterrupt();
             }
         }
     }

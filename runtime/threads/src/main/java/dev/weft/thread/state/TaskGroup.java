@@ -183,7 +183,7 @@ public final class TaskGroup {
     }
 
     /** Runs a call that has come from code with those ties. */
-    public static byte[] serve(Ties ties, Supplier<byte[]> call) {
+    public static <T> T serve(Ties ties, Supplier<T> call) {
         Member member = member();
         Ties before = member.ties;
         member.setTies(ties);
@@ -214,9 +214,9 @@ public final class TaskGroup {
     public static List<TaskGroup> forNewTask(@Nullable ThreadSegment segment, boolean joinsConstructor) {
         List<TaskGroup> groups = new ArrayList<>(current().joined);
         groups.removeIf(group -> group.state == State.RELEASED || group.isRelayed());
-        if (segment != null && (segment.monitors.held != null || segment.frame != null)) {
+        if (segment != null && (segment.heldMonitor != null || segment.frame != null)) {
             try (var _ = segment.loop().lock()) {
-                for (ResidentObject resident = segment.monitors.held; resident != null; resident = resident.heldBelow) {
+                for (ResidentObject resident = segment.heldMonitor; resident != null; resident = resident.heldBelow) {
                     groups.add(of(resident));
                 }
                 ResidentObject here = segment.frame == null ? null : segment.frame.resident;

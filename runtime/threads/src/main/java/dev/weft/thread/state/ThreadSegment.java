@@ -4,7 +4,6 @@ import dev.weft.loop.Loop;
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.base.LocalMember;
-import dev.weft.thread.jvm.StackUse;
 import dev.weft.thread.message.CallChain;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>This class says which thread that is, where it is, and whether it lives. Each other concern is in a file of its own. Every segment has
  * the layers {@link SegmentHead}, {@link SegmentParking}, {@link SegmentLease}, {@link SegmentInterrupts}, {@link SegmentDeps},
- * {@link SegmentLoading} and {@link SegmentActivity}.
+ * {@link SegmentLoading}, {@link SegmentActivity}, {@link SegmentMonitors}, {@link SegmentCalls} and {@link SegmentStack}.
  *
  * <p>Fields are guarded by the loop lock unless they say otherwise, here and in the layers.
  */
@@ -23,9 +22,6 @@ public final class ThreadSegment extends SegmentHead {
     final LocalMember local;
     public final Upcalls upcalls;
     public final ThreadId id;
-
-    public final MonitorUse monitors = new MonitorUse();
-    public final StackUse stack = new StackUse();
 
     /** Null while the segment only holds monitors for a block that runs elsewhere. */
     @Nullable
@@ -103,7 +99,7 @@ public final class ThreadSegment extends SegmentHead {
 
     /** The thread enters the runtime. Throws {@link StackOverflowError} if it is recursing without end. */
     public void checkStack() {
-        stack.step(isMounted(), frame == null);
+        noteStep(isMounted(), frame == null);
     }
 
     // Its origin
@@ -159,7 +155,7 @@ public final class ThreadSegment extends SegmentHead {
         // An application lock that is held between calls has no exit to wait for, but the thread must hear that it is
         // lost, unless it ends first.
         return frame != null
-                || calls.outcall() != null
+                || outcall() != null
                 || callChain().size() > 0
                 || (locks.anchors().length > 0
                         && (dead == null || (!dead.wasThrown() && thread != null && thread.isAlive())));

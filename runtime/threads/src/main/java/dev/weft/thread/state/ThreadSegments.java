@@ -64,8 +64,8 @@ public final class ThreadSegments {
         ThreadSegment joiner = of(Thread.currentThread());
         if (joiner != null) {
             try (var _ = joiner.loop().lock()) {
-                joiner.monitors.joined = thread;
-                joiner.monitors.startClock(joiner.loop().nanoTime());
+                joiner.joined = thread;
+                joiner.startWaitClock(joiner.loop().nanoTime());
             }
         }
     }
@@ -74,7 +74,7 @@ public final class ThreadSegments {
     public static void entering(@Nullable Object plain) {
         ThreadSegment segment = of(Thread.currentThread());
         if (segment != null) {
-            segment.monitors.setPlain(plain);
+            segment.setPlainMonitor(plain);
         }
     }
 

@@ -76,7 +76,7 @@ final class StackSections {
         for (Frame frame = segment.frame(); frame != null; frame = frame.outer) {
             frames.push(frame);
         }
-        for (Outcall call = segment.calls.outcall(); call != null; call = call.outer) {
+        for (Outcall call = segment.outcall(); call != null; call = call.outerOutcall()) {
             outcalls.push(call);
         }
     }
@@ -146,14 +146,14 @@ final class StackSections {
 
     private void enter(Ref ref) {
         if (!object.isEmpty() || !lines.isEmpty()) {
-            end("", 0, outcalls.isEmpty() ? Integer.MAX_VALUE : outcalls.element().chainSize);
+            end("", 0, outcalls.isEmpty() ? Integer.MAX_VALUE : outcalls.element().chainSize());
         }
         object = ref.toString();
     }
 
     private void callOut(String calledLine) {
         Outcall call = outcalls.pop();
-        end(calledLine, call.target, call.chainSize);
+        end(calledLine, call.target(), call.chainSize());
     }
 
     private void end(String calledLine, long callee, int progress) {

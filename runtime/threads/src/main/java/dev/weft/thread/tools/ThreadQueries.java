@@ -167,7 +167,7 @@ public final class ThreadQueries {
                         segment.id,
                         resident.ref.toString(),
                         ahead.id,
-                        segment.monitors.awaitingSinceNanos(),
+                        segment.awaitingSinceNanos(),
                         awaitedMillis(segment)));
             }
         };
@@ -194,7 +194,7 @@ public final class ThreadQueries {
             }
         };
         Consumer<ThreadSegment> visit = segment -> {
-            for (ResidentObject resident = segment.monitors.held(); resident != null; resident = resident.heldBelow()) {
+            for (ResidentObject resident = segment.heldMonitor(); resident != null; resident = resident.heldBelow()) {
                 consider.accept(resident);
             }
             ResidentObject awaited = awaitedBy(segment);
@@ -230,11 +230,11 @@ public final class ThreadQueries {
 
     /** The object whose monitor or body the segment waits for. */
     static @Nullable ResidentObject awaitedBy(ThreadSegment segment) {
-        return segment.monitors.awaited() != null ? segment.monitors.awaited() : segment.monitors.awaitedBody();
+        return segment.awaitedMonitor() != null ? segment.awaitedMonitor() : segment.awaitedBody();
     }
 
     private static @Nullable ThreadSegment aheadOf(ThreadSegment segment, ResidentObject awaited) {
-        return segment.monitors.awaitedBody() == awaited ? awaited.awaitedForBody() : awaited.holder();
+        return segment.awaitedBody() == awaited ? awaited.awaitedForBody() : awaited.holder();
     }
 
     /** A maker keeps threads out as a holder does. */
@@ -252,15 +252,15 @@ public final class ThreadQueries {
         ThreadSegment ahead = awaited == null ? null : aheadOf(segment, awaited);
         ResidentObject current = awaited != null || segment.frame() == null ? awaited : segment.frame().resident;
         List<String> holds = new ArrayList<>();
-        for (ResidentObject resident = segment.monitors.held(); resident != null; resident = resident.heldBelow()) {
+        for (ResidentObject resident = segment.heldMonitor(); resident != null; resident = resident.heldBelow()) {
             holds.addFirst(resident.ref.toString());
         }
         Set<Long> others = new LinkedHashSet<>();
         for (int i = 0; i < segment.callChain().size(); i++) {
             others.add(segment.callChain().member(i));
         }
-        for (Outcall call = segment.calls.outcall(); call != null; call = call.outer) {
-            others.add(call.target);
+        for (Outcall call = segment.outcall(); call != null; call = call.outerOutcall()) {
+            others.add(call.target());
         }
         ThreadSegment attempt =
                 segment.lifetime() == null ? null : segment.lifetime().standIn();
@@ -294,7 +294,7 @@ public final class ThreadQueries {
         } else if (!segment.hasHead() || segment.thread() == null) {
             return ThreadState.CALLING;
         } else if (awaitedBy(segment) != null) {
-            return segment.monitors.place().isWaiting() ? ThreadState.WAITING : ThreadState.BLOCKED;
+            return segment.place().isWaiting() ? ThreadState.WAITING : ThreadState.BLOCKED;
         }
         return switch (segment.thread().getState()) {
             case WAITING, TIMED_WAITING -> segment.isBlocked() ? ThreadState.STALLED : ThreadState.PARKED;
@@ -308,7 +308,7 @@ public final class ThreadQueries {
                 return true;
             }
         }
-        for (ResidentObject resident = segment.monitors.held(); resident != null; resident = resident.heldBelow()) {
+        for (ResidentObject resident = segment.heldMonitor(); resident != null; resident = resident.heldBelow()) {
             if (isNamed(resident, text)) {
                 return true;
             }
@@ -340,7 +340,7 @@ public final class ThreadQueries {
     }
 
     private static long awaitedMillis(ThreadSegment segment) {
-        return millisSince(segment, segment.monitors.awaitingSinceNanos());
+        return millisSince(segment, segment.awaitingSinceNanos());
     }
 
     private static long millisSince(ThreadSegment segment, long nanos) {

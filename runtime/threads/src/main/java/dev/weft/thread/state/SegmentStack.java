@@ -1,10 +1,12 @@
-package dev.weft.thread.jvm;
+package dev.weft.thread.state;
 
+import dev.weft.thread.head.Progress;
+import dev.weft.thread.jvm.StackLimits;
 /**
  * How deep one thread's calls are, and when its stack is next checked; see {@link StackLimits}. Only the thread itself
- * uses it.
+ * uses it. This is a layer of every {@link ThreadSegment}.
  */
-public final class StackUse {
+public abstract sealed class SegmentStack extends Progress permits SegmentCalls {
     /** A thread that has entered the runtime this often without parking may be recursing without end. */
     private static final int STEPS_BEFORE_PROBE = 256;
 
@@ -19,29 +21,29 @@ public final class StackUse {
     /** A yield ends a whole time slice, which counts as this many steps. */
     private static final int STEPS_PER_SLICE = 128;
 
-    private int depth;
+    private int callDepth;
     private int stepsSinceParked;
     private int stepsSinceDepthCheck;
 
     /** The calls on shared objects that the head is inside, on all members. */
-    public int depth() {
-        return depth;
+    public int callDepth() {
+        return callDepth;
     }
 
-    public void setDepth(int calls) {
-        depth = calls;
+    public void setCallDepth(int calls) {
+        callDepth = calls;
     }
 
     public void enterCall() {
-        depth++;
+        callDepth++;
     }
 
     public void leaveCall() {
-        depth--;
+        callDepth--;
     }
 
     /** The thread enters the runtime. */
-    public void step(boolean isOnCarrier, boolean isOutsideObjects) {
+    public void noteStep(boolean isOnCarrier, boolean isOutsideObjects) {
         if (++stepsSinceParked > STEPS_BEFORE_PROBE) {
             StackLimits.probe();
             if (isOnCarrier) {
@@ -55,11 +57,11 @@ public final class StackUse {
         count(1);
     }
 
-    public void parked() {
+    public void noteParked() {
         stepsSinceParked = 0;
     }
 
-    public void yielded() {
+    public void noteYielded() {
         count(STEPS_PER_SLICE);
     }
 

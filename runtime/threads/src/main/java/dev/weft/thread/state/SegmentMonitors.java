@@ -4,11 +4,14 @@ import dev.weft.model.ThreadId;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The monitors that one thread holds on one member, and the one that it waits for there. Guarded by the loop lock. */
-public final class MonitorUse {
+/**
+ * The monitors that one thread holds on one member, and the one that it waits for there. This is a layer of every
+ * {@link ThreadSegment}. Guarded by the loop lock.
+ */
+public abstract sealed class SegmentMonitors extends SegmentCalls permits SegmentLoading {
     /** The newest monitor held here. The others follow through {@link Monitor#heldBelow}. */
     @Nullable
-    ResidentObject held;
+    ResidentObject heldMonitor;
 
     /** The newest monitor that a block here holds on another member. Only the thread itself uses it. */
     @Nullable
@@ -19,10 +22,10 @@ public final class MonitorUse {
 
     /** The object whose monitor it queues for or waits on. Null exactly while its place is NONE. */
     @Nullable
-    ResidentObject awaited;
+    ResidentObject awaitedMonitor;
 
     /** The object whose monitor it has let go in {@code wait}, until it goes on with it. */
-    private @Nullable ResidentObject released;
+    private @Nullable ResidentObject releasedMonitor;
 
     /** Only {@link Monitor#move} changes this and its two neighbours. */
     Monitor.Place place = Monitor.Place.NONE;
@@ -45,7 +48,7 @@ public final class MonitorUse {
      * A plain object whose monitor it holds, or else cannot go on without. Its own thread writes this without the lock, and
      * clears it before it leaves that monitor.
      */
-    private volatile @Nullable Object plain;
+    private volatile @Nullable Object plainMonitor;
 
     /** When it joined its present line, or began one of those two waits. */
     long awaitingSinceNanos;
@@ -53,17 +56,17 @@ public final class MonitorUse {
     /** How long it stood in its latest queue, until that has been counted for a frame. */
     private long queuedNanos;
 
-    void add(ResidentObject resident) {
-        resident.heldBelow = held;
-        held = resident;
+    void addHeld(ResidentObject resident) {
+        resident.heldBelow = heldMonitor;
+        heldMonitor = resident;
     }
 
     /** It is mostly the newest, but {@code wait} can release any. */
-    void remove(ResidentObject resident) {
-        if (held == resident) {
-            held = resident.heldBelow;
+    void removeHeld(ResidentObject resident) {
+        if (heldMonitor == resident) {
+            heldMonitor = resident.heldBelow;
         } else {
-            ResidentObject above = Objects.requireNonNull(held);
+            ResidentObject above = Objects.requireNonNull(heldMonitor);
             while (above.heldBelow != resident) {
                 above = Objects.requireNonNull(above.heldBelow);
             }
@@ -76,32 +79,32 @@ public final class MonitorUse {
     public @Nullable ThreadId blocker() {
         ThreadSegment blocker = awaitedBody != null
                 ? awaitedBody.awaitedForBody()
-                : awaited != null && !place.isWaiting() ? awaited.holder : null;
+                : awaitedMonitor != null && !place.isWaiting() ? awaitedMonitor.holder : null;
         return blocker != null ? blocker.id : joined;
     }
 
-    void setPlain(@Nullable Object lock) {
-        plain = lock;
+    void setPlainMonitor(@Nullable Object lock) {
+        plainMonitor = lock;
     }
 
-    public @Nullable Object plain() {
-        return plain;
+    public @Nullable Object plainMonitor() {
+        return plainMonitor;
     }
 
-    public void setReleased(@Nullable ResidentObject resident) {
-        released = resident;
+    public void setReleasedMonitor(@Nullable ResidentObject resident) {
+        releasedMonitor = resident;
     }
 
-    public @Nullable ResidentObject released() {
-        return released;
+    public @Nullable ResidentObject releasedMonitor() {
+        return releasedMonitor;
     }
 
-    public void startClock(long nowNanos) {
+    public void startWaitClock(long nowNanos) {
         awaitingSinceNanos = nowNanos;
     }
 
     /** It has reached the front of the queue. Returns how long that took. */
-    public long stopClock(long nowNanos) {
+    public long stopWaitClock(long nowNanos) {
         queuedNanos = nowNanos - awaitingSinceNanos;
         return queuedNanos;
     }
@@ -114,8 +117,8 @@ public final class MonitorUse {
 
     // What other packages may read. The fields' comments say what each means.
 
-    public @Nullable ResidentObject held() {
-        return held;
+    public @Nullable ResidentObject heldMonitor() {
+        return heldMonitor;
     }
 
     public @Nullable RemoteHold remoteHolds() {
@@ -126,8 +129,8 @@ public final class MonitorUse {
         return contended;
     }
 
-    public @Nullable ResidentObject awaited() {
-        return awaited;
+    public @Nullable ResidentObject awaitedMonitor() {
+        return awaitedMonitor;
     }
 
     public @Nullable ResidentObject awaitedBody() {

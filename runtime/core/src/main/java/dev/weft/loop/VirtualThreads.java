@@ -66,9 +66,9 @@ public final class VirtualThreads {
     private static void setPinned(boolean pinned) {
         try {
             if (pinned) {
-                Internals.PIN.invoke();
+                Internals.PIN.invokeExact();
             } else {
-                Internals.UNPIN.invoke();
+                Internals.UNPIN.invokeExact();
             }
         } catch (RuntimeException | Error e) {
             throw e;

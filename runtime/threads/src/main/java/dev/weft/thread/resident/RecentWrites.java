@@ -1,37 +1,39 @@
 package dev.weft.thread.resident;
 
 import dev.weft.model.Ref;
-import dev.weft.thread.base.Limits;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.Arrays;
 
-/** Guesses which objects of this node are hot, without keeping anything for each. Those of one shard share slots by hash. */
+/**
+ * Guesses which objects of this node are hot, without keeping anything for each. They share slots by hash. Times are in ticks of about
+ * a millisecond, and wrap around.
+ */
 final class RecentWrites {
-    private static final int SLOTS = 1024;
+    private static final int SLOTS = 8_192;
+    private static final int TICK_SHIFT = 20;
 
     /** Each write adds this much heat, and heat falls with the clock. So it builds up above 33 writes a second. */
-    private static final long HEAT_OF_A_WRITE_NANOS = 30 * Limits.MILLI;
+    private static final int HEAT_OF_A_WRITE = 29;
 
-    private static final long HOT_NANOS = 150 * Limits.MILLI;
-    private static final long MOST_HEAT_NANOS = 1_000 * Limits.MILLI;
+    private static final int HOT = 5 * HEAT_OF_A_WRITE;
+    private static final int MOST_HEAT = 33 * HEAT_OF_A_WRITE;
 
-    /** For each shard and slot, the time at which the slot's heat is gone. */
-    private final Int2ObjectOpenHashMap<long[]> shards = new Int2ObjectOpenHashMap<>();
+    /** For each slot, the time at which its heat is gone. */
+    private final int[] coldAt = new int[SLOTS];
 
-    void wrote(int shard, Ref ref, long now) {
-        long[] slots = shards.get(shard);
-        if (slots == null) {
-            slots = new long[SLOTS];
-            Arrays.fill(slots, now);
-            shards.put(shard, slots);
-        }
-        int slot = slot(ref);
-        slots[slot] = now + Math.min(Math.max(0, slots[slot] - now) + HEAT_OF_A_WRITE_NANOS, MOST_HEAT_NANOS);
+    void wrote(Ref ref, long nowNanos) {
+        coldAt[slot(ref)] = ticks(nowNanos) + Math.min(heat(ref, nowNanos) + HEAT_OF_A_WRITE, MOST_HEAT);
     }
 
-    boolean isHot(int shard, Ref ref, long now) {
-        long[] slots = shards.get(shard);
-        return slots != null && slots[slot(ref)] - now > HOT_NANOS;
+    boolean isHot(Ref ref, long nowNanos) {
+        return heat(ref, nowNanos) > HOT;
+    }
+
+    private int heat(Ref ref, long nowNanos) {
+        int left = coldAt[slot(ref)] - ticks(nowNanos);
+        return left < 0 || left > MOST_HEAT ? 0 : left;
+    }
+
+    private static int ticks(long nanos) {
+        return (int) (nanos >> TICK_SHIFT);
     }
 
     private static int slot(Ref ref) {

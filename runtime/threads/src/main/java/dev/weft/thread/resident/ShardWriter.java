@@ -1,5 +1,6 @@
 package dev.weft.thread.resident;
 
+import java.util.function.Consumer;
 import dev.weft.model.Ref;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.change.StoredValue;
@@ -20,13 +21,13 @@ public final class ShardWriter {
     private final LocalMember local;
     private final BackupExports exports;
     private final RecordSets sets;
-    private final ObjIntConsumer<Ref> onWrite;
+    private final Consumer<Ref> onWrite;
 
     private int stateFormat;
     private ObjIntConsumer<Ref> beforeOlderState = (_, _) -> {};
 
-    /** @param onWrite is given the key and the shard of each record */
-    public ShardWriter(LocalMember local, BackupExports exports, RecordSets sets, ObjIntConsumer<Ref> onWrite) {
+    /** @param onWrite is given the key of each record */
+    public ShardWriter(LocalMember local, BackupExports exports, RecordSets sets, Consumer<Ref> onWrite) {
         this.local = local;
         this.exports = exports;
         this.sets = sets;
@@ -86,7 +87,7 @@ public final class ShardWriter {
     }
 
     private RecordSet wrote(int shard, Ref ref, long stamp, RecordSet followed) {
-        onWrite.accept(ref, shard);
+        onWrite.accept(ref);
         return sets.wrote(shard, ref, stamp, followed);
     }
 

@@ -14,13 +14,13 @@ class RecentWritesTest {
         RecentWrites recent = new RecentWrites();
         long now = 0;
         for (int i = 1; i <= 100; i++, now += 50 * Limits.MILLI) {
-            recent.wrote(0, COUNTER, now);
+            recent.wrote(COUNTER, now);
         }
-        assertThat(recent.isHot(0, COUNTER, now)).isFalse();
+        assertThat(recent.isHot(COUNTER, now)).isFalse();
         for (int i = 101; i <= 200; i++, now += 5 * Limits.MILLI) {
-            recent.wrote(0, COUNTER, now);
+            recent.wrote(COUNTER, now);
         }
-        assertThat(recent.isHot(0, COUNTER, now)).isTrue();
-        assertThat(recent.isHot(0, COUNTER, now + 1_000 * Limits.MILLI)).isFalse();
+        assertThat(recent.isHot(COUNTER, now)).isTrue();
+        assertThat(recent.isHot(COUNTER, now + 1_000 * Limits.MILLI)).isFalse();
     }
 }

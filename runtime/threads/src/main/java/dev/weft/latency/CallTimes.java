@@ -28,11 +28,6 @@ public final class CallTimes {
 
     private static final long MINUTE_NANOS = TimeUnit.MINUTES.toNanos(1);
 
-    /** Calls are counted this many at a time, or before a reading, so that the code and the counters come into the cache only once. */
-    private static final int GROUP = 64;
-
-    private static final int TIMES = 5;
-
     private static final class Method {
         final MethodTotals totals;
 
@@ -69,13 +64,6 @@ public final class CallTimes {
 
     private final EndedCall call = new EndedCall();
 
-    // The calls that have ended and are not counted yet. Each has TIMES numbers, in the order of add's parameters.
-    private final MethodName[] endedMethods = new MethodName[GROUP];
-    private final Ref[] endedObjects = new Ref[GROUP];
-    private final ThreadId[] endedThreads = new ThreadId[GROUP];
-    private final long[] endedTimes = new long[GROUP * TIMES];
-    private int ended;
-
     /** The last three times are the parts of {@link CallTime}. What they leave is the call's own. */
     public void add(
             MethodName name,
@@ -86,30 +74,7 @@ public final class CallTimes {
             long onwardNanos,
             long lockNanos,
             long waitNanos) {
-        endedMethods[ended] = name;
-        endedObjects[ended] = object;
-        endedThreads[ended] = thread;
-        int at = ended * TIMES;
-        endedTimes[at] = startNanos;
-        endedTimes[at + 1] = endNanos;
-        endedTimes[at + 2] = onwardNanos;
-        endedTimes[at + 3] = lockNanos;
-        endedTimes[at + 4] = waitNanos;
-        if (++ended == GROUP) {
-            countEnded();
-        }
-    }
-
-    private void countEnded() {
-        long[] times = endedTimes;
-        for (int i = 0, at = 0; i < ended; i++, at += TIMES) {
-            call.set(times[at], times[at + 1], times[at + 2], times[at + 3], times[at + 4]);
-            count(endedMethods[i], endedObjects[i], endedThreads[i]);
-        }
-        ended = 0;
-    }
-
-    private void count(MethodName name, Ref object, ThreadId thread) {
+        call.set(startNanos, endNanos, onwardNanos, lockNanos, waitNanos);
         Method method = method(name);
         method.totals.total().add(call.total());
         method.totals.own().add(call.own);
@@ -117,7 +82,7 @@ public final class CallTimes {
         method.totals.onward().add(call.onward);
         method.totals.waiting().add(call.waiting);
 
-        Minute minute = minuteAt(call.endNanos);
+        Minute minute = minuteAt(endNanos);
         MethodSums sums = method.sums;
         if (sums == null || method.minute != minute) {
             sums = new MethodSums(method.totals.method(), object);
@@ -155,14 +120,12 @@ public final class CallTimes {
 
     /** Shares the live histograms, so they must be written out before the next call is added. */
     public List<MethodTotals> totals() {
-        countEnded();
-return byName.values().stream().map(method -> method.totals).toList();
+        return byName.values().stream().map(method -> method.totals).toList();
     }
 
     /** Each minute that reaches into the last so many. */
     public List<RecentCalls> recent(int lastMinutes, CallTime.Rank by, long nowNanos) {
-        countEnded();
-return minutes.stream()
+        return minutes.stream()
                 .filter(minute -> nowNanos - minute.endNanos < lastMinutes * MINUTE_NANOS)
                 .map(minute -> new RecentCalls(
                         minute.methods.stream().map(sums -> sums.read(by)).toList(),

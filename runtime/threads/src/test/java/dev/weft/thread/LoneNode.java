@@ -35,6 +35,7 @@ import dev.weft.thread.message.CallChain;
 import dev.weft.thread.message.Message;
 import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
+import dev.weft.thread.message.Return;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.Outcome;
 import dev.weft.wire.Bytes;
@@ -189,7 +190,17 @@ final class LoneNode implements AutoCloseable {
             loop.execute(() -> wiring.receive(SELF, onWire(message)));
             return true;
         }
-        return toPeer.add(message);
+        return toPeer.add(asReceived(message));
+    }
+
+    /** The runtime fills its baggage again for the next message. */
+    private Message asReceived(Message message) {
+        In in = onWire(message);
+        return switch (in.u8()) {
+            case Call.TAG -> Call.read(in, new Baggage(), wiring.operations::withTag);
+            case Return.TAG -> Return.read(in, new Baggage());
+            default -> message;
+        };
     }
 
     private static In onWire(Message message) {
@@ -434,20 +445,9 @@ final class LoneNode implements AutoCloseable {
     }
 
     static Baggage baggage(int contended, byte[] records, long vouchedUntil) {
-        return new Baggage(
-                false,
-                false,
-                false,
-                false,
-                false,
-                0,
-                contended,
-                Baggage.NONE,
-                0,
-                records,
-                Baggage.NONE,
-                Reply.EMPTY,
-                vouchedUntil);
+        Baggage baggage = new Baggage();
+        baggage.setRecords(records, records.length);
+return baggage.fill(false, false, false, false, false, 0, contended, Baggage.NONE, 0, Baggage.NONE, Reply.EMPTY, vouchedUntil);
     }
 
     void hear(Message message) {

@@ -44,7 +44,7 @@ class WholeShardTest {
                 wiring.local.shards().keep(0, guests, guests.length, Round.of(10, 0));
                 assertThat(exports.resume(PEER).payload()).isEqualTo(atCut);
 
-                new ShardWriter(wiring.local, exports, new MemberRecords(wiring.local), (_, _) -> {})
+                new ShardWriter(wiring.local, exports, new MemberRecords(wiring.local), _ -> {})
                         .writePrivately(0, LoneNode.COUNTER, StoredValue.of(new byte[1]));
                 assertThat(exports.resume(PEER).payload()).isNotEqualTo(atCut);
             });

@@ -1,5 +1,7 @@
 package dev.weft.thread.call;
 
+import dev.weft.wire.In;
+import dev.weft.thread.message.Baggage;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.message.Call;
 import dev.weft.thread.message.Inbox;
@@ -19,6 +21,7 @@ public final class Arrivals {
     private final IntFunction<Op> ops;
     private final IncomingCalls incoming;
 private final Runnable visit;
+private final Baggage baggage = new Baggage();
 
     public Arrivals(
             LocalMember local,
@@ -37,11 +40,12 @@ this.visit = incoming::visit;
     }
 
     public void register(Inbox inbox) {
-        inbox.on(Call.TAG, (from, in) -> called(from, Call.read(in, ops)));
-        inbox.on(Return.TAG, (from, in) -> returned(from, Return.read(in)));
+        inbox.on(Call.TAG, this::called);
+        inbox.on(Return.TAG, this::returned);
     }
 
-    private void returned(long from, Return message) {
+    private void returned(long from, In in) {
+Return message = Return.read(in, baggage);
         transfers.headArrived(message.thread());
         ThreadSegment segment = segments.get(message.thread());
         if (segment == null
@@ -54,10 +58,11 @@ this.visit = incoming::visit;
         if (segment.heldMonitor() != null) {
             local.willUse(segment.heldMonitor().ref); // its release probably comes next
         }
-        heads.arrive(segment, message.baggage(), true);
+        heads.arrive(segment, baggage, true);
     }
 
-    private void called(long from, Call call) {
+    private void called(long from, In in) {
+Call call = Call.read(in, baggage, ops);
         transfers.headArrived(call.thread());
         ThreadSegment known = segments.get(call.thread());
         if ((known != null && known.death() != null)
@@ -70,7 +75,7 @@ this.visit = incoming::visit;
         local.willUse(call.ref());
 
         Thread fresh = segment.thread() == null ? segments.newThread(segment, visit) : null;
-        heads.arrive(segment, call.baggage(), false);
+        heads.arrive(segment, baggage, false);
         if (fresh != null) {
             fresh.start();
         }

@@ -210,8 +210,7 @@ public final class Calls {
     /** A step: done once the call has left. */
     private boolean send(Outgoing call, byte[] payload) {
         ThreadSegment segment = call.segment;
-        byte[] records = heads.recordsFor(segment, call.owner);
-        if (records == null) {
+        if (!heads.mayLeave(segment, call.owner)) {
             return false;
         }
         CallChain chain = segment.callChain();
@@ -223,7 +222,7 @@ public final class Calls {
         call.outerOutcall = segment.outcall();
         call.state = State.AWAY;
         segment.pushOutcall(call);
-        heads.call(call, payload, records);
+        heads.call(call, payload);
         return true;
     }
 

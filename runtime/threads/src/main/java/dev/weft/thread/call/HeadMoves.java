@@ -1,5 +1,6 @@
 package dev.weft.thread.call;
 
+import dev.weft.wire.Out;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.causality.Causality;
 import dev.weft.thread.deadline.Heartbeats;
@@ -15,7 +16,6 @@ import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.message.Return;
 import dev.weft.thread.state.ThreadSegment;
-import dev.weft.wire.Bytes;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +27,10 @@ public final class HeadMoves {
     private final Interrupts interrupts;
     private final Fencing fencing;
 
+// These serve each head that leaves.
+private final Baggage leaving = new Baggage();
+private final Out records = new Out();
+
     public HeadMoves(
             LocalMember local, Causality causality, Heartbeats heartbeats, Interrupts interrupts, Fencing fencing) {
         this.local = local;
@@ -36,10 +40,10 @@ public final class HeadMoves {
         this.fencing = fencing;
     }
 
-    /** Sends the head to the route's owner, with what {@link #recordsFor} has given. The route is the segment's innermost outcall. */
-    void call(Route route, byte[] payload, byte[] records) {
+    /** Sends the head to the route's owner, straight after {@link #mayLeave} has said so. The route is the segment's innermost outcall. */
+    void call(Route route, byte[] payload) {
         ThreadSegment segment = route.segment;
-        Baggage baggage = depart(segment, records);
+        Baggage baggage = depart(segment);
         int delay = route.delayMillis();
         send(
                 segment,
@@ -57,11 +61,10 @@ public final class HeadMoves {
 
     /** A step: done once the head has gone back to its caller. */
     boolean answer(ThreadSegment segment, long caller, Reply reply) {
-        byte[] records = recordsFor(segment, caller);
-        if (records == null) {
+        if (!mayLeave(segment, caller)) {
             return false;
         }
-        send(segment, caller, new Return(segment.id, depart(segment, records), reply));
+        send(segment, caller, new Return(segment.id, depart(segment), reply));
         return true;
     }
 
@@ -70,34 +73,22 @@ public final class HeadMoves {
         return fencing.goneFrom(callChain) != 0;
     }
 
-    /** A step, which gives null until the head may leave, since its records must be saved first. */
-byte @Nullable [] recordsFor(ThreadSegment segment, long peer) {
-        byte[] records = causality.recordsFor(segment, peer);
-        return records == null && causality.allSaved(segment) ? Bytes.NONE : records;
+    /** A step: done once the head can take its unsaved records to the peer, or they are saved. It packs them. */
+    boolean mayLeave(ThreadSegment segment, long peer) {
+        records.truncate(0);
+        return causality.packRecords(segment, peer, records) || causality.allSaved(segment);
     }
 
-    private Baggage depart(ThreadSegment segment, byte[] records) {
+    private Baggage depart(ThreadSegment segment) {
         segment.endSaveWait(); // enough of the records may have been saved before the rest
         segment.headLeaves();
         interrupts.reports.left(segment);
         int progressMillis = heartbeats.leaving(segment);
-        return new Baggage(
-                segment.clearInterrupt(),
-                Permits.take(),
-                segment.isInsideLoad(),
-                segment.isNamed(),
-                heartbeats.hasMetAPause(segment),
-                progressMillis,
-                segment.contended(),
-                segment.interrupts().raised(),
-                segment.trail().count(),
-                records,
-                segment.locks().anchors(),
-                segment.context(),
-                segment.vouchedUntil());
-    }
+leaving.setRecords(records.array(), records.size());
+return leaving.fill(segment.clearInterrupt(), Permits.take(), segment.isInsideLoad(), segment.isNamed(), heartbeats.hasMetAPause(segment), progressMillis, segment.contended(), segment.interrupts().raised(), segment.trail().count(), segment.locks().anchors(), segment.context(), segment.vouchedUntil());
+}
 
-    /** The head arrives on this member, which has a Java thread for it. */
+/** The head arrives on this member, which has a Java thread for it. */
     void arrive(ThreadSegment segment, Baggage baggage, boolean returning) {
         causality.arrived(segment, baggage.records());
         segment.headArrives(baggage, returning);

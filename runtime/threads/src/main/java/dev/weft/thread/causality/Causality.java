@@ -1,5 +1,6 @@
 package dev.weft.thread.causality;
 
+import dev.weft.wire.Out;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.records.RecordSet;
@@ -9,7 +10,6 @@ import dev.weft.thread.state.LoanedWrite;
 import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.ResidentRefusal;
 import dev.weft.thread.state.ThreadSegment;
-import dev.weft.wire.Bytes;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,17 +38,17 @@ public final class Causality {
 
     // Between members
 
-    /** The records that the head takes to the peer. Null if it may leave only once they are {@linkplain #allSaved saved}. */
-    public byte @Nullable [] recordsFor(ThreadSegment segment, long peer) {
+    /** Writes the records that the head takes to the peer. False if it may leave only once they are {@linkplain #allSaved saved}. */
+    public boolean packRecords(ThreadSegment segment, long peer, Out records) {
         RecordSet deps = segment.deps();
         if (deps.isEmpty()) {
-            return Bytes.NONE;
+            return true;
         }
         if (!local.isNode(peer)) {
             // A failover does not ask clients what they hold, so a client could bring back a record that was given up.
-            return null;
+            return false;
         }
-        return sets.encode(deps, segment.contended() > 0 ? RecordSets.LARGE_BOUND : RecordSets.SMALL_BOUND);
+        return sets.encode(deps, segment.contended() > 0 ? RecordSets.LARGE_BOUND : RecordSets.SMALL_BOUND, records);
     }
 
     /** The head has brought these records. They stand for all that it had when it last left this member. */

@@ -85,7 +85,7 @@ public final class Census {
         if (segment.isBlocked()) {
             boolean awaitsStart =
                     segment.lifetime() != null && segment.lifetime().awaitsStart();
-            return awaitsStart || segment.monitors.place().isWaiting() || segment.monitors.awaitedBody() != null;
+            return awaitsStart || segment.place().isWaiting() || segment.awaitedBody() != null;
         }
         return switch (thread.getState()) {
             case WAITING, TIMED_WAITING, BLOCKED -> true;
@@ -94,9 +94,9 @@ public final class Census {
     }
 
     private boolean isIdleInQueue(ThreadSegment segment) {
-        ResidentObject monitor = segment.monitors.awaited();
+        ResidentObject monitor = segment.awaitedMonitor();
         return monitor != null
-                && (local.loop.heldNanos() - segment.monitors.awaitingSinceNanos() > LONG_QUEUED_NANOS
+                && (local.loop.heldNanos() - segment.awaitingSinceNanos() > LONG_QUEUED_NANOS
                         || queued.merge(monitor, 1, Integer::sum) > COUNTED_PER_QUEUE
                         || (monitor.holder() != null && isParked(monitor.holder())));
     }

@@ -130,7 +130,7 @@ public final class Meters {
     }
 
     public void dequeued(ThreadSegment segment) {
-        long nanos = segment.monitors.stopClock(local.loop.heldNanos());
+        long nanos = segment.stopWaitClock(local.loop.heldNanos());
         queueTimes.add(nanos);
     }
 

@@ -1,5 +1,6 @@
 package dev.weft.thread.records;
 
+import dev.weft.wire.Out;
 import dev.weft.model.Records;
 import dev.weft.model.Ref;
 import dev.weft.model.Stamp;
@@ -60,18 +61,22 @@ public final class MemberRecords implements RecordSets {
     }
 
     @Override
-    public byte @Nullable [] encode(RecordSet set, int bound) {
+    public boolean encode(RecordSet set, int bound, Out out) {
         if (set.isEmpty()) {
-            return Bytes.NONE;
+            return true;
         }
         if (!walk.collect(set, null, bound)) {
-            return null;
+            return false;
         }
-        byte[] encoded = walk.encode();
-        if (encoded.length > SMALL_BOUND) {
+        int length = walk.bytes();
+        
+out.reserve(length);
+        walk.encodeInto(out.array());
+        out.truncate(length);
+        if (length > SMALL_BOUND) {
             flushNearestHome();
         }
-        return encoded;
+        return true;
     }
 
     /** That shrinks what the next visitor inherits. A node that only passes the records on would gain nothing by saving them. */

@@ -74,7 +74,7 @@ public final class StreamWorkers {
         Lifetime lifetime = Objects.requireNonNull(worker.lifetime);
         lifetime.boundTo = new ArrayList<>(lifetime.boundTo);
         lifetime.boundTo.add(call);
-        if (worker.calls.outcall() == null && !worker.callChain().holdsAny()) {
+        if (worker.outcall() == null && !worker.callChain().holdsAny()) {
             worker.withdrawVoucher(worker.loop().heldNanos());
         }
     }

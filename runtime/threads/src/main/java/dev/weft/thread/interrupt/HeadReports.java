@@ -29,28 +29,11 @@ public final class HeadReports {
     /** A head that has been on one member for this long is at rest, if it is in the application's code. */
     static final long REST_NANOS = 60 * Limits.MILLI;
 
-    /** The heads that come within this time share the first one's timer, and so are looked at a little early. */
-    private static final long GROUP_NANOS = 8 * Limits.MILLI;
-
     /** One that cannot be reported yet is looked at again after twice as long each time, up to this. */
     private static final long LONGEST_RECHECK_NANOS = 2_000 * Limits.MILLI;
 
     /** A retraction that has had no ride for this long, or twice that, goes alone. */
     private static final long RETRACT_NANOS = 60_000 * Limits.MILLI;
-
-    /** One head's share of its group's timer. */
-    private static final class Stay implements Loop.Timer {
-        @Nullable ThreadSegment segment;
-
-        Stay(ThreadSegment segment) {
-            this.segment = segment;
-        }
-
-        @Override
-        public void cancel() {
-            segment = null;
-        }
-    }
 
     private final long self;
     private final Loop loop;
@@ -69,9 +52,6 @@ public final class HeadReports {
 
     private Long2ObjectMap<LongArrayList> olderRetractions = new Long2ObjectLinkedOpenHashMap<>();
     private boolean periodRuns;
-
-private @Nullable List<Stay> group;
-private long groupSinceNanos;
 
     HeadReports(long self, Loop loop, Messenger messenger, Trackers trackers) {
         this.self = self;
@@ -104,41 +84,20 @@ private long groupSinceNanos;
     private void setTimers() {
         for (ThreadSegment segment : arrivals) {
             if (isUnreported(segment)) {
-                checkOnceRested(segment);
+                checkAfter(segment, REST_NANOS);
             }
         }
         arrivals.clear();
     }
 
-    private void checkOnceRested(ThreadSegment segment) {
-        long now = loop.heldNanos();
-        if (group == null || now - groupSinceNanos > GROUP_NANOS) {
-            List<Stay> stays = new ArrayList<>();
-            loop.schedule(REST_NANOS, () -> checkAll(stays));
-            group = stays;
-            groupSinceNanos = now;
-        }
-        Stay stay = new Stay(segment);
-        group.add(stay);
-        segment.ownTrail().setTimer(stay);
-    }
-
-    private void checkAll(List<Stay> stays) {
-        for (Stay stay : stays) {
-            if (stay.segment != null) {
-                check(stay.segment, REST_NANOS);
+    private void checkAfter(ThreadSegment segment, long nanos) {
+        segment.ownTrail().setTimer(loop.schedule(nanos, () -> {
+            if (segment.isInApplication() && !loop.isOverloaded()) {
+                report(segment);
+            } else {
+                checkAfter(segment, Math.min(2 * nanos, LONGEST_RECHECK_NANOS));
             }
-        }
-        stays.clear();
-    }
-
-    private void check(ThreadSegment segment, long afterNanos) {
-        if (segment.isInApplication() && !loop.isOverloaded()) {
-            report(segment);
-        } else {
-            long next = Math.min(2 * afterNanos, LONGEST_RECHECK_NANOS);
-            segment.ownTrail().setTimer(loop.schedule(next, () -> check(segment, next)));
-        }
+        }));
     }
 
     /** The head leaves this member, or the thread has died. A report stands while the head is in a call from here. */
@@ -200,7 +159,7 @@ private long groupSinceNanos;
             if (tracker != 0 && tracker != trackers.of(segment.id)) {
                 retract(segment);
                 if (isUnreported(segment)) {
-                    checkOnceRested(segment);
+                    checkAfter(segment, REST_NANOS);
                 }
             }
         }

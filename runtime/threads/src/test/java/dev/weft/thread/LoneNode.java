@@ -447,7 +447,19 @@ final class LoneNode implements AutoCloseable {
     static Baggage baggage(int contended, byte[] records, long vouchedUntil) {
         Baggage baggage = new Baggage();
         baggage.setRecords(records, records.length);
-return baggage.fill(false, false, false, false, false, 0, contended, Baggage.NONE, 0, Baggage.NONE, Reply.EMPTY, vouchedUntil);
+        return baggage.fill(
+                false,
+                false,
+                false,
+                false,
+                false,
+                0,
+                contended,
+                Baggage.NONE,
+                0,
+                Baggage.NONE,
+                Reply.EMPTY,
+                vouchedUntil);
     }
 
     void hear(Message message) {

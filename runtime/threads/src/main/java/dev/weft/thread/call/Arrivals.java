@@ -1,14 +1,14 @@
 package dev.weft.thread.call;
 
-import dev.weft.wire.In;
-import dev.weft.thread.message.Baggage;
 import dev.weft.thread.base.LocalMember;
+import dev.weft.thread.message.Baggage;
 import dev.weft.thread.message.Call;
 import dev.weft.thread.message.Inbox;
 import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Return;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
+import dev.weft.wire.In;
 import java.util.function.IntFunction;
 
 /** Takes in the calls and returns of other members, on the loop, and wakes or starts the Java thread that goes on. */
@@ -20,8 +20,8 @@ public final class Arrivals {
     private final LargeTransfers transfers;
     private final IntFunction<Op> ops;
     private final IncomingCalls incoming;
-private final Runnable visit;
-private final Baggage baggage = new Baggage();
+    private final Runnable visit;
+    private final Baggage baggage = new Baggage();
 
     public Arrivals(
             LocalMember local,
@@ -36,7 +36,7 @@ private final Baggage baggage = new Baggage();
         this.transfers = transfers;
         this.ops = operations::withTag;
         this.incoming = incoming;
-this.visit = incoming::visit;
+        this.visit = incoming::visit;
     }
 
     public void register(Inbox inbox) {
@@ -45,7 +45,7 @@ this.visit = incoming::visit;
     }
 
     private void returned(long from, In in) {
-Return message = Return.read(in, baggage);
+        Return message = Return.read(in, baggage);
         transfers.headArrived(message.thread());
         ThreadSegment segment = segments.get(message.thread());
         if (segment == null
@@ -62,7 +62,7 @@ Return message = Return.read(in, baggage);
     }
 
     private void called(long from, In in) {
-Call call = Call.read(in, baggage, ops);
+        Call call = Call.read(in, baggage, ops);
         transfers.headArrived(call.thread());
         ThreadSegment known = segments.get(call.thread());
         if ((known != null && known.death() != null)

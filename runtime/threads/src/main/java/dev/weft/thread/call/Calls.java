@@ -1,6 +1,5 @@
 package dev.weft.thread.call;
 
-import dev.weft.thread.message.CallChain;
 import dev.weft.RefusedError;
 import dev.weft.model.Ref;
 import dev.weft.thread.api.Application;
@@ -9,6 +8,7 @@ import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.deadline.Deadlines;
 import dev.weft.thread.head.Outcall;
+import dev.weft.thread.message.CallChain;
 import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.state.Death;
@@ -239,7 +239,7 @@ public final class Calls {
 
     private boolean comeBack(Outgoing call) {
         Reply reply = call.reply;
-if (reply != null) {
+        if (reply != null) {
             call.state = State.ANSWERED;
             unstack(call, call.op == Op.ENTER && reply.kind() == Reply.Kind.DONE);
             return true;
@@ -260,7 +260,7 @@ if (reply != null) {
     }
 
     /** False if the operation must be tried again. */
-private boolean take(Outgoing call) {
+    private boolean take(Outgoing call) {
         app.invoking().context().update(call.segment.context());
         call.segment.setContext(Reply.EMPTY); // a member that carries no context must not send those changes on
         Reply reply = transfers.whole(call.segment, call.op, Objects.requireNonNull(call.reply));
@@ -269,15 +269,16 @@ private boolean take(Outgoing call) {
         }
         if (reply.kind() != Reply.Kind.MOVED) {
             call.reply = reply;
-return true; }
-redirect(call, reply.number());
-return false;
+            return true;
+        }
+        redirect(call, reply.number());
+        return false;
     }
 
     private static void redirect(Outgoing call, long to) {
         call.state = State.FINDING;
-call.reply = null;
-call.redirect(to);
+        call.reply = null;
+        call.redirect(to);
         if (call.bounces++ > 1) {
             call.segment.pause(Limits.MILLI); // two members each name the other while an object passes between them
         }

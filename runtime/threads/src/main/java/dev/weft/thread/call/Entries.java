@@ -224,7 +224,7 @@ public final class Entries {
     }
 
     private Frame entered(ThreadSegment segment) {
-Frame frame = Objects.requireNonNull(segment.frame());
+        Frame frame = Objects.requireNonNull(segment.frame());
         unlocked.entered(frame);
         return frame;
     }

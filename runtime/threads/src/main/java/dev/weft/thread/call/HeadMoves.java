@@ -1,6 +1,5 @@
 package dev.weft.thread.call;
 
-import dev.weft.wire.Out;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.causality.Causality;
 import dev.weft.thread.deadline.Heartbeats;
@@ -12,12 +11,11 @@ import dev.weft.thread.message.Baggage;
 import dev.weft.thread.message.Call;
 import dev.weft.thread.message.CallChain;
 import dev.weft.thread.message.Message;
-import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.message.Return;
 import dev.weft.thread.state.ThreadSegment;
+import dev.weft.wire.Out;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /** Hands a thread's head to another member, and takes it back. It tells each protocol that follows the head. */
 public final class HeadMoves {
@@ -27,9 +25,9 @@ public final class HeadMoves {
     private final Interrupts interrupts;
     private final Fencing fencing;
 
-// These serve each head that leaves.
-private final Baggage leaving = new Baggage();
-private final Out records = new Out();
+    // These serve each head that leaves.
+    private final Baggage leaving = new Baggage();
+    private final Out records = new Out();
 
     public HeadMoves(
             LocalMember local, Causality causality, Heartbeats heartbeats, Interrupts interrupts, Fencing fencing) {
@@ -84,11 +82,23 @@ private final Out records = new Out();
         segment.headLeaves();
         interrupts.reports.left(segment);
         int progressMillis = heartbeats.leaving(segment);
-leaving.setRecords(records.array(), records.size());
-return leaving.fill(segment.clearInterrupt(), Permits.take(), segment.isInsideLoad(), segment.isNamed(), heartbeats.hasMetAPause(segment), progressMillis, segment.contended(), segment.interrupts().raised(), segment.trail().count(), segment.locks().anchors(), segment.context(), segment.vouchedUntil());
-}
+        leaving.setRecords(records.array(), records.size());
+        return leaving.fill(
+                segment.clearInterrupt(),
+                Permits.take(),
+                segment.isInsideLoad(),
+                segment.isNamed(),
+                heartbeats.hasMetAPause(segment),
+                progressMillis,
+                segment.contended(),
+                segment.interrupts().raised(),
+                segment.trail().count(),
+                segment.locks().anchors(),
+                segment.context(),
+                segment.vouchedUntil());
+    }
 
-/** The head arrives on this member, which has a Java thread for it. */
+    /** The head arrives on this member, which has a Java thread for it. */
     void arrive(ThreadSegment segment, Baggage baggage, boolean returning) {
         causality.arrived(segment, baggage.records());
         segment.headArrives(baggage, returning);

@@ -5,11 +5,11 @@ import dev.weft.ThreadFailedError;
 import dev.weft.inspect.MethodName;
 import dev.weft.thread.api.Application;
 import dev.weft.thread.api.ThreadContext;
-import dev.weft.thread.state.SegmentCalls.ResultGate;
 import dev.weft.thread.jvm.OutOfMemory;
 import dev.weft.thread.lifecycle.Joins;
 import dev.weft.thread.message.Call;
 import dev.weft.thread.message.Reply;
+import dev.weft.thread.state.SegmentCalls.ResultGate;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
 import java.util.Objects;
@@ -27,13 +27,14 @@ public final class IncomingCalls {
         /** How long it waited for its Java thread to take it up. */
         long queuedNanos;
 
-/** What it has taken of the room for {@link IncomingArguments}. */
-long argumentBytes;
+        /** What it has taken of the room for {@link IncomingArguments}. */
+        long argumentBytes;
 
         // What the call that this one runs on top of gets back.
         int depthBelow;
 
-        @Nullable ResultGate gateBelow;
+        @Nullable
+        ResultGate gateBelow;
 
         ThreadContext.@Nullable Attached attached;
 
@@ -140,8 +141,8 @@ long argumentBytes;
         call.gateBelow = segment.setResultGate(call);
         try {
             call.payload = transfers.whole(segment, call.op, call.payload);
-call.argumentBytes = arguments.take(call, call.payload);
-segment.await(call);
+            call.argumentBytes = arguments.take(call, call.payload);
+            segment.await(call);
             if (!call.isHere()) {
                 call.reply = Reply.of(Reply.Kind.MOVED, call.owner);
             }
@@ -155,7 +156,7 @@ segment.await(call);
     boolean finish(Incoming call) {
         ThreadSegment segment = call.segment;
         arguments.giveBack(call.argumentBytes);
-segment.setCallDepth(call.depthBelow);
+        segment.setCallDepth(call.depthBelow);
         segment.setResultGate(call.gateBelow);
         segment.setContext(call.attached == null ? Reply.EMPTY : call.attached.detach());
         Reply reply = call.thrown == null ? Objects.requireNonNull(call.reply) : refusal(segment, call.thrown);
@@ -169,7 +170,6 @@ segment.setCallDepth(call.depthBelow);
         if (segment.incomingCall() != null) {
             segment.clearIncomingCall();
             call.queuedNanos = segment.loop().heldNanos() - call.arrivedNanos;
-            
         }
         return owners.find(call);
     }
@@ -191,7 +191,9 @@ segment.setCallDepth(call.depthBelow);
 
     private boolean headLeft(ThreadSegment segment) {
         segment.callChain()
-                .leave(segment.member(), segment.outcall() == null ? 0 : segment.outcall().chainSize());
+                .leave(
+                        segment.member(),
+                        segment.outcall() == null ? 0 : segment.outcall().chainSize());
         if (segment.outcall() != null) {
             return true;
         }

@@ -169,7 +169,7 @@ public final class Invocations {
 
     /** Gives no bytes, and runs nothing, if the hold is gone. */
     Reply invokeInHold(Route route, ResidentObject resident, TaskCalls.Request request) {
-ThreadSegment segment = route.segment;
+        ThreadSegment segment = route.segment;
         TaskGroup.Ties ties;
         TaskGroup undone;
         try (var _ = segment.loop().lock()) {
@@ -180,9 +180,10 @@ ThreadSegment segment = route.segment;
             return Reply.done(app.invoking().failure(undone.refusal()));
         }
         if (ties == null) {
-            return Reply.DONE; }
-route.payload = request.call();
-return TaskGroup.serve(ties, () -> invoke(route));
+            return Reply.DONE;
+        }
+        route.payload = request.call();
+        return TaskGroup.serve(ties, () -> invoke(route));
     }
 
     private byte[] failure(ThreadSegment segment, Throwable thrown) {

@@ -1,10 +1,10 @@
 package dev.weft.thread.call;
 
-import dev.weft.thread.message.Reply;
 import dev.weft.model.Ref;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.head.PendingCall;
 import dev.weft.thread.message.Op;
+import dev.weft.thread.message.Reply;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.ThreadSegment;
@@ -22,10 +22,12 @@ class Route extends PendingCall {
     byte[] payload;
 
     /** Null until the operation has been performed, or its return has arrived. */
-    @Nullable Reply reply;
+    @Nullable
+    Reply reply;
 
     /** What one stage has thrown, until the next deals with it. */
-    @Nullable Throwable thrown;
+    @Nullable
+    Throwable thrown;
 
     /** 0 until it has been found. */
     long owner;

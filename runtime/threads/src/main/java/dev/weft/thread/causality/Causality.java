@@ -1,6 +1,5 @@
 package dev.weft.thread.causality;
 
-import dev.weft.wire.Out;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.records.RecordSet;
@@ -10,7 +9,7 @@ import dev.weft.thread.state.LoanedWrite;
 import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.ResidentRefusal;
 import dev.weft.thread.state.ThreadSegment;
-import org.jspecify.annotations.Nullable;
+import dev.weft.wire.Out;
 
 /**
  * Lets threads go on past releases that are not saved yet, without the outside learning of them. The rules and the
@@ -48,7 +47,11 @@ public final class Causality {
             // A failover does not ask clients what they hold, so a client could bring back a record that was given up.
             return false;
         }
-        return sets.encode(deps, segment.contended() > 0 ? RecordSets.LARGE_BOUND : RecordSets.SMALL_BOUND, records);
+        byte[] set = sets.encode(deps, segment.contended() > 0 ? RecordSets.LARGE_BOUND : RecordSets.SMALL_BOUND);
+        if (set != null) {
+            records.raw(set, 0, set.length);
+        }
+        return set != null;
     }
 
     /** The head has brought these records. They stand for all that it had when it last left this member. */

@@ -8,7 +8,8 @@ public interface Outcall {
     long target();
 
     /** The call from this member that this one is inside, by way of a callback. */
-    @Nullable Outcall outerOutcall();
+    @Nullable
+    Outcall outerOutcall();
 
     /** The call chain's size when the call left. */
     int chainSize();
@@ -17,7 +18,8 @@ public interface Outcall {
     boolean enters();
 
     /** Null until the return has arrived. */
-    @Nullable Reply reply();
+    @Nullable
+    Reply reply();
 
     void answer(Reply returned);
 }

@@ -60,47 +60,83 @@ public final class Baggage implements Writable {
     private int recordBytes;
 
     /** All but the records. */
-public Baggage fill(boolean interrupted, boolean permit, boolean loading, boolean named, boolean thawed, int progressMillis, int contended, long[] raised, int reports, long[] anchors, byte[] context, long vouchedUntil) {
-this.interrupted = interrupted;
-this.permit = permit;
-this.loading = loading;
-this.named = named;
-this.thawed = thawed;
-this.progressMillis = progressMillis;
-this.contended = contended;
-this.raised = raised;
-this.reports = reports;
-this.anchors = anchors;
-this.context = context;
-this.vouchedUntil = vouchedUntil;
-return this;
-}
+    public Baggage fill(
+            boolean interrupted,
+            boolean permit,
+            boolean loading,
+            boolean named,
+            boolean thawed,
+            int progressMillis,
+            int contended,
+            long[] raised,
+            int reports,
+            long[] anchors,
+            byte[] context,
+            long vouchedUntil) {
+        this.interrupted = interrupted;
+        this.permit = permit;
+        this.loading = loading;
+        this.named = named;
+        this.thawed = thawed;
+        this.progressMillis = progressMillis;
+        this.contended = contended;
+        this.raised = raised;
+        this.reports = reports;
+        this.anchors = anchors;
+        this.context = context;
+        this.vouchedUntil = vouchedUntil;
+        return this;
+    }
 
-public boolean interrupted() { return interrupted; }
+    public boolean interrupted() {
+        return interrupted;
+    }
 
-public boolean permit() { return permit; }
+    public boolean permit() {
+        return permit;
+    }
 
-public boolean loading() { return loading; }
+    public boolean loading() {
+        return loading;
+    }
 
-public boolean named() { return named; }
+    public boolean named() {
+        return named;
+    }
 
-public boolean thawed() { return thawed; }
+    public boolean thawed() {
+        return thawed;
+    }
 
-public int progressMillis() { return progressMillis; }
+    public int progressMillis() {
+        return progressMillis;
+    }
 
-public int contended() { return contended; }
+    public int contended() {
+        return contended;
+    }
 
-public long[] raised() { return raised; }
+    public long[] raised() {
+        return raised;
+    }
 
-public int reports() { return reports; }
+    public int reports() {
+        return reports;
+    }
 
-public long[] anchors() { return anchors; }
+    public long[] anchors() {
+        return anchors;
+    }
 
-public byte[] context() { return context; }
+    public byte[] context() {
+        return context;
+    }
 
-public long vouchedUntil() { return vouchedUntil; }
+    public long vouchedUntil() {
+        return vouchedUntil;
+    }
 
-/** The unsaved records that the thread has seen are the first so many of these bytes; see {@code Causality}. */
+    /** The unsaved records that the thread has seen are the first so many of these bytes; see {@code Causality}. */
     public void setRecords(byte[] bytes, int length) {
         records = bytes;
         recordBytes = length;
@@ -127,7 +163,7 @@ public long vouchedUntil() { return vouchedUntil; }
         anchors = readNumbers(in);
         context = (flags & HAS_CONTEXT) != 0 ? in.bytes() : Reply.EMPTY;
         vouchedUntil = in.i64();
-return this;
+        return this;
     }
 
     @Override

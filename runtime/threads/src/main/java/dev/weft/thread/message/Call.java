@@ -20,7 +20,7 @@ public record Call(
     public static final int TAG = 0;
 
     /** Fills the baggage. The function gives the operation that has a tag. */
-public static Call read(In in, Baggage baggage, IntFunction<Op> ops) {
+    public static Call read(In in, Baggage baggage, IntFunction<Op> ops) {
         return new Call(
                 ThreadId.read(in),
                 in.count(),

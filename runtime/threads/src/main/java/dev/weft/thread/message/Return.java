@@ -9,7 +9,8 @@ public record Return(ThreadId thread, Baggage baggage, Reply reply) implements M
     public static final int TAG = 1;
 
     /** Fills the baggage. */
-public static Return read(In in, Baggage baggage) { return new Return(ThreadId.read(in), baggage.read(in), Reply.read(in));
+    public static Return read(In in, Baggage baggage) {
+        return new Return(ThreadId.read(in), baggage.read(in), Reply.read(in));
     }
 
     @Override

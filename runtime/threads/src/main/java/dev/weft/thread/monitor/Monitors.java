@@ -258,8 +258,8 @@ public final class Monitors {
      * Takes a segment that has failed out of line. It has run no code under this hold, so it may give that up at once.
      */
     private void withdraw(ThreadSegment segment, ResidentObject resident) {
-        boolean notified = segment.place() == Place.NOTIFIED
-                || (resident.holder() == segment && resident.wasHolderNotified());
+        boolean notified =
+                segment.place() == Place.NOTIFIED || (resident.holder() == segment && resident.wasHolderNotified());
         if (resident.holder() == segment) {
             free(segment, resident);
         }

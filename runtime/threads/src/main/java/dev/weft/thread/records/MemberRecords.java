@@ -1,6 +1,5 @@
 package dev.weft.thread.records;
 
-import dev.weft.wire.Out;
 import dev.weft.model.Records;
 import dev.weft.model.Ref;
 import dev.weft.model.Stamp;
@@ -61,22 +60,18 @@ public final class MemberRecords implements RecordSets {
     }
 
     @Override
-    public boolean encode(RecordSet set, int bound, Out out) {
+    public byte @Nullable [] encode(RecordSet set, int bound) {
         if (set.isEmpty()) {
-            return true;
+            return Bytes.NONE;
         }
         if (!walk.collect(set, null, bound)) {
-            return false;
+            return null;
         }
-        int length = walk.bytes();
-        
-out.reserve(length);
-        walk.encodeInto(out.array());
-        out.truncate(length);
-        if (length > SMALL_BOUND) {
+        byte[] encoded = walk.encode();
+        if (encoded.length > SMALL_BOUND) {
             flushNearestHome();
         }
-        return true;
+        return encoded;
     }
 
     /** That shrinks what the next visitor inherits. A node that only passes the records on would gain nothing by saving them. */

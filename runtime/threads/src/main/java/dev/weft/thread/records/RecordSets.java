@@ -1,6 +1,5 @@
 package dev.weft.thread.records;
 
-import dev.weft.wire.Out;
 import dev.weft.model.Ref;
 import it.unimi.dsi.fastutil.booleans.BooleanConsumer;
 import org.jspecify.annotations.Nullable;
@@ -27,13 +26,7 @@ public interface RecordSets {
      * must be {@linkplain #save saved} first. A result of over {@link #SMALL_BOUND} starts to save what this node
      * has written of it.
      */
-    default byte @Nullable [] encode(RecordSet set, int bound) {
-        Out out = new Out(0);
-        return encode(set, bound, out) ? out.toBytes() : null;
-    }
-
-    /** The same, into an empty buffer. False if they take more than the bound, and the buffer then stays empty. */
-    boolean encode(RecordSet set, int bound, Out out);
+    byte @Nullable [] encode(RecordSet set, int bound);
 
     /**
      * Takes in and remembers what another node has encoded. The array is kept, and must never change. Call this in the hold

@@ -108,7 +108,7 @@ public final class ResidentObjects {
 
     /** This node has written a record of the object. */
     public void wrote(Ref ref) {
-recent.wrote( ref, local.loop.heldNanos());
+        recent.wrote(ref, local.loop.heldNanos());
     }
 
     public void use(ResidentObject resident) {
@@ -186,7 +186,7 @@ recent.wrote( ref, local.loop.heldNanos());
                 && bytes < COSTLY_BYTES
                 && !resident.isExposed()
                 && !resident.isCostlyToLoad()
-                && !recent.isHot( resident.ref, local.loop.heldNanos())) {
+                && !recent.isHot(resident.ref, local.loop.heldNanos())) {
             drop(resident);
             return;
         }

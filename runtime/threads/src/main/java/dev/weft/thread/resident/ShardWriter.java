@@ -1,12 +1,12 @@
 package dev.weft.thread.resident;
 
-import java.util.function.Consumer;
 import dev.weft.model.Ref;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.change.StoredValue;
 import dev.weft.thread.records.RecordSet;
 import dev.weft.thread.records.RecordSets;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 

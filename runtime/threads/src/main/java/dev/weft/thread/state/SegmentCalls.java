@@ -18,7 +18,8 @@ public abstract sealed class SegmentCalls extends SegmentStack permits SegmentMo
     }
 
     /** That of the innermost incoming call. Only the segment's own thread writes it. */
-    @Nullable ResultGate resultGate;
+    @Nullable
+    ResultGate resultGate;
 
     private @Nullable PendingCall pendingCall;
     private @Nullable Ref latestTarget;

@@ -1,10 +1,8 @@
 package dev.weft.thread.state;
 
-import dev.weft.thread.head.PendingCall;
 import dev.weft.model.Ref;
-import dev.weft.thread.head.Outcall;
+import dev.weft.thread.head.PendingCall;
 import dev.weft.thread.message.Baggage;
-import dev.weft.thread.message.Call;
 import dev.weft.thread.message.CallChain;
 
 /**
@@ -27,8 +25,6 @@ public abstract sealed class SegmentHead extends SegmentLease permits ThreadSegm
         HERE,
         AHEAD
     }
-
-    
 
     private Head head = Head.BEHIND;
     private CallChain callChain;

@@ -2,6 +2,7 @@ package dev.weft.thread.state;
 
 import dev.weft.thread.head.Progress;
 import dev.weft.thread.jvm.StackLimits;
+
 /**
  * How deep one thread's calls are, and when its stack is next checked; see {@link StackLimits}. Only the thread itself
  * uses it. This is a layer of every {@link ThreadSegment}.

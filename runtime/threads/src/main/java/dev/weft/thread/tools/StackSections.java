@@ -146,7 +146,10 @@ final class StackSections {
 
     private void enter(Ref ref) {
         if (!object.isEmpty() || !lines.isEmpty()) {
-            end("", 0, outcalls.isEmpty() ? Integer.MAX_VALUE : outcalls.element().chainSize());
+            end(
+                    "",
+                    0,
+                    outcalls.isEmpty() ? Integer.MAX_VALUE : outcalls.element().chainSize());
         }
         object = ref.toString();
     }

@@ -104,7 +104,7 @@ public final class Admin implements AutoCloseable {
     /** Has a majority of the controllers go on without the others, and returns once they have a leader. */
     public void goOnWithMajority(Duration limit) {
         long deadline = deadline(limit);
-        for (Survey survey; (survey = survey(deadline)).status.leader() < 0; ) {
+        for (Survey survey = survey(deadline); survey.status.leader() < 0; survey = survey(deadline)) {
             try (Round round = new Round(List.of(survey.controller), new Ask(Verb.GO_ON_WITH_MAJORITY, "", ""))) {
                 var _ = round.next(LEADER_GRACE);
             }

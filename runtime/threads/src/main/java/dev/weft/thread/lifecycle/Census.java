@@ -26,6 +26,11 @@ public final class Census {
     /** A holder may be idle on another member, which only the time shows. */
     private static final long LONG_QUEUED_NANOS = 5_000 * Limits.MILLI;
 
+    /** The pause between two scans keeps their cost to a few percent of the loop's time. */
+    private static final long PAUSE_PER_SEGMENT_NANOS = 10_000;
+
+    private static final long LONGEST_PAUSE_NANOS = 500 * Limits.MILLI;
+
     private final LocalMember local;
     private final ThreadSegments segments;
     private final SlicedScan<ThreadSegment> scan;
@@ -35,7 +40,6 @@ public final class Census {
 
     private int answered;
     private boolean due;
-    private long beganNanos;
 
     // What the present scan has found.
     private final Long2IntOpenHashMap idleByOrigin = new Long2IntOpenHashMap();
@@ -61,7 +65,6 @@ public final class Census {
         answered = askers.size();
         due = answered > 0;
         if (due) {
-            beganNanos = local.loop.nanoTime();
             scan.run(segments.values());
         }
     }
@@ -101,7 +104,6 @@ public final class Census {
                         || (monitor.holder() != null && isParked(monitor.holder())));
     }
 
-    /** The next scan waits for as long as this one took. */
     private void answer() {
         for (int i = 0; i < answered; i++) {
             long origin = askers.getLong(i);
@@ -113,6 +115,6 @@ public final class Census {
         idleByOrigin.clear();
         queued.clear();
         ordinaryAway = 0;
-        local.loop.schedule(local.loop.nanoTime() - beganNanos, this::begin);
+        local.loop.schedule(Math.min(LONGEST_PAUSE_NANOS, segments.size() * PAUSE_PER_SEGMENT_NANOS), this::begin);
     }
 }

@@ -61,9 +61,10 @@ final class InFlight implements Admission.Load {
         live--;
     }
 
+    /** A census of many threads is seldom taken, so an eighth more are assumed to have become idle since. */
     @Override
     public int inFlight() {
-        return live < FEW_THREADS ? live : live - idle;
+        return live < FEW_THREADS ? live : live - idle - Math.max(0, idle) / 8;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.weft.objects;
 
+import java.util.function.Supplier;
 import dev.weft.RefusedError;
 import dev.weft.model.Ref;
 import dev.weft.objects.barrier.LateStores;
@@ -19,7 +20,12 @@ import java.lang.invoke.MethodHandle;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The caller's side of an operation on a shared object whose body the thread is not already in. */
+/**
+ * The caller's side of an operation on a shared object whose body the thread is not already in.
+ *
+ * <p>A thread may stay parked in a call for long, so the work before and after it is in methods that are off the stack by then.
+ * {@code conf/compiler.options} names them, to keep their code out of the parked frame.
+ */
 public final class Dispatch {
     private final Threads threads;
     private final Messages messages;
@@ -29,20 +35,38 @@ public final class Dispatch {
         this.messages = messages;
     }
 
+    /** The rest of a call that is not simply sent: it runs in place, lends values, or must wait for room. */
+    private interface Detour {
+        @Nullable
+        Object take() throws Throwable;
+    }
+
     /** Runs a method or writes a field. Values are copied only if they come from outside the object. */
     public @Nullable Object call(Identity target, Operation operation, @Nullable Object[] arguments) throws Throwable {
+        return complete(target.ref, operation, begin(target, operation, arguments));
+    }
+
+    /** Gives the request's bytes, or a {@link Detour}. */
+    private Object begin(Identity target, Operation operation, @Nullable Object[] arguments) {
         boolean isOwnCall = OwnCall.begins(target, operation);
         ClassInits.requireNone();
         Frame own = ownFrame(target);
         if (own != null) {
             exposeFor(operation);
-            return operation.run(own, arguments);
+            return (Detour) () -> operation.run(own, arguments);
         }
         Frame visit = BodyFrames.enter(threads, target);
         if (visit != null) {
-            return runInside(target, visit, operation, arguments);
+            return (Detour) () -> runInside(target, visit, operation, arguments);
         }
-        return send(target, operation, arguments, isOwnCall);
+        return encode(target, operation, arguments, isOwnCall);
+    }
+
+    /** The thread parks in here, with no handle, argument or request alive in this method. */
+    private @Nullable Object complete(Ref target, Operation operation, Object requestOrDetour) throws Throwable {
+        return requestOrDetour instanceof byte[] request
+                ? result(target, operation, threads.call(target, request), null)
+                : ((Detour) requestOrDetour).take();
     }
 
     private @Nullable Object runInside(Identity target, Frame visit, Operation operation, @Nullable Object[] arguments)
@@ -86,28 +110,40 @@ public final class Dispatch {
 
     private @Nullable Object send(Identity target, Operation operation, @Nullable Object[] arguments, boolean isOwnCall)
             throws Throwable {
+        return complete(target.ref, operation, encode(target, operation, arguments, isOwnCall));
+    }
+
+    /** Gives the request's bytes, or a {@link Detour}. */
+    private Object encode(Identity target, Operation operation, @Nullable Object[] arguments, boolean isOwnCall) {
         Peeks.calling(operation);
-        Ref ref = target.ref; // a parked thread then keeps no handle alive
         Messages.Request request = messages.request(operation, arguments, isOwnCall);
         long size = LargeTransfers.countedBytes(request.bytes());
-        if (size > 0 && !ArgumentRoom.OF_PROCESS.tryTake(size, mayBeAwaited())) {
-            request = null; // or each waiting thread would keep a copy
+        if (size == 0) {
+            return orLoan(target, operation, request);
+        }
+        if (ArgumentRoom.OF_PROCESS.tryTake(size, mayBeAwaited())) {
+            return (Detour) () -> sendInRoom(target, operation, size, () -> request);
+        }
+        // The request is made anew, or each waiting thread would keep a copy.
+        return (Detour) () -> {
             ArgumentRoom.OF_PROCESS.take(size, mayBeAwaited(), threads::poll);
-        }
+            return sendInRoom(target, operation, size, () -> messages.request(operation, arguments, isOwnCall));
+        };
+    }
+
+    private @Nullable Object sendInRoom(
+            Identity target, Operation operation, long taken, Supplier<Messages.Request> request) throws Throwable {
         try {
-            if (request == null) {
-                request = messages.request(operation, arguments, isOwnCall);
-            }
-            LentValues lent = request.lent();
-            if (lent == null) {
-                return result(ref, operation, threads.call(ref, request.bytes()), null);
-            }
-            return lend(target, operation, request.bytes(), lent);
+            return complete(target.ref, operation, orLoan(target, operation, request.get()));
         } finally {
-            if (size > 0) {
-                ArgumentRoom.OF_PROCESS.giveBack(size);
-            }
+            ArgumentRoom.OF_PROCESS.giveBack(taken);
         }
+    }
+
+    private Object orLoan(Identity target, Operation operation, Messages.Request request) {
+        byte[] bytes = request.bytes();
+        LentValues lent = request.lent();
+        return lent == null ? bytes : (Detour) () -> lend(target, operation, bytes, lent);
     }
 
     private @Nullable Object lend(Identity target, Operation operation, byte[] request, LentValues lent)
@@ -142,17 +178,24 @@ public final class Dispatch {
 
     private @Nullable Object result(Ref target, Operation operation, byte[] reply, @Nullable LendingCall lending)
             throws Throwable {
+        Object outcome = decode(target, operation, reply, lending);
+        if (Messages.isThrown(reply)) {
+            throw (Throwable) Objects.requireNonNull(outcome); // here, since each compiled frame is slow to unwind
+        }
+        return outcome;
+    }
+
+    /** What the operation has returned or thrown. */
+    private @Nullable Object decode(Ref target, Operation operation, byte[] reply, @Nullable LendingCall lending) {
         if (Messages.isNoSuchOperation(reply)) {
             throw new RefusedError("The node that owns " + target + " has a version of its class without " + operation
                     + ". Run the same version of the class on both sides.");
         }
-        Throwable thrown;
         try {
             Object outcome = lending == null ? messages.value(reply) : messages.takeBack(reply, lending.lent, lending);
-            if (!Messages.isThrown(reply)) {
-                return outcome;
-            }
-            thrown = messages.thrownBy(operation, (Throwable) Objects.requireNonNull(outcome));
+            return Messages.isThrown(reply)
+                    ? messages.thrownBy(operation, (Throwable) Objects.requireNonNull(outcome))
+                    : outcome;
         } catch (RefusedError unreadable) {
             // A refusal would say that the method's writes have been undone, and the owner has released them.
             throw operation.isSynchronized
@@ -162,7 +205,6 @@ public final class Dispatch {
                             unreadable)
                     : unreadable;
         }
-        throw thrown;
     }
 
     /** Comes before the operation runs in the calling thread's frame. */

@@ -28,7 +28,12 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Runs requests on bodies. It runs on the object's owner. */
+/**
+ * Runs requests on bodies. It runs on the object's owner.
+ *
+ * <p>Only {@link #invoke} and {@link #run} stay on the stack while an ordinary method runs. {@code conf/compiler.options} names the
+ * stages that they call, to keep that code and its branches out of parked frames.
+ */
 final class Invoker implements Invoking {
     private final ObjectSpace space;
     private final Catalog catalog;
@@ -47,35 +52,60 @@ final class Invoker implements Invoking {
         Identity identity = Identity.require(frame.body());
         List<Long> monitors = null;
         try {
-            In in = new In(request);
-            long id = in.i64();
-            if (identity.hasLent()) {
-                LendingCall.entering(identity);
-                monitors = LateStores.arriving();
-            }
-            DeferredOrders orders = identity.deferredOrders;
-            if (orders != null && !frame.segment.isInsideLoad()) {
-                checkOrders(frame, identity, orders);
-            }
-            Operation operation = identity.type.operation(id);
-            if (operation == null) {
-                return id == TimerCalls.FIRE ? fire(frame, identity, in) : invokeInner(frame, identity, id, in);
-            }
-            frame.setMethod(operation.method);
-            awaitRoomForResult(frame, operation);
-            BorrowedValues borrowed = identity.type.lendsValues(operation, id) ? messages.borrow(in) : null;
-            return borrowed == null
-                    ? run(frame, identity, operation, messages.arguments(in), null)
-                    : runBorrowing(frame, identity, operation, borrowed);
+            monitors = reenter(identity);
+            Operation operation = find(frame, identity, request);
+            return operation != null
+                    ? run(frame, identity, operation, messages.arguments(request), null)
+                    : invokeOther(frame, identity, request);
         } catch (Throwable thrown) {
             return failureIn(frame, thrown);
         } finally {
-            if (monitors != null) {
-                LateStores.leaving(monitors);
-            }
-            SemaphorePermits.settle(frame);
-            identity.left();
+            leave(frame, identity, monitors);
         }
+    }
+
+    /** Null unless the body has lent values. Then it gives the monitors that the thread has taken on other members. */
+    private static @Nullable List<Long> reenter(Identity identity) {
+        if (!identity.hasLent()) {
+            return null;
+        }
+        LendingCall.entering(identity);
+        return LateStores.arriving();
+    }
+
+    private static void leave(Frame frame, Identity identity, @Nullable List<Long> monitors) {
+        if (monitors != null) {
+            LateStores.leaving(monitors);
+        }
+        SemaphorePermits.settle(frame);
+        identity.left();
+    }
+
+    /** Readies the body for the request. Null unless that is for an operation of the shared class, and lends nothing. */
+    private static @Nullable Operation find(Frame frame, Identity identity, byte[] request) {
+        DeferredOrders orders = identity.deferredOrders;
+        if (orders != null && !frame.segment.isInsideLoad()) {
+            checkOrders(frame, identity, orders);
+        }
+        long id = Messages.idOf(request);
+        Operation operation = identity.type.operation(id);
+        if (operation == null) {
+            return null;
+        }
+        frame.setMethod(operation.method);
+        awaitRoomForResult(frame, operation);
+        return identity.type.lendsValues(operation, id) ? null : operation;
+    }
+
+    /** Serves a request that lends values, fires a timer, or is for an inner object. */
+    private byte[] invokeOther(Frame frame, Identity identity, byte[] request) throws Throwable {
+        In in = new In(request);
+        long id = in.i64();
+        Operation operation = identity.type.operation(id);
+        if (operation != null) {
+            return runBorrowing(frame, identity, operation, messages.borrow(in));
+        }
+        return id == TimerCalls.FIRE ? fire(frame, identity, in) : invokeInner(frame, identity, id, in);
     }
 
     /** This is the rest of the body's load, so the keys that it loads defer their own checks in turn. */
@@ -125,12 +155,8 @@ final class Invoker implements Invoking {
             @Nullable Object[] arguments,
             @Nullable BorrowedValues borrowed)
             throws Throwable {
-        Dispatch.exposeFor(operation);
+        prepare(frame, identity, operation);
         Contexts contexts = space.contexts;
-        if (frame.tasks().group() != null || FrameFailure.isBesideFailedCall(frame)) {
-            frame.setExact(true);
-            Parts.watch(identity); // so that the barrier tells what a task changes from what it only reads
-        }
         Object result;
         try {
             result = contexts == null
@@ -140,14 +166,18 @@ final class Invoker implements Invoking {
         } catch (Throwable thrown) {
             return threw(frame, identity, operation, borrowed, thrown);
         }
-        refuseLateChanges(frame, identity, Frame.ALL_FIELDS);
-        return reply(frame, result, operation, borrowed);
+        return returned(frame, identity, operation, borrowed, result);
     }
 
-    /**
-     * The method has thrown. Gives a reply if borrowed values must go back with the exception, and otherwise throws that again.
-     * {@code conf/compiler.options} names this method and {@link #failureIn}, to keep their branches out of parked frames.
-     */
+    private static void prepare(Frame frame, Identity identity, Operation operation) {
+        Dispatch.exposeFor(operation);
+        if (frame.tasks().group() != null || FrameFailure.isBesideFailedCall(frame)) {
+            frame.setExact(true);
+            Parts.watch(identity); // so that the barrier tells what a task changes from what it only reads
+        }
+    }
+
+    /** The method has thrown. If it has borrowed values, and none go back with the exception, that is thrown again to end the loan first. */
     private byte[] threw(
             Frame frame, Identity identity, Operation operation, @Nullable BorrowedValues borrowed, Throwable thrown)
             throws Throwable {
@@ -159,7 +189,10 @@ final class Invoker implements Invoking {
                 return reply;
             }
         }
-        throw thrown;
+        if (borrowed != null) {
+            throw thrown;
+        }
+        return failureIn(frame, thrown);
     }
 
     private static void awaitRoomForResult(Frame frame, Operation operation) {
@@ -178,7 +211,13 @@ final class Invoker implements Invoking {
         }
     }
 
-    private byte[] reply(Frame frame, @Nullable Object result, Operation operation, @Nullable BorrowedValues borrowed) {
+    private byte[] returned(
+            Frame frame,
+            Identity identity,
+            Operation operation,
+            @Nullable BorrowedValues borrowed,
+            @Nullable Object result) {
+        refuseLateChanges(frame, identity, Frame.ALL_FIELDS);
         try {
             return borrowed == null
                     ? messages.returned(result, operation.resultName)
@@ -224,7 +263,7 @@ final class Invoker implements Invoking {
 
     @Override
     public boolean isSynchronized(Ref ref, byte[] request) {
-        long id = new In(request).i64();
+        long id = Messages.idOf(request);
         Operation operation = catalog.typeOf(ref).operation(id);
         return operation == null ? id == TimerCalls.FIRE : operation.isSynchronized;
     }
@@ -241,7 +280,7 @@ final class Invoker implements Invoking {
 
     @Override
     public boolean isProbe(byte[] request) {
-        return Messages.mayBeProbe(request) && new In(request).i64() != TimerCalls.FIRE;
+        return Messages.mayBeProbe(request) && Messages.idOf(request) != TimerCalls.FIRE;
     }
 
     @Override

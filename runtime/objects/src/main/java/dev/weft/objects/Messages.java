@@ -1,5 +1,6 @@
 package dev.weft.objects;
 
+import dev.weft.wire.Bytes;
 import dev.weft.RefusedError;
 import dev.weft.objects.shared.Immutables;
 import dev.weft.objects.shared.Operation;
@@ -106,6 +107,15 @@ final class Messages {
         if (use != KeyUse.NONE) {
             out.u8(use != KeyUse.PROBE && StateUpgrades.isUnderWay() ? MIGRATION_PROBE : markOf(use));
         }
+    }
+
+    static long idOf(byte[] request) {
+        return Bytes.i64(request, 0);
+    }
+
+    @Nullable
+    Object[] arguments(byte[] request) {
+        return arguments(new In(request, Long.BYTES, request.length - Long.BYTES));
     }
 
     /** Reads what follows the ID. */

@@ -38,6 +38,11 @@ public final class MonitorHooks {
         if (identity.isScratch()) {
             return lock; // no other thread has it
         }
+        return enterShared(identity);
+    }
+
+    /** Compiled apart, as {@link #exitShared} is, so that the frame of the application's method stays small. */
+    private static Hold enterShared(Identity identity) {
         ClassInits.requireNone();
         Hold hold = new Hold(CurrentThreads.require(), identity.ref);
         hold.threads().enter(identity.ref);
@@ -63,11 +68,15 @@ public final class MonitorHooks {
 
     public static void exited(Object locked) {
         if (locked instanceof Hold hold) {
-            LateStores.exiting(hold.ref());
-            hold.threads().exit(hold.ref());
+            exitShared(hold);
         } else if (Identity.of(locked) == null) {
             LockHooks.countPlainMonitors(-1);
         }
+    }
+
+    private static void exitShared(Hold hold) {
+        LateStores.exiting(hold.ref());
+        hold.threads().exit(hold.ref());
     }
 
     public static void exitedAbruptly(Object locked) {

@@ -45,6 +45,7 @@ public final class Operation {
     public final boolean exposes;
 
     private final java.lang.reflect.Member member;
+    private final boolean isMethod;
     private final boolean writes;
     private final long mask;
     private final long reaches;
@@ -54,6 +55,7 @@ public final class Operation {
     Operation(Class<?> shared, java.lang.reflect.Member member, boolean writes, String wireName) {
         this.id = Fingerprints.hash(wireName);
         this.member = member;
+        this.isMethod = member instanceof Method;
         this.writes = writes;
         this.name = member.getDeclaringClass().getName() + "." + member.getName();
         this.method = new MethodName(shared.getName(), member.getName());
@@ -108,7 +110,7 @@ public final class Operation {
     }
 
     public boolean isMethod() {
-        return member instanceof Method;
+        return isMethod;
     }
 
     /** Whether its result may be, or lead to, one of its arguments' objects. */
@@ -141,7 +143,7 @@ public final class Operation {
                 return assign(frame, target, arguments);
             }
         }
-        return target.invoke(frame.body(), arguments);
+        return (Object) target.invokeExact(frame.body(), arguments);
     }
 
     /** Apart, so that {@link #run} is small enough to be inlined, and takes no room of its own on a parked stack. */

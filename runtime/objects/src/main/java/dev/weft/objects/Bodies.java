@@ -1,5 +1,6 @@
 package dev.weft.objects;
 
+import java.util.function.ToIntFunction;
 import dev.weft.RefusedError;
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
@@ -23,10 +24,14 @@ final class Bodies implements Lifecycle {
     private final Catalog catalog;
     private final Values values;
 
+    /** How many objects are saved under a class's name. */
+    private final ToIntFunction<String> objectCounts;
+
     Bodies(ObjectSpace space, Catalog catalog, Values values) {
         this.space = space;
         this.catalog = catalog;
         this.values = values;
+ this.objectCounts = name -> space.threads.refs(name).size();
     }
 
     @Override
@@ -65,16 +70,23 @@ final class Bodies implements Lifecycle {
     private Object read(Ref ref, byte[] state, Consumer<Object> bind, boolean mayLoadKeys) {
         Identity identity = new Identity(catalog.typeOf(ref), ref);
         space.knownClasses.requireOneName(
-                identity.type.type, name -> space.threads.refs(name).size());
+                identity.type.type, objectCounts);
         Object body = identity.type.blank(identity);
         identity.bind(body);
         bind.accept(body);
+        if (catalog.mayMeetOuterLoad(identity.type) || !values.loadIfPlain(body, state)) {
+            fill(identity, body, state, mayLoadKeys);
+        }
+        identity.noteFirstValues();
+        return body;
+    }
+
+    /** Loads a state that may need the application's code: initialisers, hooks, or the methods of keys. */
+    private void fill(Identity identity, Object body, byte[] state, boolean mayLoadKeys) {
         DeferredOrders orders = new DeferredOrders(mayLoadKeys, identity.type.callbacks.hasOnLoad());
         Runnable fill = () -> identity.setHasAddedFields(orders.collect(() -> values.load(body, state)));
         Parts.loading(identity, () -> catalog.loading(body, fill));
         identity.deferredOrders = orders.isEmpty() ? null : orders;
-        identity.noteFirstValues();
-        return body;
     }
 
     @Override

@@ -56,6 +56,11 @@ final class Catalog implements Values.References {
         return KnownClasses.isStoredName(storedName, loader);
     }
 
+    /** Whether a body of that class must be read through {@link #loading}, lest it get the body that this thread is filling already. */
+    boolean mayMeetOuterLoad(SharedType type) {
+        return type.mayReachItself && FILLING.isBound();
+    }
+
     /** Reads state into a new body, which may be a key that another load is asking. */
     void loading(Object body, Runnable read) {
         KeyUse.NONE.during(() -> filling(body, () -> {

@@ -1,5 +1,6 @@
 package dev.weft.objects.shared;
 
+import java.util.stream.Stream;
 import dev.weft.RefusedError;
 import dev.weft.inspect.MethodName;
 import dev.weft.model.Ref;
@@ -59,8 +60,8 @@ public final class SharedType {
     private final MethodHandle blank;
     private final Map<String, Operation> byKey = new HashMap<>();
     private final Long2ObjectOpenHashMap<Operation> byId = new Long2ObjectOpenHashMap<>();
-    private final List<Field> transients = new ArrayList<>();
-    private final List<Field> stampedLocks = new ArrayList<>();
+    private Field[] transients = {};
+    private Field[] stampedLocks = {};
 
     /** An instance whose fields stay blank, to compare with. */
     private final Object unused;
@@ -168,13 +169,17 @@ public final class SharedType {
                 names.add(Operation.setterKey(internal, field.getName()), field, true, signature + "=");
                 if (Modifier.isTransient(field.getModifiers())) {
                     field.setAccessible(true);
-                    transients.add(field);
+                    transients = with(transients, field);
                 } else if (field.getType() == StampedLock.class) {
                     field.setAccessible(true);
-                    stampedLocks.add(field);
+                    stampedLocks = with(stampedLocks, field);
                 }
             }
         }
+    }
+
+    private static Field[] with(Field[] fields, Field next) {
+        return Stream.concat(Stream.of(fields), Stream.of(next)).toArray(Field[]::new);
     }
 
     public Operation operation(String key) {
@@ -193,7 +198,7 @@ public final class SharedType {
     }
 
     public boolean hasTransients() {
-        return !transients.isEmpty();
+        return transients.length > 0;
     }
 
     Object construct() throws Throwable {

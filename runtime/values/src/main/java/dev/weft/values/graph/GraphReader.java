@@ -1,5 +1,6 @@
 package dev.weft.values.graph;
 
+import dev.weft.values.codec.ReadContext;
 import dev.weft.RefusedError;
 import dev.weft.values.codec.DeferredOrders;
 import dev.weft.values.codec.GraphNode;
@@ -582,7 +583,7 @@ final class GraphReader implements Settling.Graph {
 
     @Override
     public int tableSize(int saved, int entries) {
-        int needed = (int) Math.min(1 << 30, 4L * entries + 16);
+        int needed = ReadContext.tableSizeFor(entries);
         if (saved > needed) {
             tablePlaces += saved;
         }

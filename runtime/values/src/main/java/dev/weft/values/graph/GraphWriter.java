@@ -1,5 +1,6 @@
 package dev.weft.values.graph;
 
+import dev.weft.values.format.Heads;
 import dev.weft.values.bytecode.HashUse;
 import dev.weft.values.codec.ArrayCodec;
 import dev.weft.values.codec.TypeCodec;
@@ -391,13 +392,8 @@ final class GraphWriter implements WriteContext {
     }
 
     private boolean needsHash(Object value, TypeCodec codec) {
-        if (hashes == Hashes.NONE || (hashes == Hashes.KEPT && top.keeper < 0) || codec instanceof ArrayCodec) {
-            return false;
-        }
-        // System.identityHashCode shows that of any object. But one such as List.of() may be a constant of each
-        // process.
-        return !(codec.isJdkObject() && codec.is(TypeCodec.IMMUTABLE))
-                || HashUse.of(value.getClass()).byIdentity();
+        return (hashes == Hashes.ALL || (hashes == Hashes.KEPT && top.keeper >= 0))
+                && HashedObjects.include(value.getClass(), codec);
     }
 
     /** Hooks are tried on a copy when their class is first written, lest a state be saved that never loads. */
@@ -420,15 +416,8 @@ final class GraphWriter implements WriteContext {
     }
 
     private void writeLongString(String text) {
-        int number = numbering.numberOfString(text);
-        if (number < 0) {
-            out.u8(Tag.STRING);
-            text(text);
-        } else {
-            out.u8(Tag.SAME_STRING).varint(number);
-            if (listener != null) {
-                listener.repeatedString();
-            }
+        if (numbering.writeLongString(text, this) && listener != null) {
+            listener.repeatedString();
         }
     }
 
@@ -462,14 +451,10 @@ final class GraphWriter implements WriteContext {
     @Nullable
     Object[] writeHead(Object value, TypeCodec codec) {
         if (codec instanceof ArrayCodec array && !(value instanceof Object[])) {
-            // Its length is known, so a long head need not move up.
-            long length = (long) Array.getLength(value) * array.width();
-            need(length);
-            array.writeElements(value, out.varint(length));
-            out.u8(0);
+            array.writeWhole(value, this);
             return TypeCodec.NO_PARTS;
         }
-        int headAt = out.u8(0).size();
+        int headAt = Heads.begin(out);
         @Nullable Object[] parts = codec.write(value, this);
         if (codec.is(TypeCodec.TABLE) && (isState() || purpose == Purpose.CALL) && !codecs.partsMayBeLocked()) {
             TableChecksum.Sums sums = codecs.withoutCalls(() -> maybeSums(value));
@@ -477,7 +462,7 @@ final class GraphWriter implements WriteContext {
                 sums.write(out);
             }
         }
-        setHeadLength(headAt);
+        Heads.end(out, headAt);
         if (codec.hasIdentity()) {
             out.varint(parts.length);
         }
@@ -525,20 +510,6 @@ final class GraphWriter implements WriteContext {
         return reader.table().objects().getFirst();
     }
 
-    /** One byte was left for the length; a longer head moves up to make room. */
-    private void setHeadLength(int headAt) {
-        int length = out.size() - headAt;
-        if (length < 0x80) {
-            out.array()[headAt - 1] = (byte) length;
-            return;
-        }
-        int extra = (31 - Integer.numberOfLeadingZeros(length)) / 7;
-        out.reserve(extra);
-        System.arraycopy(out.array(), headAt, out.array(), headAt + extra, length);
-        out.truncate(headAt - 1);
-        out.varint(length).truncate(headAt + extra + length);
-    }
-
     // What codecs ask
 
     @Override
@@ -549,12 +520,6 @@ final class GraphWriter implements WriteContext {
     @Override
     public Out out() {
         return out;
-    }
-
-    @Override
-    public void text(String text) {
-        need(text.length());
-        Text.write(out, text);
     }
 
     @Override

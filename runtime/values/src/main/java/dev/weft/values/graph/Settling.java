@@ -1,5 +1,6 @@
 package dev.weft.values.graph;
 
+import java.util.ArrayList;
 import dev.weft.RefusedError;
 import dev.weft.values.bytecode.HashUse;
 import dev.weft.values.codec.GraphNode;
@@ -200,7 +201,12 @@ final class Settling {
 
     /** As in Java's serialisation, a part that refers back to a replaced object keeps the unresolved one. */
     private void resolve() {
-        List<WalkNode> due = nodes.stream().filter(node -> node.resolves).toList();
+        List<WalkNode> due = new ArrayList<>();
+        for (WalkNode node : nodes) {
+            if (node.resolves) {
+                due.add(node);
+            }
+        }
         if (due.isEmpty()) {
             return;
         }

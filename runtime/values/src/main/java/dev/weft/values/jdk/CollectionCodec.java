@@ -1,5 +1,6 @@
 package dev.weft.values.jdk;
 
+import java.util.function.Predicate;
 import dev.weft.values.codec.GraphNode;
 import dev.weft.values.codec.ReadContext;
 import dev.weft.values.codec.TypeCodec;
@@ -190,6 +191,17 @@ public class CollectionCodec extends TypeCodec {
     @Override
     public List<@Nullable Object> keys(GraphNode node) {
         return keys(node.value(), node.parts());
+    }
+
+    public final boolean allKeysMatch(GraphNode node, Predicate<@Nullable Object> test) {
+        @Nullable Object[] parts = node.parts();
+        int stride = node.value() instanceof Map ? 2 : 1;
+        for (int i = offset(); i < parts.length; i += stride) {
+            if (!test.test(parts[i])) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** The keys, or else the elements, among the parts of such a collection. */

@@ -1,6 +1,5 @@
 package dev.weft.objects;
 
-import java.util.function.ToIntFunction;
 import dev.weft.RefusedError;
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
@@ -17,6 +16,7 @@ import dev.weft.values.Values;
 import dev.weft.values.codec.DeferredOrders;
 import dev.weft.values.reflect.JdkLocks;
 import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 
 /** Makes and loads bodies, and lets go of them. It runs on the object's owner. */
 final class Bodies implements Lifecycle {
@@ -31,7 +31,7 @@ final class Bodies implements Lifecycle {
         this.space = space;
         this.catalog = catalog;
         this.values = values;
- this.objectCounts = name -> space.threads.refs(name).size();
+        this.objectCounts = name -> space.threads.refs(name).size();
     }
 
     @Override
@@ -69,8 +69,7 @@ final class Bodies implements Lifecycle {
 
     private Object read(Ref ref, byte[] state, Consumer<Object> bind, boolean mayLoadKeys) {
         Identity identity = new Identity(catalog.typeOf(ref), ref);
-        space.knownClasses.requireOneName(
-                identity.type.type, objectCounts);
+        space.knownClasses.requireOneName(identity.type.type, objectCounts);
         Object body = identity.type.blank(identity);
         identity.bind(body);
         bind.accept(body);

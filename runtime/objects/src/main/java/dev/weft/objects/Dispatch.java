@@ -1,6 +1,5 @@
 package dev.weft.objects;
 
-import java.util.function.Supplier;
 import dev.weft.RefusedError;
 import dev.weft.model.Ref;
 import dev.weft.objects.barrier.LateStores;
@@ -13,11 +12,13 @@ import dev.weft.thread.api.Threads;
 import dev.weft.thread.call.LargeTransfers;
 import dev.weft.thread.jvm.ClassInits;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.FramePath;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
 import dev.weft.values.lending.LentValues;
 import java.lang.invoke.MethodHandle;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +53,7 @@ public final class Dispatch {
         ClassInits.requireNone();
         Frame own = ownFrame(target);
         if (own != null) {
+            var _ = own.endPath();
             exposeFor(operation);
             return (Detour) () -> operation.run(own, arguments);
         }
@@ -115,6 +117,10 @@ public final class Dispatch {
 
     /** Gives the request's bytes, or a {@link Detour}. */
     private Object encode(Identity target, Operation operation, @Nullable Object[] arguments, boolean isOwnCall) {
+        Frame frame = threads.frame();
+        if (frame != null) {
+            frame.confirmPath(operation.signatureHash ^ target.ref.hashCode());
+        }
         Peeks.calling(operation);
         Messages.Request request = messages.request(operation, arguments, isOwnCall);
         long size = LargeTransfers.countedBytes(request.bytes());
@@ -186,7 +192,10 @@ public final class Dispatch {
     }
 
     /** What the operation has returned or thrown. */
-    private @Nullable Object decode(Ref target, Operation operation, byte[] reply, @Nullable LendingCall lending) {
+    private @Nullable Object decode(Ref target, Operation operation, byte[] reply, @Nullable LendingCall lending)
+            throws Throwable {
+        Frame frame = threads.frame();
+        long path = frame == null ? FramePath.UNKNOWN_PATH : frame.endPath();
         if (Messages.isNoSuchOperation(reply)) {
             throw new RefusedError("The node that owns " + target + " has a version of its class without " + operation
                     + ". Run the same version of the class on both sides.");
@@ -194,7 +203,7 @@ public final class Dispatch {
         try {
             Object outcome = lending == null ? messages.value(reply) : messages.takeBack(reply, lending.lent, lending);
             return Messages.isThrown(reply)
-                    ? messages.thrownBy(operation, (Throwable) Objects.requireNonNull(outcome))
+                    ? messages.thrownBy(operation, path, (Throwable) Objects.requireNonNull(outcome))
                     : outcome;
         } catch (RefusedError unreadable) {
             // A refusal would say that the method's writes have been undone, and the owner has released them.

@@ -19,6 +19,7 @@ import dev.weft.thread.api.ThreadContext;
 import dev.weft.thread.jvm.ClassInits;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FrameFailure;
+import dev.weft.thread.state.FramePath;
 import dev.weft.values.Values;
 import dev.weft.values.codec.DeferredOrders;
 import dev.weft.values.lending.BorrowedValues;
@@ -169,12 +170,14 @@ final class Invoker implements Invoking {
         return returned(frame, identity, operation, borrowed, result);
     }
 
-    private static void prepare(Frame frame, Identity identity, Operation operation) {
+    private void prepare(Frame frame, Identity identity, Operation operation) {
         Dispatch.exposeFor(operation);
         if (frame.tasks().group() != null || FrameFailure.isBesideFailedCall(frame)) {
             frame.setExact(true);
             Parts.watch(identity); // so that the barrier tells what a task changes from what it only reads
         }
+        // A carrier of context sees what the method throws.
+        frame.offerPath(FramePath.FIRST_PATH | (space.contexts == null ? 0 : FramePath.HAS_HANDLER), operation.keyHash);
     }
 
     /** The method has thrown. If it has borrowed values, and none go back with the exception, that is thrown again to end the loan first. */

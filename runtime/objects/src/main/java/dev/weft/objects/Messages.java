@@ -1,6 +1,5 @@
 package dev.weft.objects;
 
-import dev.weft.wire.Bytes;
 import dev.weft.RefusedError;
 import dev.weft.objects.shared.Immutables;
 import dev.weft.objects.shared.Operation;
@@ -9,6 +8,7 @@ import dev.weft.values.Values;
 import dev.weft.values.codec.KeyUse;
 import dev.weft.values.lending.BorrowedValues;
 import dev.weft.values.lending.LentValues;
+import dev.weft.wire.Bytes;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import dev.weft.wire.Scratch;
@@ -250,8 +250,8 @@ final class Messages {
     }
 
     /** What the calling thread's operation threw, with the caller's frame in its trace. */
-    Throwable thrownBy(Operation operation, Throwable thrown) {
-        return traces.stitch(thrown, operation);
+    Throwable thrownBy(Operation operation, long path, Throwable thrown) {
+        return traces.stitch(thrown, operation, path);
     }
 
     Throwable thrown(byte[] reply) {

@@ -1,37 +1,37 @@
 package dev.weft.values;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weft.RefusedError;
+import dev.weft.values.graph.ObjectTable;
+import dev.weft.values.reflect.RawMemory;
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import java.math.BigDecimal;
+import java.time.DayOfWeek;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicLong;
-import java.math.BigDecimal;
 import java.util.Collections;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.Date;
-import java.time.DayOfWeek;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Hashtable;
-import dev.weft.wire.In;
-import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.LinkedList;
 import java.util.List;
 import java.util.Map;
-import dev.weft.values.graph.ObjectTable;
 import java.util.Objects;
 import java.util.Optional;
-import dev.weft.wire.Out;
 import java.util.Random;
-import dev.weft.values.reflect.RawMemory;
 import java.util.Set;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
-import org.junit.jupiter.api.Test;
 import java.util.UUID;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import dev.weft.RefusedError;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 
 /** The short cut gives and takes the bytes of the general walk. */
 @SuppressWarnings({"JdkObsolete", "JavaUtilDate", "ArrayRecordComponent"})
@@ -197,7 +197,11 @@ class DirectCodecTest {
 
     /** Null if the short cut gives up even when it has rested. */
     private static <T> T insist(Supplier<T> attempt) {
-        return Stream.generate(attempt).limit(ATTEMPTS).filter(Objects::nonNull).findFirst().orElse(null);
+        return Stream.generate(attempt)
+                .limit(ATTEMPTS)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
     }
 
     private byte[] direct(Object... values) {
@@ -244,7 +248,8 @@ class DirectCodecTest {
             ObjectTable read = insist(() -> codecs.direct.readState(state, copy));
             if (read != null) {
                 Object expected = RawMemory.blank(Every.class);
-                ObjectTable table = codecs.graphs.readState(new In(state), expected).table();
+                ObjectTable table =
+                        codecs.graphs.readState(new In(state), expected).table();
                 assertThat(walkedState(copy)).as("seed %d", seed).isEqualTo(walkedState(expected));
                 assertThat(classesOf(read)).isEqualTo(classesOf(table));
             }
@@ -256,12 +261,16 @@ class DirectCodecTest {
     private static void assertSameParts(ObjectTable table, List<Object> expected) {
         assertThat(table.objects().size()).isEqualTo(expected.size());
         for (int i = 1; i < expected.size(); i++) {
-            assertThat(table.objects().get(i) == expected.get(i)).isTrue();
+            // A throwable gives a new copy of its trace each time.
+            assertThat(table.objects().get(i) == expected.get(i) || expected.get(i) instanceof StackTraceElement[])
+                    .isTrue();
         }
     }
 
     private static List<String> classesOf(ObjectTable table) {
-        return table.objects().stream().map(object -> object.getClass().getName()).toList();
+        return table.objects().stream()
+                .map(object -> object.getClass().getName())
+                .toList();
     }
 
     @Test

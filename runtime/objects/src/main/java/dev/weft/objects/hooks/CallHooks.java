@@ -3,9 +3,11 @@ package dev.weft.objects.hooks;
 import dev.weft.objects.InnerMethods;
 import dev.weft.objects.ObjectSpace;
 import dev.weft.objects.OwnCall;
+import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.FieldMarks;
 import dev.weft.objects.shared.Identity;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.FramePath;
 import java.lang.invoke.MethodHandle;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +23,28 @@ public final class CallHooks {
     public static @Nullable Object call(Object target, String key, @Nullable Object[] arguments) throws Throwable {
         Identity identity = Identity.require(target);
         return ObjectSpace.currentDispatch().call(identity, identity.type.operation(key), arguments);
+    }
+
+    /** Begins a method that hands a {@link FramePath} on, and returns the path to it. */
+    public static long pathTo(int method) {
+        Frame frame = CurrentThreads.frame();
+        return frame == null ? FramePath.UNKNOWN_PATH : frame.takePath(method);
+    }
+
+    /** Such a method is about to call one of its class's helpers. */
+    public static void callingHelper(long path, long site, int helper) {
+        Frame frame = CurrentThreads.frame();
+        if (frame != null) {
+            frame.offerPath(FramePath.extend(path, site), helper);
+        }
+    }
+
+    /** Such a method is about to call what may be a handle. */
+    public static void callingShared(@Nullable Object target, long path, long site, int signature) {
+        Identity identity = Identity.of(target);
+        if (identity != null && identity.body() == null) {
+            callingHelper(path, site, signature ^ identity.ref.hashCode());
+        }
     }
 
     /** Before a lambda or an inner object calls a method of its own object. */

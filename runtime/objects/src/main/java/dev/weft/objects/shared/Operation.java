@@ -33,6 +33,11 @@ public final class Operation {
     /** Names it in measurements and traces, by the shared class, which need not be the one that declares it. */
     public final MethodName method;
 
+    /** The hash codes of a method's {@link #methodKey} and of its signature. They name it as the callee of a path. */
+    public final int keyHash;
+
+    public final int signatureHash;
+
     public final String argumentsName;
     public final String resultName;
 
@@ -59,6 +64,10 @@ public final class Operation {
         this.writes = writes;
         this.name = member.getDeclaringClass().getName() + "." + member.getName();
         this.method = new MethodName(shared.getName(), member.getName());
+        String signature = member instanceof Method declared ? signatureOf(declared) : member.getName();
+        this.signatureHash = signature.hashCode();
+        this.keyHash = methodKey(member.getDeclaringClass().getName().replace('.', '/'), signature)
+                .hashCode();
         this.argumentsName = (isMethod() ? "the arguments of " : "the new value of ") + name;
         this.resultName = (isMethod() ? "the result of " : "the value of ") + name;
         long bit = isMethod() || Modifier.isTransient(member.getModifiers()) ? 0 : 1L << SharedType.bit((Field) member);
@@ -78,6 +87,12 @@ public final class Operation {
     /** How woven code names a method, given its class's internal name, and its own name and descriptor. */
     public static String methodKey(String owner, String signature) {
         return owner + "." + signature;
+    }
+
+    static String signatureOf(Method method) {
+        return method.getName()
+                + MethodType.methodType(method.getReturnType(), method.getParameterTypes())
+                        .descriptorString();
     }
 
     /** Whether a method of this name and these modifiers is a static lambda body, as Kotlin makes them. */

@@ -1,6 +1,5 @@
 package dev.weft.objects.shared;
 
-import java.util.stream.Stream;
 import dev.weft.RefusedError;
 import dev.weft.inspect.MethodName;
 import dev.weft.model.Ref;
@@ -17,7 +16,6 @@ import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -27,6 +25,7 @@ import java.util.Set;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One shared class: makes its instances, and knows its operations. */
@@ -156,9 +155,7 @@ public final class SharedType {
             if ((method.getModifiers() & (Modifier.STATIC | Modifier.ABSTRACT)) == 0
                     || (Operation.isKotlinLambda(method.getName(), method.getModifiers())
                             && List.of(method.getParameterTypes()).contains(owner))) {
-                String signature = method.getName()
-                        + MethodType.methodType(method.getReturnType(), method.getParameterTypes())
-                                .descriptorString();
+                String signature = Operation.signatureOf(method);
                 names.add(Operation.methodKey(internal, signature), method, false, signature);
             }
         }

@@ -87,6 +87,8 @@ final class MethodWeaver {
         site.begin();
         Label initialiser = beginInitialiser();
         Prologues.write(site);
+        PathSites paths = new PathSites(site);
+        paths.begin();
         TaskSites.begin(site);
         if (site.isNamed("$deserializeLambda$")) {
             owner.lambdas.unbridge(site);
@@ -126,6 +128,7 @@ final class MethodWeaver {
             if (listing.at(i) instanceof InvokeInstruction call) {
                 CallSites.before(site, i, call);
                 Prologues.beforeCall(site, i, call);
+                paths.before(i, call);
             }
             guards.before(i);
             updates.before(i);

@@ -14,9 +14,9 @@ public interface WriteContext {
 
     /** Writes a string of any length, within the graph's limit. */
     default void text(String text) {
- need(text.length());
- Text.write(out(), text);
- }
+        need(text.length());
+        Text.write(out(), text);
+    }
 
     /** Refuses the graph, before anything is copied, if that many more bytes would take it past its limit. */
     void need(long bytes);

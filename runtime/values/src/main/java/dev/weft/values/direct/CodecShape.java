@@ -1,16 +1,17 @@
 package dev.weft.values.direct;
 
-import dev.weft.values.reflect.Classes;
-import dev.weft.values.jdk.CollectionCodec;
 import dev.weft.values.codec.GraphNode;
-import dev.weft.values.format.Heads;
-import dev.weft.wire.In;
-import org.jspecify.annotations.Nullable;
-import dev.weft.wire.Out;
-import dev.weft.values.format.Scalars;
 import dev.weft.values.codec.TypeCodec;
-import dev.weft.values.registry.TypeDescriptor;
+import dev.weft.values.format.Heads;
+import dev.weft.values.format.Scalars;
+import dev.weft.values.jdk.CollectionCodec;
+import dev.weft.values.reflect.Classes;
 import dev.weft.values.reflect.JdkValues;
+import dev.weft.values.registry.TypeDescriptor;
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import org.jspecify.annotations.Nullable;
+
 /** Any type whose own codec does the work, such as a date, an exception or one of the JDK's collections. */
 final class CodecShape extends Shape {
 
@@ -73,6 +74,7 @@ final class CodecShape extends Shape {
         return key == null
                 || Scalars.isScalarType(key.getClass())
                 || key instanceof Enum
-                || (Classes.isJdk(key.getClass()) && JdkValues.contains(key.getClass().getName()));
+                || (Classes.isJdk(key.getClass())
+                        && JdkValues.contains(key.getClass().getName()));
     }
 }

@@ -1,12 +1,13 @@
 package dev.weft.values.direct;
 
-import java.util.concurrent.atomic.AtomicReference;
-import dev.weft.values.registry.CodecRegistry;
 import dev.weft.values.graph.ConstantFinder;
-import dev.weft.wire.In;
-import org.jspecify.annotations.Nullable;
 import dev.weft.values.graph.ObjectTable;
+import dev.weft.values.registry.CodecRegistry;
+import dev.weft.wire.In;
 import dev.weft.wire.Out;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A short cut for graphs of plain data: shallow ones whose classes are unchanged, and whose reading runs none of the application's code.
  * It gives and takes the very bytes of the general walk, and leaves all else to that, errors included. A method that gives up leaves

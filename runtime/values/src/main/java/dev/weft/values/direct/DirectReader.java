@@ -1,22 +1,23 @@
 package dev.weft.values.direct;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import dev.weft.wire.Bytes;
-import dev.weft.values.registry.CodecRegistry;
 import dev.weft.values.codec.GraphNode;
-import dev.weft.values.identity.IdentityHashes;
-import dev.weft.wire.In;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import dev.weft.values.graph.ObjectTable;
-import java.util.Objects;
 import dev.weft.values.codec.ReadContext;
+import dev.weft.values.codec.TypeCodec;
 import dev.weft.values.format.Scalars;
-import dev.weft.values.identity.StringLiterals;
 import dev.weft.values.format.Tag;
 import dev.weft.values.format.Text;
-import dev.weft.values.codec.TypeCodec;
+import dev.weft.values.graph.ObjectTable;
+import dev.weft.values.identity.IdentityHashes;
+import dev.weft.values.identity.StringLiterals;
+import dev.weft.values.registry.CodecRegistry;
+import dev.weft.wire.Bytes;
+import dev.weft.wire.In;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /** Reads one graph at a time by recursion, for one thread. See {@link DirectCodec}. */
 final class DirectReader implements ReadContext {
 

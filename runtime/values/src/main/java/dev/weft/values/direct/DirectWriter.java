@@ -1,20 +1,21 @@
 package dev.weft.values.direct;
 
-import dev.weft.values.registry.CodecRegistry;
-import dev.weft.values.graph.ConstantFinder;
-import dev.weft.values.keys.DistinctKeys;
 import dev.weft.values.codec.GraphNode;
-import dev.weft.values.graph.GraphNumbering;
-import org.jspecify.annotations.Nullable;
-import dev.weft.values.object.ObjectCodec;
-import dev.weft.values.graph.ObjectTable;
-import dev.weft.wire.Out;
+import dev.weft.values.codec.TypeCodec;
+import dev.weft.values.codec.WriteContext;
 import dev.weft.values.format.Scalars;
 import dev.weft.values.format.SizeLimits;
 import dev.weft.values.format.Tag;
-import dev.weft.values.codec.TypeCodec;
 import dev.weft.values.format.ValueException;
-import dev.weft.values.codec.WriteContext;
+import dev.weft.values.graph.ConstantFinder;
+import dev.weft.values.graph.GraphNumbering;
+import dev.weft.values.graph.ObjectTable;
+import dev.weft.values.keys.DistinctKeys;
+import dev.weft.values.object.ObjectCodec;
+import dev.weft.values.registry.CodecRegistry;
+import dev.weft.wire.Out;
+import org.jspecify.annotations.Nullable;
+
 /** Writes one graph at a time by recursion, for one thread. See {@link DirectCodec}. */
 final class DirectWriter implements WriteContext {
 

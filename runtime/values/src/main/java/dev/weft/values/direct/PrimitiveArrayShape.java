@@ -2,6 +2,7 @@ package dev.weft.values.direct;
 
 import dev.weft.values.codec.ArrayCodec;
 import dev.weft.wire.In;
+
 /** An array of numbers, which is all head. */
 final class PrimitiveArrayShape extends Shape {
 

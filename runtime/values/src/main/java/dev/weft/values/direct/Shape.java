@@ -1,8 +1,9 @@
 package dev.weft.values.direct;
 
-import dev.weft.wire.Out;
-import dev.weft.values.format.Tag;
 import dev.weft.values.codec.TypeCodec;
+import dev.weft.values.format.Tag;
+import dev.weft.wire.Out;
+
 /** Writes and reads the values of one type by recursion. All that the general walk asks about the type has been decided beforehand. */
 abstract class Shape {
 

@@ -1,26 +1,27 @@
 package dev.weft.values.direct;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.lang.constant.ClassDesc;
+import dev.weft.values.codec.TypeCodec;
+import dev.weft.values.format.Primitive;
+import dev.weft.values.format.TypeLayout;
+import dev.weft.values.object.ObjectCodec;
+import dev.weft.values.reflect.FieldSlot;
+import dev.weft.values.reflect.RawMemory;
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.TypeKind;
+import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.constant.DynamicConstantDesc;
-import dev.weft.values.reflect.FieldSlot;
-import dev.weft.wire.In;
-import java.util.List;
+import java.lang.constant.MethodTypeDesc;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
-import java.lang.constant.MethodTypeDesc;
-import dev.weft.values.object.ObjectCodec;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
-import dev.weft.wire.Out;
-import dev.weft.values.format.Primitive;
-import dev.weft.values.reflect.RawMemory;
-import dev.weft.values.codec.TypeCodec;
-import dev.weft.values.format.TypeLayout;
-import java.lang.classfile.TypeKind;
+
 /**
  * Makes the {@link Shape} of a class whose objects are nothing but their fields. It is a hidden class with one short call for each field,
  * whose offset, width and type are constants. The logic stays in the methods that it calls, which all classes share, so each class adds
@@ -68,20 +69,29 @@ final class ShapeGenerator {
                     .getDeclaredConstructor(TypeCodec.class)
                     .newInstance(codec);
         } catch (ReflectiveOperationException e) {
-            throw new IllegalStateException("cannot define the codec of " + codec.type().getName(), e);
+            throw new IllegalStateException(
+                    "cannot define the codec of " + codec.type().getName(), e);
         }
     }
 
     private byte[] bytes() {
         MethodTypeDesc constructor = type(void.class, TypeCodec.class);
-        return ClassFile.of().build(ClassDesc.of(Shape.class.getPackageName(), "GeneratedShape"), type -> type
-                .withSuperclass(SHAPE)
-                .withMethodBody(ConstantDescs.INIT_NAME, constructor, 0, code -> code.aload(0)
-                        .aload(1)
-                        .invokespecial(SHAPE, ConstantDescs.INIT_NAME, constructor)
-                        .return_())
-                .withMethodBody("write", type(void.class, Object.class, DirectWriter.class), 0, this::write)
-                .withMethodBody("read", type(Object.class, DirectReader.class, int.class), 0, this::read));
+        return ClassFile.of()
+                .build(
+                        ClassDesc.of(Shape.class.getPackageName(), "GeneratedShape"),
+                        type -> type.withSuperclass(SHAPE)
+                                .withMethodBody(
+                                        ConstantDescs.INIT_NAME,
+                                        constructor,
+                                        0,
+                                        code -> code.aload(0)
+                                                .aload(1)
+                                                .invokespecial(SHAPE, ConstantDescs.INIT_NAME, constructor)
+                                                .return_())
+                                .withMethodBody(
+                                        "write", type(void.class, Object.class, DirectWriter.class), 0, this::write)
+                                .withMethodBody(
+                                        "read", type(Object.class, DirectReader.class, int.class), 0, this::read));
     }
 
     private void write(CodeBuilder code) {
@@ -94,7 +104,8 @@ final class ShapeGenerator {
             int width = slot.primitive().width();
             code.aload(out).aload(value).loadConstant(slot.offset()).loadConstant(width);
             code.invokestatic(MEMORY, "getBits", type(long.class, Object.class, long.class, int.class));
-            code.loadConstant(width).invokestatic(PRIMITIVE, "write", type(void.class, Out.class, long.class, int.class));
+            code.loadConstant(width)
+                    .invokestatic(PRIMITIVE, "write", type(void.class, Out.class, long.class, int.class));
         }
         writeCount(code.aload(out), codec.references().length);
         for (FieldSlot slot : codec.references()) {
@@ -110,7 +121,9 @@ final class ShapeGenerator {
     }
 
     private static void writeCount(CodeBuilder code, long count) {
-        code.loadConstant(count).invokevirtual(desc(Out.class), "varint", type(Out.class, long.class)).pop();
+        code.loadConstant(count)
+                .invokevirtual(desc(Out.class), "varint", type(Out.class, long.class))
+                .pop();
     }
 
     private void read(CodeBuilder code) {
@@ -138,7 +151,8 @@ final class ShapeGenerator {
         expectCount(code.aload(reader), codec.references().length);
         for (FieldSlot slot : codec.references()) {
             // The store checks no type, so the cast must.
-            load(code.aload(value).loadConstant(slot.offset()), slot.field().getType()).aload(reader);
+            load(code.aload(value).loadConstant(slot.offset()), slot.field().getType())
+                    .aload(reader);
             if (loadShapeIfArray(code, slot)) {
                 code.invokevirtual(READER, "readArray", type(Object.class, PrimitiveArrayShape.class));
             } else {

@@ -1,21 +1,22 @@
 package dev.weft.values.direct;
 
 import dev.weft.values.codec.ArrayCodec;
-import java.util.Arrays;
-import dev.weft.values.registry.CodecRegistry;
-import dev.weft.values.jdk.CollectionCodec;
 import dev.weft.values.codec.EnumCodec;
-import dev.weft.values.graph.HashedObjects;
-import dev.weft.wire.In;
-import dev.weft.values.graph.MeetingPlaces;
-import org.jspecify.annotations.Nullable;
-import dev.weft.values.object.ObjectCodec;
-import java.util.Objects;
-import dev.weft.values.reflect.PerClass;
-import dev.weft.values.registry.ReferenceCodec;
 import dev.weft.values.codec.TypeCodec;
-import dev.weft.values.registry.TypeDescriptor;
 import dev.weft.values.format.TypeLayout;
+import dev.weft.values.graph.HashedObjects;
+import dev.weft.values.graph.MeetingPlaces;
+import dev.weft.values.jdk.CollectionCodec;
+import dev.weft.values.object.ObjectCodec;
+import dev.weft.values.reflect.PerClass;
+import dev.weft.values.registry.CodecRegistry;
+import dev.weft.values.registry.ReferenceCodec;
+import dev.weft.values.registry.TypeDescriptor;
+import dev.weft.wire.In;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /** Decides which types take the short cut, and finds their {@link Shape}s. Safe for many threads. */
 final class Shapes {
 

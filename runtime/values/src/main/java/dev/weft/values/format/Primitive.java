@@ -69,8 +69,8 @@ public enum Primitive {
     }
 
     public void write(Out out, long bits) {
- write(out, bits, width);
- }
+        write(out, bits, width);
+    }
 
     public static void write(Out out, long bits, int width) {
         switch (width) {

@@ -1,8 +1,8 @@
 package dev.weft.values.graph;
 
+import dev.weft.values.codec.TypeCodec;
 import dev.weft.values.codec.WriteContext;
 import dev.weft.values.format.Tag;
-import dev.weft.values.codec.TypeCodec;
 import dev.weft.values.reflect.IdentityIndex;
 import java.util.Collection;
 import java.util.HashMap;
@@ -18,7 +18,6 @@ public final class GraphNumbering {
     private final IdentityIndex types = new IdentityIndex();
     private final IdentityIndex objects = new IdentityIndex();
     private @Nullable Map<String, Integer> strings;
-
 
     public int numberOfType(TypeCodec codec) {
         return types.numberOrAdd(codec);

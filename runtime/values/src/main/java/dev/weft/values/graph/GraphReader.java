@@ -1,9 +1,9 @@
 package dev.weft.values.graph;
 
-import dev.weft.values.codec.ReadContext;
 import dev.weft.RefusedError;
 import dev.weft.values.codec.DeferredOrders;
 import dev.weft.values.codec.GraphNode;
+import dev.weft.values.codec.ReadContext;
 import dev.weft.values.codec.TypeCodec;
 import dev.weft.values.format.Scalars;
 import dev.weft.values.format.SizeLimits;

@@ -1,14 +1,12 @@
 package dev.weft.values.graph;
 
-import dev.weft.values.format.Heads;
-import dev.weft.values.bytecode.HashUse;
 import dev.weft.values.codec.ArrayCodec;
 import dev.weft.values.codec.TypeCodec;
 import dev.weft.values.codec.WriteContext;
+import dev.weft.values.format.Heads;
 import dev.weft.values.format.Scalars;
 import dev.weft.values.format.SizeLimits;
 import dev.weft.values.format.Tag;
-import dev.weft.values.format.Text;
 import dev.weft.values.format.TypeLayout;
 import dev.weft.values.format.ValueException;
 import dev.weft.values.keys.DistinctKeys;
@@ -18,7 +16,6 @@ import dev.weft.values.object.ScalaEnums;
 import dev.weft.values.registry.CodecRegistry;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
-import java.lang.reflect.Array;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;

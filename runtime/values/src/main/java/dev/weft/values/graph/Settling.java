@@ -1,6 +1,5 @@
 package dev.weft.values.graph;
 
-import java.util.ArrayList;
 import dev.weft.RefusedError;
 import dev.weft.values.bytecode.HashUse;
 import dev.weft.values.codec.GraphNode;
@@ -12,6 +11,7 @@ import dev.weft.values.identity.IdentityHashes;
 import dev.weft.values.keys.DistinctKeys;
 import dev.weft.values.keys.KeyErrors;
 import dev.weft.values.object.SavedData;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.IdentityHashMap;

@@ -1,6 +1,5 @@
 package dev.weft.values.jdk;
 
-import java.util.function.Predicate;
 import dev.weft.values.codec.GraphNode;
 import dev.weft.values.codec.ReadContext;
 import dev.weft.values.codec.TypeCodec;
@@ -21,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.concurrent.BlockingQueue;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

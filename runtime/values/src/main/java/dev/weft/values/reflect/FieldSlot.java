@@ -60,8 +60,8 @@ public final class FieldSlot {
 
     /** Whether it may hold a mark of Scala's that {@link #get} hides. */
     public boolean isLazyVal() {
- return isLazyVal;
- }
+        return isLazyVal;
+    }
 
     public boolean isReference() {
         return width == 0;

@@ -80,9 +80,9 @@ public final class StateSaver {
     private byte[] write(Object body, RevisionCache.@Nullable Entry entry) {
         Out out = scratch.take();
         ObjectTable table = direct.writeState(out, body);
- if (table == null) {
- table = graphs.writeState(out, body);
- }
+        if (table == null) {
+            table = graphs.writeState(out, body);
+        }
         byte[] state = scratch.finish(out);
         tables.putTable(body, state, table);
         if (state.length >= LEAST_BYTES) {

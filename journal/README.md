@@ -23,6 +23,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 - [Weaving](weaving.md)
 - [Serialisation: our own codec](serialisation.md)
+- [A generated codec for each class](direct-codec.md)
 - [Copies that answer as the original does](faithful-copies.md)
 - [Calls copy, and callbacks borrow](callbacks.md)
 - [A transient field restarts from its initialiser](transients.md)
@@ -59,6 +60,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The cost of a hop](hot-path.md)
 - [The budget of a plan](cost.md)
 - [A flatter path for a call](call-path.md)
+- [Exceptions without a walk of the stack](paths.md)
 - [Single operations: what was slow, and why](operations.md)
 - [One carrier, and helpers only when the application needs them](scheduler.md)
 - [Where a virtual thread showed through](virtual-threads.md)

@@ -34,7 +34,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The short cut gives and takes the bytes of the general walk. */
-@SuppressWarnings({"JdkObsolete", "JavaUtilDate", "ArrayRecordComponent"})
+@SuppressWarnings({"JdkObsolete", "JavaUtilDate", "UnnecessaryStringBuilder", "ArrayRecordComponent"})
 class DirectCodecTest {
 
     /** More than the short cut skips after it has given up. */

@@ -1,17 +1,17 @@
 package dev.weft.values;
 
-import java.util.TreeSet;
-import java.util.Map;
-import java.util.HashMap;
-import java.util.ArrayList;
-import java.util.UUID;
-import java.time.Instant;
-import java.math.BigDecimal;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.lang.management.ManagementFactory;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.UUID;
 
 /** Prints the CPU time of the codec's part of one hop. Not a test: docs/internals/value-format.md has the command. */
 final class CodecBenchmark {

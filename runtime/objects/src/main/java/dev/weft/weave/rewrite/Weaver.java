@@ -22,6 +22,7 @@ import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Weaves one class at a time. Safe for many threads.
@@ -94,7 +95,7 @@ public final class Weaver {
 
     private static void copy(WovenClass owner, ClassBuilder builder, ClassElement element) {
         if (element instanceof MethodModel method && method.code().isPresent()) {
-            MethodWeaver.weave(owner, builder, method, owner.listingOf(method));
+            MethodWeaver.weave(owner, builder, method, Objects.requireNonNull(owner.listings.get(method)));
         } else if (element instanceof Superclass && IdentitySites.STAND_INS.containsKey(owner.superclass())) {
             builder.withSuperclass(IdentitySites.STAND_INS.get(owner.superclass()));
         } else {

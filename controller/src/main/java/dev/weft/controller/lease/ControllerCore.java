@@ -55,6 +55,7 @@ public final class ControllerCore {
     private final Horizons horizons = new Horizons();
     private final Grants grants;
     private final CrashProofs proofs;
+    private final ClosedPorts closedPorts;
     private final Admission admission;
     private final AdminDesk desk;
 
@@ -89,6 +90,7 @@ public final class ControllerCore {
                 new NoticedFences(watch, this::suspicions),
                 horizons);
         proofs = new CrashProofs(loop, settings.process(), processes, lifecycle, watch, this::submit);
+        closedPorts = new ClosedPorts(loop, network, watch, proofs);
         admission = new Admission(watch, proofs, this::submit);
         desk = new AdminDesk(peers, watch, grants, proofs, random, this::submit);
     }
@@ -351,6 +353,7 @@ public final class ControllerCore {
             proofs.removeWitness(session);
             if (session.member != null) {
                 proofs.suspect(session.member);
+                closedPorts.connectionClosed(session.member);
             }
         }
     }

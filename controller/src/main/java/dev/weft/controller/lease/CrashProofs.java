@@ -99,6 +99,12 @@ final class CrashProofs {
         return self.sees(process) && processes.isGone(process);
     }
 
+    /** Whether this controller, or a process that it can ask, shares the member's host. */
+    boolean hasWitness(Registration member) {
+        ProcessId process = member.profile().process();
+        return self.sees(process) || witnesses.containsKey(process.host());
+    }
+
     private void look(Registration member) {
         ClusterState state = lifecycle.state();
         ProcessId process = member.profile().process();

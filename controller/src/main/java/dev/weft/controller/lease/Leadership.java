@@ -144,7 +144,7 @@ final class Leadership {
         }
         for (long member : now.silent()) {
             if (state.member(member) != null) {
-                batch.add(new Command.Evict(member, "the controllers heard nothing from it for a whole lease"));
+                batch.add(new Command.Evict(member, watch.whySilent(member)));
             }
         }
         batch.addAll(complaints.verdicts(state, now));

@@ -135,6 +135,23 @@ final class Watch {
         granted.values().removeIf(last -> now - last.overAt >= 0);
     }
 
+    /** Counts the member as silent for long enough to be evicted, until it is heard again. */
+    void callSilent(long incarnation) {
+        Heard member = members.get(incarnation);
+        if (member != null) {
+            member.silence = Math.max(member.silence, SILENT_TICKS);
+            member.portClosedAt = tick;
+        }
+    }
+
+    /** For a member that a majority calls silent. */
+    String whySilent(long incarnation) {
+        Heard member = members.get(incarnation);
+        return member != null && member.portClosedAt != 0 && tick - member.portClosedAt <= member.silence - SILENT_TICKS
+                ? "its connections closed, and nothing listens at its address"
+                : "the controllers heard nothing from it for a whole lease";
+    }
+
     long silenceTicks(long incarnation) {
         Heard member = members.get(incarnation);
         return member == null ? 0 : member.silence;
@@ -206,6 +223,7 @@ final class Watch {
     private static final class Heard {
         long silence;
         long returnedAt;
+        long portClosedAt;
 
         /** It has had no grant from this controller yet. */
         boolean isJoiner;

@@ -27,7 +27,7 @@ import org.junit.jupiter.api.Timeout;
 @Tag("slow")
 class AtRestTest {
     private static final ThreadId VISITOR = new ThreadId(PEER, 1);
-    private static final Heartbeat EMPTY = new Heartbeat(false, Baggage.NONE, Baggage.NONE);
+    private static final Heartbeat EMPTY = new Heartbeat(0, false, Baggage.NONE, Baggage.NONE);
 
     private final LoneNode node = new LoneNode();
     private final CompletableFuture<Byte> result = new CompletableFuture<>();
@@ -99,7 +99,7 @@ class AtRestTest {
         node.handOver();
         Outcome parked = callAtRest();
         Outcome retracted = callAtRest();
-        node.hear(new Heartbeat(
+        node.hear(new Heartbeat(0, 
                 false, Baggage.NONE, new long[] {change(retracted.thread().number(), false)}));
         for (int i = 0; i < 10; i++) {
             node.awaitTicks(5);
@@ -129,7 +129,7 @@ class AtRestTest {
         Outcome call = node.call();
         node.next(Call.class);
         long thread = call.thread().number();
-        node.hear(new Heartbeat(false, new long[] {thread, 0}, new long[] {change(thread, true)}));
+        node.hear(new Heartbeat(0, false, new long[] {thread, 0}, new long[] {change(thread, true)}));
         return call;
     }
 

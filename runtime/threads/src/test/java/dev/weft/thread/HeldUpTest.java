@@ -90,11 +90,11 @@ class HeldUpTest {
             long[] heads = {
                 gettingOn.thread().number(), 0, behindASilentMember.thread().number(), 99, 0
             };
-            beat(node, 3, new Heartbeat(false, heads, Baggage.NONE));
+            beat(node, 3, new Heartbeat(0, false, heads, Baggage.NONE));
             assertThat(node.hasSent(Ping.class)).isTrue();
             assertThat(List.of(gettingOn, unheardOf, behindASilentMember)).noneMatch(Outcome::isDone);
 
-            beat(node, 2, new Heartbeat(false, heads, Baggage.NONE));
+            beat(node, 2, new Heartbeat(0, false, heads, Baggage.NONE));
             assertThat(unheardOf.thrown()).isInstanceOf(ThreadFailedError.class).hasMessageContaining("held up");
             assertThat(behindASilentMember.thrown()).hasMessageContaining("has not answered");
             assertReturns(node, gettingOn);
@@ -110,10 +110,10 @@ class HeldUpTest {
             Outcome outlastsTheLease = node.call();
             Outcome unserved = node.call();
             Outcome delayed = node.call();
-            beat(node, 3, new Heartbeat(true, new long[] {unserved.thread().number(), 0}, Baggage.NONE));
+            beat(node, 3, new Heartbeat(0, true, new long[] {unserved.thread().number(), 0}, Baggage.NONE));
             node.hear(new Unserved(unserved.thread(), 0, OutageLength.LONG));
             node.hear(new Unserved(delayed.thread(), 0, OutageLength.SHORT));
-            beat(node, 2, new Heartbeat(true, Baggage.NONE, Baggage.NONE));
+            beat(node, 2, new Heartbeat(0, true, Baggage.NONE, Baggage.NONE));
 
             assertThat(unserved.thrown()).hasMessageContaining("cannot be served");
             assertThat(delayed.thrown()).hasMessageContaining("held up");
@@ -121,7 +121,7 @@ class HeldUpTest {
 
             assertThat(outlastsTheLease.isDone()).isFalse();
             node.leased = false;
-            beat(node, 1, new Heartbeat(true, Baggage.NONE, Baggage.NONE));
+            beat(node, 1, new Heartbeat(0, true, Baggage.NONE, Baggage.NONE));
             assertThat(outlastsTheLease.thrown()).hasMessageContaining("held up");
         }
     }
@@ -131,7 +131,7 @@ class HeldUpTest {
         try (LoneNode node = new LoneNode()) {
             node.handOver();
             Outcome call = node.call();
-            beat(node, 5, new Heartbeat(true, new long[] {call.thread().number(), 99, 0}, Baggage.NONE));
+            beat(node, 5, new Heartbeat(0, true, new long[] {call.thread().number(), 99, 0}, Baggage.NONE));
             assertThat(call.thrown()).hasMessageContaining("has not answered");
         }
     }
@@ -141,7 +141,7 @@ class HeldUpTest {
         try (LoneNode node = new LoneNode()) {
             node.handOver();
             Outcome call = node.call();
-            beat(node, 2, new Heartbeat(true, Baggage.NONE, Baggage.NONE));
+            beat(node, 2, new Heartbeat(0, true, Baggage.NONE, Baggage.NONE));
             node.awaitTicks(27);
             assertThat(call.thrown()).hasMessageContaining("held up");
         }

@@ -27,21 +27,22 @@ public final class DeadlineMessages {
     /**
      * To an origin; see {@code Heartbeats}.
      *
+     * @param sentAt a cluster time
      * @param busy the sender is slow with that origin's threads because of its load
      * @param heads for each thread that is making progress: its number, the other members of its chain, and 0. The number is
      *     negated if the thread has only ended some slow steps
      * @param rests {@linkplain #change changes}, in order: which of these reports stand, and which reports are retracted
      */
-    public record Heartbeat(boolean busy, long[] heads, long[] rests) implements Message {
+    public record Heartbeat(long sentAt, boolean busy, long[] heads, long[] rests) implements Message {
         public static final int TAG = 29;
 
         public static Heartbeat read(In in) {
-            return new Heartbeat(in.bool(), Baggage.readNumbers(in), Baggage.readNumbers(in));
+            return new Heartbeat(in.i64(), in.bool(), Baggage.readNumbers(in), Baggage.readNumbers(in));
         }
 
         @Override
         public void write(Out out) {
-            Baggage.writeNumbers(out.u8(TAG).bool(busy), heads);
+            Baggage.writeNumbers(out.u8(TAG).i64(sentAt).bool(busy), heads);
             Baggage.writeNumbers(out, rests);
         }
     }

@@ -64,6 +64,9 @@ public final class Deadlines {
     /** A stream's worker gets only what its call has. A shorter answer than this would bring the question straight back. */
     private static final long LEAST_VOUCHED_NANOS = 2 * Limits.TICK_NANOS;
 
+    /** A heartbeat counts as no older than this when it is read, since this member's own load may have kept it waiting. */
+    private static final long MOST_UNDER_WAY_NANOS = 800 * Limits.MILLI;
+
     private final LocalMember local;
     private final ThreadSegments segments;
     private final PauseDetector pauses;
@@ -111,10 +114,13 @@ public final class Deadlines {
     }
 
     private void heard(long from, Heartbeat heartbeat) {
-        long now = peers.clock();
         if (heartbeat.busy()) {
-            busyUntil = now + BUSY_NANOS;
+            busyUntil = peers.clock() + BUSY_NANOS;
         }
+        // It counts from when it left, since its sender may have been lost while a link held it back.
+        long real = local.loop.nanoTime();
+        long underWay = -local.membership.nanosUntil(heartbeat.sentAt(), real);
+        long now = peers.clock() - Math.clamp(underWay, 0, Math.min(MOST_UNDER_WAY_NANOS, pauses.runningNanos(real)));
         long[] heads = heartbeat.heads();
         for (int start = 0, end; start < heads.length; start = end + 1) {
             end = start + 1;
@@ -141,7 +147,7 @@ public final class Deadlines {
         }
         if (!atRest || !StreamWorkers.leadersOf(watch.segment).isEmpty()) {
             rests.wake(watch, now); // a blanket could outlast the call that a worker is bound to
-        } else if (!watch.atRest && watch.progressAt == now && watch.outage == OutageLength.NONE) {
+        } else if (!watch.atRest && watch.reportedAt == now && watch.outage == OutageLength.NONE) {
             rests.add(watch, now);
         }
         if (watch.atRest) {
@@ -160,21 +166,21 @@ public final class Deadlines {
     private void reported(Watch watch, boolean hasWorked, long[] chain, long now) {
         for (long member : chain) {
             // The head passed it after the last report, and it may have been silent ever since.
-            peers.name(member, Math.min(now - watch.progressAt, Limits.FAULT_TIMEOUT_NANOS - FIRST_ANSWER_NANOS), now);
+            peers.name(member, Math.clamp(now - watch.progressAt, 0, Limits.FAULT_TIMEOUT_NANOS - FIRST_ANSWER_NANOS), now);
         }
         watch.chain = chain;
+        watch.reportedAt = now;
         if (hasWorked || watch.isLong || age(watch.call) > voucherNanos(0)) {
             madeProgress(watch, now);
         } else {
             watch.paced = true;
-            watch.pacedAt = now;
         }
     }
 
     private static void madeProgress(Watch watch, long at) {
         watch.isLong = true;
         watch.paced = false;
-        watch.progressAt = at;
+        watch.progressAt = Math.max(watch.progressAt, at);
         if (at - watch.unservedAt > Heartbeats.PERIOD_NANOS) { // otherwise it may tell of the time before
             watch.outage = OutageLength.NONE;
         }
@@ -184,7 +190,7 @@ public final class Deadlines {
         if (watch.paced
                 && age(watch.call) > PACE_JUDGED_NANOS
                 && watch.call.sinceNanos - troubledNanos > Limits.FAULT_TIMEOUT_NANOS) {
-            madeProgress(watch, watch.pacedAt);
+            madeProgress(watch, watch.reportedAt);
         }
     }
 

@@ -420,7 +420,8 @@ public final class Heartbeats {
             return false;
         }
         boolean busy = pauses.isBusy() || transfers.containsKey(origin);
-        local.send(origin, Links.Lane.URGENT, new Heartbeat(busy, next.heads.toLongArray(), next.rests.toLongArray()));
+        long sentAt = local.membership.toClusterTime(local.loop.nanoTime());
+        local.send(origin, Links.Lane.URGENT, new Heartbeat(sentAt, busy, next.heads.toLongArray(), next.rests.toLongArray()));
         return true;
     }
 }

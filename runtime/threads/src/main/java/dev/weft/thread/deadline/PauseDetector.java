@@ -45,6 +45,11 @@ public final class PauseDetector {
         return now - tickNanos > PAUSED_NANOS ? now : thawedNanos;
     }
 
+    /** How long the process has run since then. */
+    long runningNanos(long now) {
+        return Math.max(0, now - thawedNanos(now));
+    }
+
     boolean isBusy() {
         return Integer.bitCount(slowTicks) >= SLOW_TICKS_OF_TEN;
     }

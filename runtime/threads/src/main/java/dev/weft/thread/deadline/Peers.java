@@ -54,7 +54,7 @@ final class Peers {
     void heard(long member, long now) {
         Peer peer = peers.get(member);
         if (peer != null) {
-            peer.heardAt = now;
+            peer.heardAt = Math.max(peer.heardAt, now);
             peer.silent = false;
         }
     }

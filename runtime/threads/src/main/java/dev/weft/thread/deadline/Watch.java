@@ -13,6 +13,8 @@ final class Watch {
     /** The member whose heartbeat last named the thread, or 0. */
     long head;
 
+    long reportedAt;
+
     /** The other members that it named. */
     long[] chain = Baggage.NONE;
 
@@ -22,10 +24,8 @@ final class Watch {
     /** Whether any report has counted. From then on, all do. */
     boolean isLong;
 
-    /** A slow pace was last reported at {@link #pacedAt}, and that has not counted yet. */
+    /** The last report told only of a slow pace, and has not counted yet. */
     boolean paced;
-
-    long pacedAt;
 
     /** Whether it is among the {@link Rests}. */
     boolean atRest;

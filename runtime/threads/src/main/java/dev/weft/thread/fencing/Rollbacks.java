@@ -35,6 +35,7 @@ public final class Rollbacks {
     final Restorer restorer;
     private final KeptWrites kept;
     private final Origin origin;
+    private final DoomedQueues doomed;
 
     private final Map<ThreadSegment, List<DirtyFields>> dirty = new HashMap<>();
     private final Map<ResidentObject, List<DirtyFields>> toUndo = new LinkedHashMap<>();
@@ -52,6 +53,7 @@ public final class Rollbacks {
         this.restorer = restorer;
         this.kept = kept;
         this.origin = origin;
+        doomed = new DoomedQueues(local);
     }
 
     /** A dead frame leaves fields that it may have changed without the monitor. */
@@ -112,6 +114,7 @@ public final class Rollbacks {
     }
 
     private void freeMonitor(ThreadSegment segment, ResidentObject resident) {
+        doomed.holderDied(resident);
         restorer.voiding(resident);
         boolean hasUnmarkedWork = resident.tasks() != null || resident.holdIsExposed();
         if (needsUndoing(resident, hasUnmarkedWork ? Frame.ALL_FIELDS : resident.heldTouched())) {

@@ -188,7 +188,27 @@ class LeaseTest {
     }
 
     @Test
-    void brokenAndRefusedConnectionsProveNothing() {
+    void aClosedPortEvictsAtOnceButTheBarrierWaitsOutTheLease() {
+        long old = a.client.self();
+        a.host.refuses = true;
+        a.host.kill();
+        long evictedAfter = world.await(500, () -> b.view().member(old) == null);
+        assertThat(b.view().describeGone(old)).contains("nothing listens");
+        assertThat(evictedAfter + world.await(3_000, b::isStable)).isGreaterThan(2_250);
+    }
+
+    @Test
+    void aFirewallThatRefusesTheControllersEvictsNobody() {
+        c.host.refuses = true;
+        for (int i = 0; i < 20; i++) {
+            c.host.resetConnections();
+            world.run(1_130);
+        }
+        assertThat(cluster.status().evictions()).isEmpty();
+    }
+
+    @Test
+    void brokenConnectionsProveNothing() {
         long old = a.client.self();
         a.host.kill();
         b.client.suspect(old);

@@ -99,8 +99,8 @@ class AtRestTest {
         node.handOver();
         Outcome parked = callAtRest();
         Outcome retracted = callAtRest();
-        node.hear(new Heartbeat(0, 
-                false, Baggage.NONE, new long[] {change(retracted.thread().number(), false)}));
+        node.hear(new Heartbeat(
+                0, false, Baggage.NONE, new long[] {change(retracted.thread().number(), false)}));
         for (int i = 0; i < 10; i++) {
             node.awaitTicks(5);
             node.hear(EMPTY);

@@ -147,6 +147,24 @@ class HeldUpTest {
         }
     }
 
+    @Test
+    void aSlowPaceSparesAYoungCallOnlyWhileNoFaultIsInSight() throws Exception {
+        try (LoneNode calm = new LoneNode();
+                LoneNode troubled = new LoneNode()) {
+            calm.handOver();
+            troubled.handOver();
+            troubled.openBarrier();
+            Outcome spared = calm.call();
+            Outcome failed = troubled.call();
+            calm.awaitTicks(25);
+            calm.hear(new Heartbeat(0, false, new long[] {-spared.thread().number(), 0}, Baggage.NONE));
+            troubled.hear(new Heartbeat(0, false, new long[] {-failed.thread().number(), 0}, Baggage.NONE));
+            calm.awaitTicks(25);
+            assertThat(failed.thrown()).hasMessageContaining("held up");
+            assertReturns(calm, spared);
+        }
+    }
+
     private static void beat(LoneNode node, int seconds, Heartbeat heartbeat) {
         for (int i = 0; i < 2 * seconds; i++) {
             node.awaitTicks(5);

@@ -166,7 +166,10 @@ public final class Deadlines {
     private void reported(Watch watch, boolean hasWorked, long[] chain, long now) {
         for (long member : chain) {
             // The head passed it after the last report, and it may have been silent ever since.
-            peers.name(member, Math.clamp(now - watch.progressAt, 0, Limits.FAULT_TIMEOUT_NANOS - FIRST_ANSWER_NANOS), now);
+            peers.name(
+                    member,
+                    Math.clamp(now - watch.progressAt, 0, Limits.FAULT_TIMEOUT_NANOS - FIRST_ANSWER_NANOS),
+                    now);
         }
         watch.chain = chain;
         watch.reportedAt = now;

@@ -421,7 +421,10 @@ public final class Heartbeats {
         }
         boolean busy = pauses.isBusy() || transfers.containsKey(origin);
         long sentAt = local.membership.toClusterTime(local.loop.nanoTime());
-        local.send(origin, Links.Lane.URGENT, new Heartbeat(sentAt, busy, next.heads.toLongArray(), next.rests.toLongArray()));
+        local.send(
+                origin,
+                Links.Lane.URGENT,
+                new Heartbeat(sentAt, busy, next.heads.toLongArray(), next.rests.toLongArray()));
         return true;
     }
 }

@@ -57,7 +57,7 @@ final class DoomedQueues {
     }
 
     private static void failIfQueued(ThreadSegment segment, ResidentObject resident, String reason) {
-        if (segment.monitors.awaited() == resident) {
+        if (segment.awaitedMonitor() == resident) {
             segment.kill(reason);
         }
     }

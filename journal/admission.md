@@ -39,3 +39,15 @@ To refuse after a fixed wait would refuse a burst, and the retries after a kill.
 
 **What it does not do.** The window is for each origin, so many clients add up. Calls from ordinary threads count, but are never held back. A queue at one monitor
 is bounded only by the 200,000 live threads, since a start does not say which locks it will need.
+
+Single runs on 8 cores of a busy machine, with 5 nodes and one kill:
+
+| offered | in flight at the kill | late errors | slowest error | refused | ended, of the capacity |
+| --- | --- | --- | --- | --- | --- |
+| three times the capacity | 1,989 | 0 of 1,346 | 4.6 s | 72%, at once | 83% |
+| a third of it | 93 | 0 of 81 | 3.4 s | none | |
+
+The starts that queued in the first seconds of overload still waited up to 7.2 s. Later ones waited about 0.1 s.
+
+The first census paused only for as long as its scan had taken. We blamed that when `peak` took 1.17 CPU-seconds for 1,000 plans, but with far longer pauses it took 1.26.
+They stay, since they bound the cost.

@@ -133,6 +133,7 @@ class FailedStreamsTest {
         return 0;
     }
 
+    @SuppressWarnings("UnnecessaryAsync") // only this map has parallel bulk operations
     private static void inBulk(Runnable step) {
         ConcurrentHashMap<Integer, Integer> map = new ConcurrentHashMap<>();
         map.put(0, 0);

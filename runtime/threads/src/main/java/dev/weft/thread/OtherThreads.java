@@ -12,6 +12,7 @@ import dev.weft.thread.lifecycle.Origin;
 import dev.weft.thread.lifecycle.StartQueue;
 import dev.weft.thread.message.Interrupt;
 import dev.weft.thread.message.Reply;
+import dev.weft.thread.records.RecordSet;
 import dev.weft.thread.records.RecordSets;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.Lifetime;
@@ -130,28 +131,44 @@ final class OtherThreads {
     private CompletableFuture<Void> interruptAheadOfSaves(ThreadSegment segment, ThreadId thread, byte[] unsaved) {
         Interrupts interrupts = ThreadParts.of(segment).interrupts();
         Interrupt interrupt;
+        RecordSet records;
         CompletableFuture<Void> answer;
         try (var _ = loop.lock()) {
             segment.checkAlive();
+            records = segment.deps();
             interrupt = interrupts.make(thread, unsaved);
             answer = interrupts.send(interrupt);
             var _ = answer.whenComplete((_, _) -> segment.wake());
         }
-        boolean answered;
+        CompletableFuture<Void> repeated = answer;
         try {
             segment.awaitApart(
                     () -> answer.isDone() || CallParts.of(segment).causality().allSaved(segment));
         } finally {
             try (var _ = loop.lock()) {
                 segment.endSaveWait();
-                answered = answer.isDone();
+                boolean answered = answer.isDone();
                 interrupts.withdraw(interrupt);
+                if (!answered && ThreadParts.of(segment).local().expelled() == null) {
+                    repeated = repeatOnceSaved(ThreadParts.of(segment), interrupt, records);
+                }
             }
         }
-        try (var _ = loop.lock()) {
-            segment.checkAlive();
-            return answered ? answer : interrupts.sendAgainSaved(interrupt);
+        segment.checkAlive();
+        return repeated;
+    }
+
+    /** Only a sender that has failed leaves its records unsaved. Its node still has them, so the interrupt need not fail with it. */
+    private static CompletableFuture<Void> repeatOnceSaved(ThreadParts here, Interrupt first, RecordSet records) {
+        if (here.sets().isSaved(records)) {
+            return here.interrupts().sendAgainSaved(first);
         }
+        here.sets().save(records, () -> {
+            if (records.isEmpty()) {
+                var _ = here.interrupts().sendAgainSaved(first);
+            }
+        });
+        return CompletableFuture.completedFuture(null);
     }
 
     /**

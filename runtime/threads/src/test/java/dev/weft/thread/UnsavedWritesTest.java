@@ -14,6 +14,7 @@ import dev.weft.thread.message.Interrupt;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.Outcome;
+import dev.weft.thread.state.ThreadSegment;
 import dev.weft.wire.Bytes;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -150,6 +151,34 @@ class UnsavedWritesTest {
             assertThat(again.number()).isEqualTo(first.number());
             node.hear(new Raised(again.number()));
             assertThat(ended(sender).value()).isEqualTo((byte) 0);
+        }
+    }
+
+    @Test
+    @Timeout(10)
+    void itsNodeDoesSoIfTheSenderHasFailedMeanwhile() throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            ended(node.call());
+            node.holdSaves(true);
+            CompletableFuture<ThreadSegment> segment = new CompletableFuture<>();
+            node.method = frame -> {
+                segment.complete(frame.segment);
+                node.underLock(wiring -> frame.segment.dependOn(wiring.sets.arrive(UNSAVED)));
+                node.threads.interrupt(new ThreadId(PEER, 2));
+                return 0;
+            };
+            Outcome sender = node.call();
+            Interrupt first = (Interrupt) node.next(Interrupt.class);
+            assertThat(first.hasRecords()).isTrue();
+            node.underLock(_ -> segment.join().kill("a test"));
+            assertThat(ended(sender).thrown()).hasMessageContaining("a test");
+
+            node.holdSaves(false);
+            Interrupt again = first;
+            while (again.hasRecords()) {
+                again = (Interrupt) node.next(Interrupt.class);
+            }
+            assertThat(again.number()).isEqualTo(first.number());
         }
     }
 

@@ -5,11 +5,12 @@ import dev.weft.sim.fault.Scripts;
 import dev.weft.sim.world.Timeline;
 import java.util.function.Consumer;
 
-/** What a run does to its cluster. In all but the first two, the seed varies only the load and the timing. */
+/** What a run does to its cluster. In all but the first three, the seed varies only the load and the timing. */
 @SuppressWarnings("ImmutableEnumChecker") // a script is a method reference
 enum Scenario {
     RANDOM(0, Scripts::random),
     LARGE_RECORDS(0, Scripts::largeRecords),
+    TRANSFERS(0, Scripts::random),
     MACHINE_LOSS(100, Scripts::machineLoss),
     CHAIN_LOST_IN_TURN(5, Scripts::chainLostInTurn),
     MIDDLE_LOST_BEHIND_BLIPS(5, Scripts::middleLostBehindBlips),

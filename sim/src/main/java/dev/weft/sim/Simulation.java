@@ -1,5 +1,6 @@
 package dev.weft.sim;
 
+import dev.weft.sim.bank.Bank;
 import dev.weft.sim.check.CalmHarmsNobody;
 import dev.weft.sim.check.CaughtUpBeforeServing;
 import dev.weft.sim.check.FailedThreadsOverwriteNothing;
@@ -57,6 +58,7 @@ final class Simulation {
     private final Scenario scenario;
     private final Timeline timeline;
     private final Workload workload;
+    private final Bank bank;
     private final Cluster cluster;
     private final Weather weather;
     private final Faults faults;
@@ -67,7 +69,10 @@ final class Simulation {
         this.scenario = scenario;
         this.timeline = timeline;
         workload = new Workload(timeline);
-        cluster = new Cluster(timeline, scenario.shape(nodes, timeline), workload::application);
+        bank = new Bank(timeline);
+        cluster = new Cluster(
+                timeline, scenario.shape(nodes, timeline), stack -> bank.beside(workload.application(stack), stack));
+        cluster.onBoot(stack -> stack.threads.timeTransactionsBy(bank::nowMillis));
         weather = new Weather(cluster);
         faults = new Faults(cluster, weather, workload);
         causality = new SurvivorsHaveTheirCauses(timeline);
@@ -138,6 +143,10 @@ final class Simulation {
 
     private void strikeAndAudit() {
         workload.begin(cluster);
+        if (scenario == Scenario.TRANSFERS) {
+            bank.begin(cluster, weather);
+            workload.burstWith(bank::burst);
+        }
         if (timeline.chance(0.7)) {
             // In the other runs, the faults meet objects that are being made.
             workload.audit();
@@ -152,6 +161,9 @@ final class Simulation {
         finishPlans();
         workload.audit();
         finishPlans();
+        if (scenario == Scenario.TRANSFERS && timeline.violation() == null) {
+            bank.close(cluster, DRAIN_LIMIT_NANOS);
+        }
         if (timeline.violation() == null) {
             causality.afterAudit();
             NoGuestIsLeft.await(cluster);

@@ -36,6 +36,11 @@ class SimulationTest {
     }
 
     @Test
+    void transfersAreAllOrNothingThroughRandomFaults() throws InterruptedException {
+        assertPasses(60, Scenario.TRANSFERS);
+    }
+
+    @Test
     void aLargerClusterSurvivesTheLossOfAMachine() {
         assertThat(Simulation.run(0, Scenario.MACHINE_LOSS, 100, null).violation())
                 .isNull();

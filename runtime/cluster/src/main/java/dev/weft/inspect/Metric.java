@@ -25,7 +25,12 @@ public enum Metric {
     GUEST_BYTES("guest_bytes_total", "Bytes of other shards' unsaved records that they have logged too."),
     CARRIED_BYTES("carried_bytes_total", "Bytes of unsaved records that have arrived in messages."),
     KEEP_REQUESTS("keep_requests_total", "Times that the node sent records to a failed shard, or past a slow log."),
-    MEMORY_USED("memory_used_percent", "How much of a node's memory budget is used. At 90, states may not grow.");
+    MEMORY_USED("memory_used_percent", "How much of a node's memory budget is used. At 90, states may not grow."),
+    TRANSACTIONS_COMMITTED(
+            "transactions_committed_total", "Transactions of this member's threads that have committed."),
+    TRANSACTIONS_UNDONE("transactions_undone_total", "Those that were undone, because they threw or were refused."),
+    TRANSACTION_REPEATS(
+            "transaction_repeats_total", "Times that one was undone and ran again, to end a cycle of waits.");
 
     private final String key;
     private final String help;

@@ -8,6 +8,7 @@ import dev.weft.objects.shared.Identity;
 import dev.weft.objects.shared.Operation;
 import dev.weft.objects.shared.Use;
 import dev.weft.objects.task.BodyFrames;
+import dev.weft.spi.SharedClasses;
 import dev.weft.thread.api.Threads;
 import dev.weft.thread.call.LargeTransfers;
 import dev.weft.thread.jvm.ClassInits;
@@ -49,6 +50,9 @@ public final class Dispatch {
 
     /** Gives the request's bytes, or a {@link Detour}. */
     private Object begin(Identity target, Operation operation, @Nullable Object[] arguments) {
+        if (operation.isAtomic && threads.transaction() == null) {
+            return (Detour) () -> callAtomically(target, operation, arguments);
+        }
         boolean isOwnCall = OwnCall.begins(target, operation);
         ClassInits.requireNone();
         Frame own = ownFrame(target);
@@ -69,6 +73,18 @@ public final class Dispatch {
         return requestOrDetour instanceof byte[] request
                 ? result(target, operation, threads.call(target, request), null)
                 : ((Detour) requestOrDetour).take();
+    }
+
+    @SuppressWarnings("NullAway") // an action's result may be null
+    private @Nullable Object callAtomically(Identity target, Operation operation, @Nullable Object[] arguments) {
+        ClassInits.requireNone();
+        return threads.<@Nullable Object, RuntimeException>atomically(() -> {
+            try {
+                return call(target, operation, arguments);
+            } catch (Throwable thrown) {
+                throw SharedClasses.rethrow(thrown);
+            }
+        });
     }
 
     private @Nullable Object runInside(Identity target, Frame visit, Operation operation, @Nullable Object[] arguments)

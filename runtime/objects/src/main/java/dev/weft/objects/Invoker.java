@@ -293,7 +293,11 @@ final class Invoker implements Invoking {
 
     @Override
     public Fired fireTimer(Ref object, List<WakeUp> wakeUps, boolean failedBefore) {
-        return space.timers.fire(object, wakeUps, failedBefore);
+        return !failedBefore
+                        && catalog.has(object.type())
+                        && catalog.typeOf(object).callbacks.hasAtomicTimers()
+                ? space.timers.fireAtomically(object, wakeUps)
+                : space.timers.fire(object, wakeUps, failedBefore);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.weft.objects;
 
+import dev.weft.Action;
 import dev.weft.RefusedError;
 import dev.weft.ThreadFailedError;
 import dev.weft.model.Ref;
@@ -30,6 +31,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A one-process stand-in for the thread runtime that is as forgetful as the real one may be: it saves only the fields
@@ -340,5 +342,15 @@ public final class ForgetfulThreads implements Threads {
     public static boolean hasUsedState() {
         Frame frame = Objects.requireNonNull(CurrentThreads.frame());
         return frame.hasRead || frame.keepsPart || frame.touched() != 0;
+    }
+
+    @Override
+    public <V extends @Nullable Object, X extends Exception> V atomically(Action<V, X> body) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public <X extends Exception> byte[] atomically(String id, Action<byte[], X> body) {
+        throw new UnsupportedOperationException();
     }
 }

@@ -12,10 +12,10 @@ import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.resident.BackupExports;
 import dev.weft.thread.state.ThreadSegment;
+import dev.weft.thread.transaction.CommittedStates;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
@@ -66,23 +66,23 @@ public final class SavedStates {
     public List<String> keys(String storedName, int page) {
         Ref shard = Ref.of(storedName, Integer.toString(page / PAGES_OF_A_SHARD));
         Out share = new Out().varint(page % PAGES_OF_A_SHARD).varint(PAGES_OF_A_SHARD);
-        List<String> keys = new ArrayList<>();
-        for (In in = new In(ask(DirectoryOps.LIST, shard, share.toBytes()).payload()); in.remaining() > 0; ) {
-            keys.add(Ref.read(in).key());
-        }
-        return keys;
+        return DirectoryOps.listed(ask(DirectoryOps.LIST, shard, share.toBytes()), runtime::exists).stream()
+                .map(Ref::key)
+                .toList();
     }
 
     /** Passes on every object as it was at one moment during the call; see {@link BackupExports}. One at a time. */
     public void export(Consumer<SavedState> sink) {
         cut();
+        CommittedStates committed = new CommittedStates(sink);
         for (int shard = 0, shards = shards(); shard < shards; shard++) {
             byte[] page;
             do {
                 page = ask(BackupOps.EXPORT, shard, Reply.EMPTY).payload();
-                SavedState.readAll(page).forEach(sink);
+                SavedState.readAll(page).forEach(committed);
             } while (page.length > 0);
         }
+        committed.finish();
     }
 
     /**

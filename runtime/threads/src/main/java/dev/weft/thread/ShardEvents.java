@@ -6,6 +6,7 @@ import dev.weft.thread.records.MemberRecords;
 import dev.weft.thread.resident.FencingTokens;
 import dev.weft.thread.resident.Loans;
 import dev.weft.thread.save.Saves;
+import dev.weft.thread.transaction.Sweeper;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,7 @@ record ShardEvents(
         FencingTokens tokens,
         Migration migration,
         WakeUps wakeUps,
+        Sweeper sweeper,
         Saves saves) {
 
     /** This node has read the shard's log, and found these guests in it. */
@@ -29,6 +31,7 @@ record ShardEvents(
         loans.serving(shard, note);
         tokens.serving(shard);
         wakeUps.serving(shard);
+        sweeper.serving(shard);
         migration.serving(shard);
         local.wakeStalled();
     }

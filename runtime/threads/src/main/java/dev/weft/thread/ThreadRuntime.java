@@ -17,6 +17,7 @@ import dev.weft.wire.In;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +31,8 @@ public final class ThreadRuntime
                 PollingFacade,
                 DirectoryFacade,
                 TimekeepingFacade,
-                ThreadingFacade {
+                ThreadingFacade,
+                TransactingFacade {
     private final Loop loop;
     private final ProcessParts process;
 
@@ -39,6 +41,7 @@ public final class ThreadRuntime
     private final OtherThreads others;
     private final TimerClock timerClock = new TimerClock();
     private StateUpgrader upgrader = StateUpgrader.NONE;
+    private LongSupplier transactionClock = timerClock::nowMillis;
 
     /**
      * Call under the loop lock, before the member joins.
@@ -69,7 +72,7 @@ public final class ThreadRuntime
             @Override
             public void joined() {
                 LocalMember local = new LocalMember(loop, links, membership, shards, monitorNames);
-                current.begin(new Wiring(local, app, upgrader, timerClock, segments::newThread));
+                current.begin(new Wiring(local, app, upgrader, timerClock, transactionClock, segments::newThread));
             }
 
             @Override
@@ -110,6 +113,11 @@ public final class ThreadRuntime
     /** Has this node migrate the states of earlier releases. Call under the loop lock, before it joins. */
     public void migrateWith(StateUpgrader states) {
         upgrader = states;
+    }
+
+    /** Has transactions take their ages from that clock, in milliseconds. Call under the loop lock, before the member joins. */
+    public void timeTransactionsBy(LongSupplier nowMillis) {
+        transactionClock = nowMillis;
     }
 
     private void receive(long from, In message) {

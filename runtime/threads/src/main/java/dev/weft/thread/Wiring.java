@@ -13,6 +13,7 @@ import dev.weft.thread.call.BackupOps;
 import dev.weft.thread.call.BodyMaker;
 import dev.weft.thread.call.BodyWaits;
 import dev.weft.thread.call.Calls;
+import dev.weft.thread.call.Deadlocks;
 import dev.weft.thread.call.Deletions;
 import dev.weft.thread.call.DirectoryOps;
 import dev.weft.thread.call.Entries;
@@ -28,6 +29,8 @@ import dev.weft.thread.call.Owners;
 import dev.weft.thread.call.SynchronizedBlocks;
 import dev.weft.thread.call.TaskCalls;
 import dev.weft.thread.call.TaskFrames;
+import dev.weft.thread.call.TransactionOps;
+import dev.weft.thread.call.WaitProbes;
 import dev.weft.thread.call.WakeUpOps;
 import dev.weft.thread.causality.Causality;
 import dev.weft.thread.causality.SaveTracker;
@@ -45,6 +48,8 @@ import dev.weft.thread.lifecycle.Drain;
 import dev.weft.thread.lifecycle.Joins;
 import dev.weft.thread.lifecycle.Origin;
 import dev.weft.thread.message.Inbox;
+import dev.weft.thread.message.Op;
+import dev.weft.thread.message.Reply;
 import dev.weft.thread.metrics.Meters;
 import dev.weft.thread.migration.Migration;
 import dev.weft.thread.migration.OlderStates;
@@ -57,6 +62,7 @@ import dev.weft.thread.resident.ResidentObjects;
 import dev.weft.thread.resident.ShardWriter;
 import dev.weft.thread.save.ChangeWatcher;
 import dev.weft.thread.save.ContainerUpdates;
+import dev.weft.thread.save.Intents;
 import dev.weft.thread.save.KeptWrites;
 import dev.weft.thread.save.Restorer;
 import dev.weft.thread.save.Saves;
@@ -68,10 +74,17 @@ import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
 import dev.weft.thread.state.Upcalls;
 import dev.weft.thread.tools.ThreadQueries;
+import dev.weft.thread.transaction.Decisions;
+import dev.weft.thread.transaction.KeptMonitors;
+import dev.weft.thread.transaction.Settlements;
+import dev.weft.thread.transaction.Sweeper;
+import dev.weft.thread.transaction.TransactionIds;
+import dev.weft.thread.transaction.Transactions;
 import dev.weft.timers.TimerScheduler;
 import dev.weft.wire.In;
 import java.util.Collection;
 import java.util.function.BiFunction;
+import java.util.function.LongSupplier;
 
 /**
  * Builds the parts of one incarnation's thread runtime, lowest first. It has no logic of its own, and no package below
@@ -102,6 +115,10 @@ final class Wiring implements Upcalls {
     private final Heartbeats heartbeats;
     private final Fencing fencing;
     private final Monitors monitors;
+    private final Calls calls;
+    private final Settlements settlements;
+    private final Sweeper sweeper;
+    private final Deadlocks deadlocks;
     private final Ticks ticks;
     private final MemberEvents memberEvents;
     private final ShardEvents shardEvents;
@@ -111,6 +128,7 @@ final class Wiring implements Upcalls {
             Application app,
             StateUpgrader upgrader,
             TimerClock clock,
+            LongSupplier transactionClock,
             BiFunction<ThreadSegment, Runnable, Thread> javaThreads) {
         Loop loop = local.loop;
         this.local = local;
@@ -121,7 +139,7 @@ final class Wiring implements Upcalls {
         causality = new Causality(local, sets, saveTracker);
 
         BackupExports exports = new BackupExports(local);
-        residents = new ResidentObjects(local, app, sets, this::giveBack);
+        residents = new ResidentObjects(local, app, sets, this::giveBack, this::resolve);
         ShardWriter writer = new ShardWriter(local, exports, sets, residents::wrote);
         loans = new Loans(local, residents, sets, writer, this::reportToBarrier);
         FencingTokens tokens = new FencingTokens(local, writer, sets, causality);
@@ -148,7 +166,16 @@ final class Wiring implements Upcalls {
         heartbeats = new Heartbeats(local, segments, residents, pauses, deadlines, vouchers);
         interrupts = new Interrupts(local, sets, segments, deadlines, meters::interrupted);
 
-        Rollbacks rollbacks = new Rollbacks(local, residents, monitors, restorer, kept, origin);
+        Intents intents = new Intents(local, saves);
+        KeptMonitors keptMonitors = new KeptMonitors(loop, monitors, intents, loans);
+        Decisions decisions = new Decisions(local, writer, sets, this::perform, this::storesForTransaction);
+        settlements =
+                new Settlements(local, segments, residents, monitors, intents, restorer, loans, origin, decisions);
+        sweeper = new Sweeper(local, residents, loans, writer, origin, decisions, this::perform, transactionClock);
+        TransactionIds ids = new TransactionIds(local, intents, loans, decisions, this::perform, transactionClock);
+        Transactions transactions = new Transactions(local, decisions, settlements, ids, meters, transactionClock);
+
+        Rollbacks rollbacks = new Rollbacks(local, residents, monitors, restorer, kept, origin, settlements);
         fencing = new Fencing(local, segments, heartbeats, interrupts, rollbacks, origin, loans);
         Failovers failovers = new Failovers(local, residents, loans, fencing);
 
@@ -157,40 +184,46 @@ final class Wiring implements Upcalls {
         Frames frames = new Frames(app, residents, loans, unlocked, rollbacks, meters);
         Deletions deletions = new Deletions(app, monitors, saves);
         BodyMaker bodies = new BodyMaker(local, app, saves, frames, migration);
-        BodyWaits bodyWaits = new BodyWaits(local, app, segments);
+        WaitProbes probes = new WaitProbes(local, app, segments);
+        BodyWaits bodyWaits = new BodyWaits(local, probes);
+        deadlocks = new Deadlocks(local, probes);
         Entries entries = new Entries(app, causality, monitors, unlocked, bodies, bodyWaits);
         Invocations invocations = new Invocations(app, entries, frames, monitors, saves, segments, restorer, bodies);
-        operations = new Operations(local, saveTracker, invocations, frames);
+        operations = new Operations(local, saveTracker, invocations, frames, keptMonitors);
         HeadMoves heads = new HeadMoves(local, causality, heartbeats, interrupts, fencing);
         Owners owners = new Owners(local, residents, loans, fencing::isLockedByStuck);
         IncomingCalls incoming = new IncomingCalls(app, segments, owners, heads, transfers, operations, joins);
         Arrivals arrivals = new Arrivals(local, segments, heads, transfers, operations, incoming);
-        Calls calls = new Calls(local, app, owners, heads, transfers, frames, operations, incoming);
+        calls = new Calls(local, app, owners, heads, transfers, frames, operations, incoming);
         TaskCalls taskCalls = new TaskCalls(calls);
-        TaskFrames taskFrames = new TaskFrames(residents, loans, unlocked, entries, frames);
+        TaskFrames taskFrames = new TaskFrames(residents, loans, unlocked, entries, frames, keptMonitors);
         queries = new ThreadQueries(loop, segments, meters, interrupts, migration);
         SynchronizedBlocks blocks = new SynchronizedBlocks(loop, calls, monitors, unlocked);
 
         wakeUps = new WakeUps(local, app, origin, joins, calls, clock);
-        callParts =
-                new CallParts(calls, taskCalls, taskFrames, blocks, wakeUps, unlocked, causality, residents, fencing);
+        callParts = new CallParts(
+                calls, taskCalls, taskFrames, blocks, wakeUps, unlocked, causality, residents, fencing, transactions);
         threadParts = new ThreadParts(local, origin, joins, interrupts, fencing, loans, sets);
 
         ticks = new Ticks(local, segments, saveTracker, loans, origin, pauses, deadlines, vouchers, heartbeats);
         memberEvents = new MemberEvents(
                 local, sets, loans, interrupts, joins, exports, vouchers, heartbeats, fencing, failovers, ticks);
-        shardEvents = new ShardEvents(local, sets, loans, tokens, migration, wakeUps, saves);
+        shardEvents = new ShardEvents(local, sets, loans, tokens, migration, wakeUps, sweeper, saves);
 
         WakeUpOps wakeUpOps = new WakeUpOps(local, writer, sets, this::wakeUpAdded);
         wakeUpOps.register(operations);
         new InvocationOps(invocations).register(operations);
+        new TransactionOps(entries, ids, decisions).register(operations);
         new MonitorOps(entries, monitors).register(operations);
         new DirectoryOps(local, residents, entries, deletions).register(operations);
-        new BackupOps(local, app, exports, writer, tokens, wakeUpOps).register(operations);
+        new BackupOps(local, app, exports, writer, tokens, wakeUpOps, decisions).register(operations);
 
         arrivals.register(inbox);
         transfers.register(inbox);
-        bodyWaits.register(inbox);
+        probes.register(inbox);
+        transactions.register(inbox);
+        settlements.register(inbox);
+        decisions.register(inbox);
         deadlines.register(inbox);
         heartbeats.register(inbox);
         vouchers.register(inbox);
@@ -278,6 +311,11 @@ final class Wiring implements Upcalls {
     }
 
     @Override
+    public void mayDeadlock(ThreadSegment segment) {
+        deadlocks.blocked(segment);
+    }
+
+    @Override
     public void interruptHead(ThreadSegment segment) {
         var _ = interrupts.follow(segment); // nobody waits for it
     }
@@ -294,6 +332,18 @@ final class Wiring implements Upcalls {
 
     private void giveBack(ResidentObject resident) {
         loans.giveBack(resident);
+    }
+
+    private void resolve(ResidentObject resident) {
+        settlements.resolve(resident);
+    }
+
+    private Reply perform(ThreadSegment segment, Op op, Ref ref, byte[] payload) {
+        return calls.perform(segment, op, ref, payload);
+    }
+
+    private void storesForTransaction(int shard) {
+        sweeper.used(shard);
     }
 
     TimerScheduler timers() {

@@ -278,6 +278,7 @@ final class LoneNode implements AutoCloseable {
             case "load" -> put(new Counter(), arguments[1]);
             case "invoke" -> new byte[] {method.apply((Frame) arguments[0])};
             case "save" -> new byte[] {((Counter) arguments[0]).value};
+            case "tentatively" -> ((Supplier<?>) arguments[2]).get();
             case "compare" -> compare((Counter) arguments[0], (byte[]) arguments[1]);
             case "edit", "runnerOf" -> null;
             case "retention" -> Retention.NOT_AT_ALL;

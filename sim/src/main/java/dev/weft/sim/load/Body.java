@@ -25,7 +25,7 @@ final class Body {
     static Body read(byte[] state) {
         Body body = new Body(0);
         In in = new In(state);
-        body.guarded = in.i32();
+        body.guarded = Integer.reverseBytes(in.i32());
         body.permits = in.count();
         in.skip(PADDING);
         body.unguarded = in.count();
@@ -38,7 +38,7 @@ final class Body {
         byte[] noise = new byte[noiseBytes];
         new SplittableRandom(guarded).nextBytes(noise);
         return new Out()
-                .i32(guarded)
+                .i32(Integer.reverseBytes(guarded)) // so it never begins as an intent does
                 .varint(permits)
                 .raw(new byte[PADDING], 0, PADDING)
                 .varint(unguarded)

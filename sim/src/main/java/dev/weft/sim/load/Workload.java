@@ -14,13 +14,14 @@ import dev.weft.timers.WakeUpKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Starts plans on nodes and clients, and keeps track of them and of every write. */
 public final class Workload {
     private static final long GIVE_AGAIN_NANOS = 1_500 * Timeline.MILLI;
 
-    private static final Loop.Gate OPEN = new Loop.Gate() {
+    public static final Loop.Gate OPEN = new Loop.Gate() {
         @Override
         public boolean tryMount() {
             return true;
@@ -43,6 +44,7 @@ public final class Workload {
     private List<MemberHost> origins = List.of();
     private boolean flowing;
     private boolean hasLargeWrites;
+    private LongConsumer otherBursts = _ -> {};
 
     /** New takers bring new notifications, which would make up for a lost one. So only some runs have them all along. */
     private final boolean steadyTakers;
@@ -90,8 +92,14 @@ public final class Workload {
         return hasLargeWrites ? timeline.any(List.of(0, 0, 0, 0, 300, 300, 900, 1_500, 7_000, 17_000)) : 0;
     }
 
+    /** Another load has a burst with each of this one's. */
+    public void burstWith(LongConsumer other) {
+        otherBursts = other;
+    }
+
     /** Starts many plans within the next few milliseconds, for a fault to land among. */
     public void burst(long nanos) {
+        otherBursts.accept(nanos);
         for (int i = timeline.random.nextInt(4, 16); i > 0; i--) {
             later(timeline.between(0, nanos), () -> newPlan(0.85));
         }

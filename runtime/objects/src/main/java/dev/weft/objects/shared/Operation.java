@@ -1,5 +1,6 @@
 package dev.weft.objects.shared;
 
+import dev.weft.Atomic;
 import dev.weft.inspect.MethodName;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FrameReports;
@@ -42,6 +43,7 @@ public final class Operation {
     public final String resultName;
 
     public final boolean isSynchronized;
+    public final boolean isAtomic;
 
     /** Whether it is the body of a lambda. */
     public final boolean isLambda;
@@ -76,6 +78,7 @@ public final class Operation {
         this.looksAt = writes ? 0 : bit;
         this.reaches = mayHoldParts() ? mask : 0;
         this.isSynchronized = member instanceof Method declared && declared.isAnnotationPresent(WasSynchronized.class);
+        this.isAtomic = member instanceof Method declared && declared.isAnnotationPresent(Atomic.class);
         this.isLambda = isMethod() && Modifier.isPrivate(member.getModifiers()) && isLambda(member.getName());
     }
 

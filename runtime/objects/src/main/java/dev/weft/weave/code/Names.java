@@ -1,5 +1,6 @@
 package dev.weft.weave.code;
 
+import dev.weft.objects.hooks.AtomicHooks;
 import dev.weft.objects.hooks.BarrierHooks;
 import dev.weft.objects.hooks.CallHooks;
 import dev.weft.objects.hooks.ClassHooks;
@@ -52,6 +53,7 @@ public final class Names {
                 ClassHooks.class,
                 IdentityHooks.class,
                 CallHooks.class,
+                AtomicHooks.class,
                 FieldHooks.class,
                 MonitorHooks.class,
                 ThreadHooks.class,

@@ -103,6 +103,7 @@ final class MethodWeaver {
         UpdateSites updates = new UpdateSites(site);
         HandlerSites guards = new HandlerSites(site);
         MonitorSites monitors = new MonitorSites(site);
+        Label atomic = AtomicSites.begin(site);
         monitors.begin();
         SignalSites signals = new SignalSites(site);
         MergeSites merges = new MergeSites(site);
@@ -141,6 +142,7 @@ final class MethodWeaver {
             merges.after(i);
         }
         monitors.end();
+        AtomicSites.end(site, atomic);
         if (initialiser != null) {
             Label handler = code.newBoundLabel();
             site.hook("initialiserEnds");

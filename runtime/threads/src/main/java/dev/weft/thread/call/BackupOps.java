@@ -7,6 +7,7 @@ import dev.weft.replication.Shards;
 import dev.weft.thread.api.Application;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.change.StoredValue;
+import dev.weft.thread.change.TransactionKeys;
 import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.resident.BackupExports;
@@ -14,6 +15,7 @@ import dev.weft.thread.resident.FencingTokens;
 import dev.weft.thread.resident.Growth;
 import dev.weft.thread.resident.ShardWriter;
 import dev.weft.thread.resident.StoredKeys;
+import dev.weft.thread.transaction.Decisions;
 import dev.weft.timers.WakeUpKey;
 import dev.weft.wire.In;
 import java.nio.charset.StandardCharsets;
@@ -38,6 +40,7 @@ public final class BackupOps {
     private final ShardWriter writer;
     private final FencingTokens tokens;
     private final WakeUpOps wakeUps;
+    private final Decisions decisions;
 
     public BackupOps(
             LocalMember local,
@@ -45,7 +48,9 @@ public final class BackupOps {
             BackupExports exports,
             ShardWriter writer,
             FencingTokens tokens,
-            WakeUpOps wakeUps) {
+            WakeUpOps wakeUps,
+            Decisions decisions) {
+        this.decisions = decisions;
         this.local = local;
         this.app = app;
         this.exports = exports;
@@ -101,6 +106,9 @@ public final class BackupOps {
             } else if (ref.equals(FencingTokens.MARK)) {
                 tokens.restore(shard, added);
             } else if (local.shards().read(shard, ref) == null) {
+                if (TransactionKeys.isId(ref)) {
+                    var _ = decisions.raiseFlag(shard); // it is before the ID in the same log
+                }
                 writer.writePrivately(shard, ref, StoredValue.of(added.state()));
             }
         }

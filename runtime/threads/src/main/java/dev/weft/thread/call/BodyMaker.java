@@ -10,6 +10,7 @@ import dev.weft.thread.state.ResidentBody.Making;
 import dev.weft.thread.state.ResidentEntrants;
 import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.ThreadSegment;
+import dev.weft.thread.state.Transaction;
 import java.util.Arrays;
 import java.util.ConcurrentModificationException;
 import java.util.Objects;
@@ -46,7 +47,7 @@ public final class BodyMaker {
     void make(ThreadSegment segment, ResidentObject resident) {
         Object body = null;
         try {
-            body = resident.making() == Making.CONSTRUCTING ? construct(segment, resident) : load(segment, resident);
+            body = resident.making() == Making.CONSTRUCTING ? construct(segment, resident) : reload(segment, resident);
         } finally {
             try (var _ = local.loop.lock()) {
                 if (body == null || segment.death() != null) {
@@ -146,6 +147,13 @@ public final class BodyMaker {
         }
         migration.requireOpenable(resident, state);
         return app.invoking().peek(resident.ref, state, request, isBusy || segment.callDepth() > DEEP_CALLS);
+    }
+
+    private Object reload(ThreadSegment segment, ResidentObject resident) {
+        Transaction transaction = segment.transaction();
+        return transaction == null
+                ? load(segment, resident)
+                : transaction.reload(resident, () -> load(segment, resident));
     }
 
     private Object load(ThreadSegment segment, ResidentObject resident) {

@@ -86,7 +86,7 @@ public final class Deletions {
 
     private boolean finish(ThreadSegment segment, ResidentObject resident, boolean inHold) {
         try {
-            boolean existed = resident.exists();
+            boolean existed = resident.existsFor(segment);
             if (existed && !inHold) {
                 saves.delete(segment, resident);
             }

@@ -6,6 +6,7 @@ import dev.weft.thread.causality.Causality;
 import dev.weft.thread.monitor.Monitors;
 import dev.weft.thread.save.UnlockedWrites;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.KeptHold;
 import dev.weft.thread.state.ResidentBody;
 import dev.weft.thread.state.ResidentEntrants;
 import dev.weft.thread.state.ResidentObject;
@@ -117,6 +118,9 @@ public final class Entries {
 
         /** If there is none to use, the thread becomes its maker, or else waits for that. */
         private boolean hasBody() {
+            if (KeptHold.keepsOut(resident, segment)) {
+                return segment.sleepBehind(resident);
+            }
             ThreadSegment maker = resident.maker();
             if (maker == null) {
                 return resident.body() != null || beginMaking();
@@ -223,6 +227,11 @@ public final class Entries {
         }
     }
 
+    /** Loads or constructs the body, if it is not in the heap. */
+    void requireBody(ThreadSegment segment, ResidentObject resident) {
+        pass(new Entry(segment, resident, false, false, false));
+    }
+
     private Frame entered(ThreadSegment segment) {
         Frame frame = Objects.requireNonNull(segment.frame());
         unlocked.entered(frame);
@@ -261,7 +270,7 @@ public final class Entries {
     boolean exists(ThreadSegment segment, ResidentObject resident) {
         boolean[] exists = {false};
         segment.await(() -> {
-            exists[0] = resident.exists();
+            exists[0] = resident.existsFor(segment);
             return causality.exchangeDeps(segment, resident);
         });
         return exists[0];

@@ -14,6 +14,7 @@ import dev.weft.thread.message.Message;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.message.Return;
 import dev.weft.thread.state.ThreadSegment;
+import dev.weft.thread.state.Transaction;
 import dev.weft.wire.Out;
 import java.util.Objects;
 
@@ -41,7 +42,7 @@ public final class HeadMoves {
     /** Sends the head to the route's owner, straight after {@link #mayLeave} has said so. The route is the segment's innermost outcall. */
     void call(Route route, byte[] payload) {
         ThreadSegment segment = route.segment;
-        Baggage baggage = depart(segment);
+        Baggage baggage = depart(segment, false);
         int delay = route.delayMillis();
         send(
                 segment,
@@ -62,7 +63,7 @@ public final class HeadMoves {
         if (!mayLeave(segment, caller)) {
             return false;
         }
-        send(segment, caller, new Return(segment.id, depart(segment), reply));
+        send(segment, caller, new Return(segment.id, depart(segment, true), reply));
         return true;
     }
 
@@ -77,12 +78,14 @@ public final class HeadMoves {
         return causality.packRecords(segment, peer, records) || causality.allSaved(segment);
     }
 
-    private Baggage depart(ThreadSegment segment) {
+    private Baggage depart(ThreadSegment segment, boolean returning) {
         segment.endSaveWait(); // enough of the records may have been saved before the rest
         segment.headLeaves();
         interrupts.reports.left(segment);
         int progressMillis = heartbeats.leaving(segment);
         leaving.setRecords(records.array(), records.size());
+        Transaction transaction = segment.transaction();
+        leaving.setTransaction(transaction == null ? Reply.EMPTY : transaction.depart(segment, returning));
         return leaving.fill(
                 segment.clearInterrupt(),
                 Permits.take(),
@@ -115,6 +118,9 @@ public final class HeadMoves {
             segment.wake();
         }
         fencing.checkAnchors(segment);
+        if (segment.transaction() != null && returning) {
+            fencing.checkChain(segment);
+        }
     }
 
     /** Whether the call that has returned is one of the thread's own code, which must wait for all its saves next. */

@@ -6,6 +6,8 @@ import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.message.TagTable;
 import dev.weft.thread.state.ResidentObject;
+import dev.weft.thread.state.ThreadSegment;
+import dev.weft.thread.transaction.KeptMonitors;
 import java.util.Objects;
 
 /** Runs each {@link Op} on the owner, on the thread that asked for it, with the handler that its concern has registered. */
@@ -28,8 +30,11 @@ public final class Operations {
     private final SaveTracker saveTracker;
     private final Invocations invocations;
     private final Frames frames;
+    private final KeptMonitors kept;
 
-    public Operations(LocalMember local, SaveTracker saveTracker, Invocations invocations, Frames frames) {
+    public Operations(
+            LocalMember local, SaveTracker saveTracker, Invocations invocations, Frames frames, KeptMonitors kept) {
+        this.kept = kept;
         this.local = local;
         this.saveTracker = saveTracker;
         this.invocations = invocations;
@@ -91,10 +96,36 @@ public final class Operations {
 
     /** An ordinary call skips the table, since each method below a call adds to every parked stack. */
     Reply run(Route route) {
+        if (route.segment.transaction() != null && route.resident != null) {
+            return runInTransaction(route, route.resident);
+        }
         return route.op == Op.INVOKE ? invocations.invoke(route) : runByTable(route);
     }
 
     private Reply runByTable(Route route) {
         return entries.get(route.op.tag()).handler.run(route, route.payload);
+    }
+
+    private Reply runInTransaction(Route route, ResidentObject resident) {
+        ThreadSegment segment = route.segment;
+        boolean isPart;
+        try {
+            isPart = kept.enter(segment, resident);
+        } catch (RuntimeException | Error e) {
+            frames.finish(route);
+            throw e;
+        }
+        try {
+            return runByTable(route);
+        } finally {
+            if (isPart) {
+                if (route.frame != null && route.frame.wasResultRefused()) {
+                    Objects.requireNonNull(segment.transaction())
+                            .doom("The transaction is undone, because the outcome of a call on " + route.ref
+                                    + " was refused.");
+                }
+                kept.leave(segment, resident);
+            }
+        }
     }
 }

@@ -99,7 +99,9 @@ public final class Owners {
             }
             ResidentObject found = residents.get(shard, ref);
             if (found != null && !(found.isDiscarded() && residents.leaveBehind(found))) {
-                return found.isDiscarded() || (holder == 0 && givesWay(route, found)) ? 0 : use(route, found);
+                return found.isDiscarded() || found.isInDoubt() || (holder == 0 && givesWay(route, found))
+                        ? 0
+                        : use(route, found);
             }
         }
         if (local.serves(shard)) {
@@ -116,7 +118,8 @@ public final class Owners {
             return unlessUseless(borrower);
         }
         boolean closed = local.view().hasUnclaimedLoans(route.shard) || isLockedByStuck.test(route.ref);
-        return closed ? 0 : use(route, residents.open(route.ref, route.shard));
+        ResidentObject opened = closed ? null : residents.open(route.ref, route.shard);
+        return opened == null || opened.isInDoubt() ? 0 : use(route, opened);
     }
 
     private long unlessUseless(long member) {
@@ -130,7 +133,8 @@ public final class Owners {
         }
         boolean atGate = isGateClosed(route);
         route.segment.setAtGate(atGate);
-        return atGate || (found.queueLength() > 0 && route.delayNanos() < COURTESY_NANOS);
+        return atGate
+                || (found.queueLength() > 0 && route.delayNanos() < COURTESY_NANOS && !keepsMonitors(route.segment));
     }
 
     /**
@@ -165,6 +169,11 @@ public final class Owners {
                         .mapToLong(chain::member)
                         .anyMatch(member ->
                                 member != local.self && local.view().shards().isDraining(member));
+    }
+
+    /** A transaction that waited at each of its objects would hold up all who queue for the earlier ones. */
+    private static boolean keepsMonitors(ThreadSegment segment) {
+        return segment.transaction() != null && segment.callChain().holdsAny();
     }
 
     private long use(Route route, ResidentObject found) {

@@ -205,7 +205,7 @@ public final class Heartbeats {
     }
 
     private static Activity activity(ThreadSegment segment) {
-        boolean queues = segment.awaitedMonitor() != null || segment.isAtGate();
+        boolean queues = segment.awaitedMonitor() != null || segment.awaitedHold() != null || segment.isAtGate();
         boolean inRuntime = segment.isBlocked() ? !queues : segment.incomingCall() != null;
         return inRuntime ? Activity.RUNTIME : Activity.APPLICATION;
     }

@@ -274,6 +274,14 @@ public final class Fencing implements TerminationEcho.Cluster {
         return 0;
     }
 
+    /** A return has added to a transaction's call chain, perhaps a member whose eviction this one has already dealt with. */
+    public void checkChain(ThreadSegment segment) {
+        long gone = goneFrom(segment.callChain());
+        if (gone != 0) {
+            kill(segment, local.view().describeGone(gone));
+        }
+    }
+
     /** Only the head knows which anchors are current. */
     public void checkAnchors(ThreadSegment segment) {
         if (segment.locks().anchors().length == 0) {

@@ -11,6 +11,7 @@ import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FrameFailure;
 import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.ThreadSegment;
+import dev.weft.thread.transaction.Settlements;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -36,6 +37,7 @@ public final class Rollbacks {
     private final KeptWrites kept;
     private final Origin origin;
     private final DoomedQueues doomed;
+    private final Settlements settlements;
 
     private final Map<ThreadSegment, List<DirtyFields>> dirty = new HashMap<>();
     private final Map<ResidentObject, List<DirtyFields>> toUndo = new LinkedHashMap<>();
@@ -46,7 +48,9 @@ public final class Rollbacks {
             Monitors monitors,
             Restorer restorer,
             KeptWrites kept,
-            Origin origin) {
+            Origin origin,
+            Settlements settlements) {
+        this.settlements = settlements;
         this.local = local;
         this.residents = residents;
         this.monitors = monitors;
@@ -117,7 +121,9 @@ public final class Rollbacks {
         doomed.holderDied(resident);
         restorer.voiding(resident);
         boolean hasUnmarkedWork = resident.tasks() != null || resident.holdIsExposed();
-        if (needsUndoing(resident, hasUnmarkedWork ? Frame.ALL_FIELDS : resident.heldTouched())) {
+        if (resident.kept() != null && needsUndoing(resident, Frame.ALL_FIELDS)) {
+            settlements.abandoned(segment, resident);
+        } else if (needsUndoing(resident, hasUnmarkedWork ? Frame.ALL_FIELDS : resident.heldTouched())) {
             ThreadSegment undoer = startUndoer(
                     resident, saver -> restorer.rollBack(saver, resident, resident::heldTouched), holder -> {
                         if (holder.death() == null) { // otherwise it is fenced in its turn

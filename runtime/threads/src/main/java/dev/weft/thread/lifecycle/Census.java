@@ -88,7 +88,10 @@ public final class Census {
         if (segment.isBlocked()) {
             boolean awaitsStart =
                     segment.lifetime() != null && segment.lifetime().awaitsStart();
-            return awaitsStart || segment.place().isWaiting() || segment.awaitedBody() != null;
+            return awaitsStart
+                    || segment.place().isWaiting()
+                    || segment.awaitedBody() != null
+                    || segment.awaitedHold() != null;
         }
         return switch (thread.getState()) {
             case WAITING, TIMED_WAITING, BLOCKED -> true;

@@ -18,7 +18,8 @@ public final class Baggage implements Writable {
     private static final int HAS_CONTEXT = 8;
     private static final int NAMED = 16;
     private static final int THAWED = 32;
-    private static final int FLAG_BITS = 6;
+    private static final int IN_TRANSACTION = 64;
+    private static final int FLAG_BITS = 7;
 
     /** The interrupt status. */
     private boolean interrupted;
@@ -55,6 +56,9 @@ public final class Baggage implements Writable {
 
     /** A cluster time; see {@code SegmentVoucher}. */
     private long vouchedUntil;
+
+    /** Empty unless the thread is in one; see {@code Transaction}. */
+    private byte[] transaction = Reply.EMPTY;
 
     private byte[] records = Bytes.NONE;
     private int recordBytes;
@@ -136,6 +140,14 @@ public final class Baggage implements Writable {
         return vouchedUntil;
     }
 
+    public byte[] transaction() {
+        return transaction;
+    }
+
+    public void setTransaction(byte[] state) {
+        transaction = state;
+    }
+
     /** The unsaved records that the thread has seen are the first so many of these bytes; see {@code Causality}. */
     public void setRecords(byte[] bytes, int length) {
         records = bytes;
@@ -163,6 +175,7 @@ public final class Baggage implements Writable {
         anchors = readNumbers(in);
         context = (flags & HAS_CONTEXT) != 0 ? in.bytes() : Reply.EMPTY;
         vouchedUntil = in.i64();
+        transaction = (flags & IN_TRANSACTION) != 0 ? in.bytes() : Reply.EMPTY;
         return this;
     }
 
@@ -174,6 +187,7 @@ public final class Baggage implements Writable {
                 | (context.length > 0 ? HAS_CONTEXT : 0)
                 | (named ? NAMED : 0)
                 | (thawed ? THAWED : 0)
+                | (transaction.length > 0 ? IN_TRANSACTION : 0)
                 | (contended << FLAG_BITS));
         out.varint(progressMillis);
         writeNumbers(out, raised);
@@ -183,6 +197,9 @@ public final class Baggage implements Writable {
             out.bytes(context);
         }
         out.i64(vouchedUntil);
+        if (transaction.length > 0) {
+            out.bytes(transaction);
+        }
     }
 
     static byte[] readRecords(In in) {

@@ -53,6 +53,9 @@ public final class Meters {
     private long failed;
     private long interrupts;
     private long savesWithHolder;
+    private long committed;
+    private long undone;
+    private long repeats;
     private int untilSample = 1;
 
     public Meters(
@@ -150,6 +153,16 @@ public final class Meters {
         savesWithHolder++;
     }
 
+    public void transactionEnded(boolean commits, boolean runsAgain) {
+        if (commits) {
+            committed++;
+        } else if (runsAgain) {
+            repeats++;
+        } else {
+            undone++;
+        }
+    }
+
     public void interrupted() {
         interrupts++;
     }
@@ -183,6 +196,9 @@ public final class Meters {
         Runtime jvm = Runtime.getRuntime();
         return switch (metric) {
             case CALLS -> calls;
+            case TRANSACTIONS_COMMITTED -> committed;
+            case TRANSACTIONS_UNDONE -> undone;
+            case TRANSACTION_REPEATS -> repeats;
             case LOCK_WAITS -> lockWaits;
             case THREADS_STARTED -> started;
             case THREADS_ENDED -> ended;

@@ -111,6 +111,12 @@ public final class Monitors {
                 FrameUpdates.queues(segment.frame());
             }
         }
+        if (segment.transaction() != null
+                && resident.holder() != segment
+                && segment.death() == null
+                && segment.releasedMonitor() == null) {
+            segment.upcalls.mayDeadlock(segment);
+        }
         return resident.holder() == segment;
     }
 

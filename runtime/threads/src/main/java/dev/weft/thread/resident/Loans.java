@@ -79,7 +79,7 @@ public final class Loans {
         }
 
         private void takeValue() {
-            state = resident.state();
+            state = resident.stateOrIntent();
             followed = resident.deps();
         }
     }

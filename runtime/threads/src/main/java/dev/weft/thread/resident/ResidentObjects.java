@@ -6,11 +6,13 @@ import dev.weft.thread.api.Application;
 import dev.weft.thread.base.HashedTable;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.base.Retention;
+import dev.weft.thread.change.Intent;
 import dev.weft.thread.change.StoredValue;
 import dev.weft.thread.jvm.HeapUse;
 import dev.weft.thread.records.RecordSets;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.IdleObjects;
+import dev.weft.thread.state.KeptHold;
 import dev.weft.thread.state.ResidentLoan;
 import dev.weft.thread.state.ResidentLocks;
 import dev.weft.thread.state.ResidentObject;
@@ -46,6 +48,7 @@ public final class ResidentObjects {
     private final RecordSets sets;
     private final RecentWrites recent = new RecentWrites();
     private final Consumer<ResidentObject> giveBack;
+    private final Consumer<ResidentObject> resolve;
     private final HashedTable<Ref, ResidentObject> table = new HashedTable<>() {
         @Override
         protected long hash(Ref ref) {
@@ -68,8 +71,17 @@ public final class ResidentObjects {
 
     private int reuses;
 
-    /** @param giveBack returns a borrowed object that has fallen idle to its primary */
-    public ResidentObjects(LocalMember local, Application app, RecordSets sets, Consumer<ResidentObject> giveBack) {
+    /**
+     * @param giveBack returns a borrowed object that has fallen idle to its primary
+     * @param resolve finds out what has become of an object that is {@linkplain ResidentObject#isInDoubt in doubt}
+     */
+    public ResidentObjects(
+            LocalMember local,
+            Application app,
+            RecordSets sets,
+            Consumer<ResidentObject> giveBack,
+            Consumer<ResidentObject> resolve) {
+        this.resolve = resolve;
         this.local = local;
         this.app = app;
         this.sets = sets;
@@ -103,6 +115,10 @@ public final class ResidentObjects {
         }
         table.put(resident);
         counts[shard]++;
+        if (state != null && Intent.isOne(state)) {
+            KeptHold.found(resident, state);
+            resolve.accept(resident);
+        }
         return resident;
     }
 

@@ -89,7 +89,7 @@ public final class Restorer {
             resident.beginUndoingHold(saver);
             voiding(resident);
         }
-        boolean deleted = resident.isDeletedInHold();
+        boolean deleted = resident.isDeletedInHold() || (resident.kept() != null && resident.state() == null);
         if (!deleted) {
             restore(saver, resident, UnsavedChanges::toUndoWithHold);
         }
@@ -178,7 +178,9 @@ public final class Restorer {
                 && !resident.holdIsVoid()
                 && resident.holder() != null
                 && resident.holder().death() == null;
-        long kept = holdStays ? changes.ofHolder() : 0;
+        // A transaction may have committed, whatever has become of its thread.
+        boolean mayCommit = !holdGoes && resident.kept() != null;
+        long kept = holdStays || mayCommit ? changes.ofHolder() : 0;
         List<Frame> losers = new ArrayList<>();
         long lent = holdGoes ? changes.lentBy(frame -> FrameTasks.stemsFrom(frame, resident.tasks())) : 0;
         long undone = withLosers(saver, changes, (fields.applyAsLong(changes) | lent) & ~kept, kept, losers);
@@ -211,7 +213,7 @@ public final class Restorer {
         // Caches are looked for only now, since a part that has come back may have one.
         if ((differs || (holdGoes && mayHaveUsedCaches(saver, resident)))
                 && app.undoing().hasCaches(body)) {
-            giveUp(resident, saver, "and its transient fields start again");
+            restartTransients(resident, saver, holdGoes);
             return true;
         }
         try (var _ = local.loop.lock()) {
@@ -234,6 +236,22 @@ public final class Restorer {
             }
         }
         return true;
+    }
+
+    /** A transaction is undone without any fault, so only its body goes, and those who queue for its monitor load the next. */
+    private void restartTransients(ResidentObject resident, ThreadSegment saver, boolean holdGoes) {
+        try (var _ = local.loop.lock()) {
+            if (holdGoes
+                    && resident.kept() != null
+                    && resident.maker() == null
+                    && !resident.locks().isPinnedBeside(saver, Frame.ALL_FIELDS)
+                    && resident.frames.all().stream().noneMatch(FrameLocks::mayHoldPrivateLock)) {
+                failAll(saver, resident.frames.all());
+                resident.dropBody();
+                return;
+            }
+        }
+        giveUp(resident, saver, "and its transient fields start again");
     }
 
     /** They give up their private locks as they fail. The saver then goes on to fill a body that nobody will use. */

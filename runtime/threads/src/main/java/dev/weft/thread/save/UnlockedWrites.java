@@ -217,7 +217,7 @@ public final class UnlockedWrites {
             kept.saveIfSeenBy(frame);
         }
         if (frame != null && !ContainerUpdates.isMidway(frame) && !frame.isInHold() && !leavesSaveToCaller(frame)) {
-            save(frame);
+            saveOrOwe(frame);
             if (frame.saves().isUnsaved() && segment.death() == null) {
                 try (var _ = local.loop.lock()) {
                     FrameSaves.setUnsaved(frame, frame.saves().owed() != 0);
@@ -279,7 +279,7 @@ public final class UnlockedWrites {
                     return Objects.requireNonNull(resident.state());
                 }
             }
-            return new WithoutMonitor(task).byTheRule(saver, resident);
+            return new WithoutMonitor(task, true).byTheRule(saver, resident);
         }
 
         @Override
@@ -307,14 +307,29 @@ public final class UnlockedWrites {
         }
     }
 
+    /** A call must not wait for a transaction under a private lock, which that may need. So such a save is left to its return. */
+    private void saveOrOwe(Frame frame) {
+        try {
+            save(frame, false);
+        } catch (Uncommitted _) {
+            try (var _ = local.loop.lock()) {
+                FrameSaves.owe(frame, frame.touched());
+            }
+        }
+    }
+
     private void save(Frame frame) {
+        save(frame, true);
+    }
+
+    private void save(Frame frame, boolean awaitsCommit) {
         boolean clean = frame.saves().log() != null
                 ? isSurelyClean(frame)
                 : (frame.touched() | frame.saves().saving()) == 0;
         if (!clean && frame.segment.death() == null && frame.resident.maySave(frame)) {
             FrameSaves.awaitSave(frame, true);
             try {
-                saves.save(frame.segment, frame.resident, new WithoutMonitor(frame));
+                saves.save(frame.segment, frame.resident, new WithoutMonitor(frame, awaitsCommit));
             } finally {
                 FrameSaves.awaitSave(frame, false);
             }
@@ -325,9 +340,16 @@ public final class UnlockedWrites {
     /** The three cases of the rule. */
     private final class WithoutMonitor implements Saves.Kind {
         private final Frame frame;
+        private final boolean awaitsCommit;
 
-        WithoutMonitor(Frame frame) {
+        WithoutMonitor(Frame frame, boolean awaitsCommit) {
             this.frame = frame;
+            this.awaitsCommit = awaitsCommit;
+        }
+
+        @Override
+        public boolean awaitsCommit() {
+            return awaitsCommit;
         }
 
         @Override
@@ -457,6 +479,7 @@ public final class UnlockedWrites {
     }
 
     private byte[] withHolders(ThreadSegment saver, ResidentObject resident, long contested) {
+        Uncommitted.refuseIn(resident);
         try (var _ = local.loop.lock()) {
             if (hasFailedHolder(resident)) {
                 saver.kill("it changed what a failed holder of " + resident.ref + " had changed");

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * An object's monitor: its holder, its queue and its waiters. {@code Monitors} runs the protocol. This is a layer of every {@link ResidentObject}, and {@link ResidentHold} has what a holder has done. Guarded by the loop lock.
  *
- * <p>Both lines are first come, first served. They are rings of the segments themselves, so standing in one allocates
+ * <p>Both lines are first come, first served, but that transactions queue by age. They are rings of the segments themselves, so standing in one allocates
  * nothing. Invariant: the queue is empty while there is no holder.
  */
 public abstract sealed class Monitor permits ResidentHold {
@@ -177,7 +177,9 @@ public abstract sealed class Monitor permits ResidentHold {
             firstWaiter = with(firstWaiter, segment);
             waiterCount++;
         } else if (to != Place.NONE) {
-            firstQueued = with(firstQueued, segment);
+            firstQueued = segment.transaction == null
+                    ? with(firstQueued, segment)
+                    : byAge(firstQueued, segment, segment.transaction.birth);
             queueLength++;
         }
     }
@@ -190,6 +192,27 @@ public abstract sealed class Monitor permits ResidentHold {
         ahead.behindInLine = last;
         behind.aheadInLine = last;
         return behind;
+    }
+
+    /**
+     * A transaction passes the younger ones at the queue's end. Otherwise each of those could get the monitor, deadlock with it and be
+     * undone, in turn. It passes no other thread, or two that restart for that one's sake could keep it out for ever.
+     */
+    private static ThreadSegment byAge(@Nullable ThreadSegment first, ThreadSegment segment, long birth) {
+        if (first == null) {
+            return with(null, segment);
+        }
+        ThreadSegment behind = first;
+        do {
+            ThreadSegment ahead = Objects.requireNonNull(behind.aheadInLine);
+            if (ahead.transaction == null || ahead.transaction.birth <= birth) {
+                var _ = with(behind, segment);
+                return first;
+            }
+            behind = ahead;
+        } while (behind != first);
+        var _ = with(first, segment);
+        return segment;
     }
 
     private static @Nullable ThreadSegment without(@Nullable ThreadSegment first, ThreadSegment segment) {

@@ -61,6 +61,16 @@ public abstract sealed class ResidentBody extends ResidentHold permits ResidentR
         return resident().state() != null && !(deletedInHold && (body == null || making == Making.CONSTRUCTING));
     }
 
+    /** The same for that thread. A transaction sees what it has made or deleted, and others do not. */
+    public final boolean existsFor(ThreadSegment segment) {
+        if (kept == null) {
+            return exists();
+        }
+        return holder == segment
+                ? exists() || (body != null && making != Making.CONSTRUCTING)
+                : resident().state() != null;
+    }
+
     // Making
 
     public final Making making() {

@@ -108,6 +108,11 @@ public final class ResidentObject extends ResidentSaver {
         return discarded;
     }
 
+    /** See {@link KeptHold#isInDoubt}. */
+    public boolean isInDoubt() {
+        return kept != null && kept.isInDoubt;
+    }
+
     public void discard() {
         discarded = true;
     }

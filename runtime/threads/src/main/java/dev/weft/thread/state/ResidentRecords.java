@@ -27,7 +27,12 @@ public abstract sealed class ResidentRecords extends ResidentBody permits Reside
 
     /** The state, if the stored value has those very bytes. */
     public final byte @Nullable [] storedState() {
-        return storedOtherwise ? null : state;
+        return storedOtherwise || (kept != null && kept.intent() != null) ? null : state;
+    }
+
+    /** What the object's key holds: the state, or a transaction's intent. */
+    public final byte @Nullable [] stateOrIntent() {
+        return kept != null && kept.intent() != null ? kept.stored() : state;
     }
 
     public final void setState(byte @Nullable [] written) {

@@ -4,6 +4,7 @@ import dev.weft.model.Ref;
 import dev.weft.thread.head.PendingCall;
 import dev.weft.thread.message.Baggage;
 import dev.weft.thread.message.CallChain;
+import dev.weft.wire.In;
 
 /**
  * Where a thread's <em>head</em> is, which is the place where it runs, and the call chain that leads there. This is a layer of every
@@ -70,6 +71,9 @@ public abstract sealed class SegmentHead extends SegmentLease permits ThreadSegm
         }
         segment.contended = baggage.contended();
         setContext(baggage.context());
+        segment.transaction = baggage.transaction().length == 0
+                ? null
+                : Transaction.arrive(segment, new In(baggage.transaction()), returning);
         if (baggage.anchors().length > 0 || segment.locks != AppLocks.NONE) {
             segment.ownLocks().arrive(baggage.anchors());
         }

@@ -40,6 +40,10 @@ public abstract sealed class SegmentMonitors extends SegmentCalls permits Segmen
     @Nullable
     ResidentObject awaitedBody;
 
+    /** The object whose maker or transaction it waits out; see {@link ThreadSegment#awaitHoldOf}. */
+    @Nullable
+    ResidentObject awaitedHold;
+
     /** The thread whose end it waits for, with no limit. */
     @Nullable
     ThreadId joined;
@@ -80,6 +84,9 @@ public abstract sealed class SegmentMonitors extends SegmentCalls permits Segmen
         ThreadSegment blocker = awaitedBody != null
                 ? awaitedBody.awaitedForBody()
                 : awaitedMonitor != null && !place.isWaiting() ? awaitedMonitor.holder : null;
+        if (blocker == null && awaitedHold != null) {
+            blocker = awaitedHold.maker() != null ? awaitedHold.maker() : awaitedHold.holder;
+        }
         return blocker != null ? blocker.id : joined;
     }
 
@@ -135,6 +142,10 @@ public abstract sealed class SegmentMonitors extends SegmentCalls permits Segmen
 
     public @Nullable ResidentObject awaitedBody() {
         return awaitedBody;
+    }
+
+    public @Nullable ResidentObject awaitedHold() {
+        return awaitedHold;
     }
 
     public Monitor.Place place() {

@@ -5,6 +5,7 @@ import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.message.CallChain;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +42,9 @@ public final class ThreadSegment extends SegmentHead {
     Lifetime lifetime;
 
     AppLocks locks = AppLocks.NONE;
+
+    @Nullable
+    Transaction transaction;
 
     /** Null while the thread is alive, as far as this member knows. It may be read without the lock. */
     volatile @Nullable Death death;
@@ -172,6 +176,36 @@ public final class ThreadSegment extends SegmentHead {
             locks = new AppLocks();
         }
         return locks;
+    }
+
+    /** Null unless the thread is in one. See also {@link Transaction#activeIn}. */
+    public @Nullable Transaction transaction() {
+        return transaction;
+    }
+
+    /** As {@link #await}, for a step that only the object's maker or holder can make true. The wait may close a cycle with a transaction. */
+    public void awaitHoldOf(ResidentObject resident, BooleanSupplier step) {
+        try {
+            await(() -> step.getAsBoolean() || sleepBehind(resident));
+        } finally {
+            try (var _ = loop().lock()) {
+                stopSleepingBehind();
+            }
+        }
+    }
+
+    /** A step of such a wait that is not yet done. {@link #stopSleepingBehind} must follow the last. */
+    public boolean sleepBehind(ResidentObject resident) {
+        if (awaitedHold != resident) {
+            awaitedHold = resident;
+            startWaitClock(loop().nanoTime());
+        }
+        upcalls.mayDeadlock(this);
+        return resident.sleep(this);
+    }
+
+    public void stopSleepingBehind() {
+        awaitedHold = null;
     }
 
     // Its death

@@ -221,6 +221,7 @@ public final class ThreadQueries {
                 resident.ref.toString(),
                 holder == null ? null : holder.id,
                 isHeldByDead(resident),
+                resident.kept() != null,
                 queueLength(resident),
                 queue.isEmpty() ? 0 : awaitedMillis(queue.getFirst()),
                 ids(queue),
@@ -230,11 +231,15 @@ public final class ThreadQueries {
 
     /** The object whose monitor or body the segment waits for. */
     static @Nullable ResidentObject awaitedBy(ThreadSegment segment) {
-        return segment.awaitedMonitor() != null ? segment.awaitedMonitor() : segment.awaitedBody();
+        return segment.awaitedMonitor() != null
+                ? segment.awaitedMonitor()
+                : segment.awaitedBody() != null ? segment.awaitedBody() : segment.awaitedHold();
     }
 
     private static @Nullable ThreadSegment aheadOf(ThreadSegment segment, ResidentObject awaited) {
-        return segment.awaitedBody() == awaited ? awaited.awaitedForBody() : awaited.holder();
+        return segment.awaitedBody() == awaited
+                ? awaited.awaitedForBody()
+                : segment.awaitedHold() == awaited ? holderOrMaker(awaited) : awaited.holder();
     }
 
     /** A maker keeps threads out as a holder does. */
@@ -272,6 +277,7 @@ public final class ThreadQueries {
                 death == null ? "" : death.reason,
                 current == null ? "" : current.ref.toString(),
                 awaited == null ? null : new Presence.Awaited(ahead == null ? null : ahead.id, awaitedMillis(segment)),
+                segment.transaction() == null ? 0 : segment.transaction().repeats + 1,
                 holds,
                 List.copyOf(others),
                 withStack ? StackSections.of(segment) : List.of());

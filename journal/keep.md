@@ -327,4 +327,7 @@ A bare program with only the messages and syncs ran on 400 nodes and 100 real ma
 - **The first model stored guests as keys.** At 23 guests a plan on three copies, that is 138 insertions and deletions beside 28 real writes.
 - **Records were guessed at 60 bytes,** and the delta was thought to be the risk. The key is the larger part.
 - **`hot` was thought to be no slower.** That held at today's rates only; see [the bounds](#the-bounds).
+- **A save had no time limit,** since its thread has one. But each failed call then left a save that was tried every 2 s, and each try left a waiter in the stalled log. So the heap grew with the square of an outage's length.
+  A record of a shard that could not save also stayed open wherever it was only read, and every set that carried it was remembered.
+  What is left is a link or two for each failed call, while no log of a node can save.
 - **`two-old-disks` was to end with its test passing unchanged.** That test asked the damaged shard to call its lost record saved. No shard can know that. It could say so of every record, now that nothing is undone, but then nobody needs the answer. So [the tests](bugs/two-old-disks.md) assert instead that no other shard undoes a write.

@@ -90,7 +90,7 @@ final class KeepRequests {
         } else {
             log.keep(keep.set(), keep.set().length, Remembered.highestRound(keep.set()));
             counts.guestBytes += keep.set().length;
-            log.whenSaved(log.appended(), saved -> answer(request, saved));
+            log.whenGuestsAreSaved(saved -> answer(request, saved));
         }
     }
 

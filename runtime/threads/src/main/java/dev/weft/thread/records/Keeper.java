@@ -30,14 +30,15 @@ final class Keeper {
 
         /** Null once it has run. */
         @Nullable
-        Runnable whenSaved;
+        Runnable whenOver;
 
+        final long deadlineNanos = local.loop.heldNanos() + RecordSets.PATIENCE_NANOS;
         int slowTries;
         long nextTryNanos;
 
-        Save(RecordSet set, Runnable whenSaved) {
+        Save(RecordSet set, Runnable whenOver) {
             this.set = set;
-            this.whenSaved = whenSaved;
+            this.whenOver = whenOver;
         }
 
         @Override
@@ -100,26 +101,26 @@ final class Keeper {
         }
     }
 
-    void save(RecordSet set, Runnable whenSaved) {
+    void save(RecordSet set, Runnable whenOver) {
         if (walk.isSaved(set)) {
-            local.loop.execute(whenSaved);
+            local.loop.execute(whenOver);
             return;
         }
         counts.saveWaits++;
-        Save save = new Save(set, whenSaved);
+        Save save = new Save(set, whenOver);
         saves.add(save);
         tickSoon();
         tryALog(save);
     }
 
     private void pursue(Save save) {
-        Runnable whenSaved = save.whenSaved;
-        if (whenSaved == null) {
+        Runnable whenOver = save.whenOver;
+        if (whenOver == null) {
             return;
         }
-        if (walk.isSaved(save.set)) {
-            save.whenSaved = null;
-            whenSaved.run();
+        if (walk.isSaved(save.set) || local.loop.heldNanos() - save.deadlineNanos >= 0) {
+            save.whenOver = null;
+            whenOver.run();
         } else {
             tryALog(save);
         }
@@ -150,6 +151,10 @@ final class Keeper {
         CarriedRecord written = set.written();
         lastFlushed = log;
         log.whenSaved(written != null && written.home == log ? written.stamp : log.appended(), saved);
+    }
+
+    boolean hasReadyLog() {
+        return readyLog(null) != null;
     }
 
     private @Nullable TermLog readyLog(@Nullable TermLog nearest) {
@@ -189,20 +194,17 @@ final class Keeper {
         return true;
     }
 
-    /** The first from that one on that another node leads. One that is in trouble comes last. */
+    /** The first from that one on that another node serves and can save. Any other might hold a request for ever. */
     private int shardElsewhere(int from) {
         ShardMap map = local.view().shards();
-        int troubled = NO_SHARD;
         for (int i = 0; i < map.count(); i++) {
             int shard = (from + i) % map.count();
-            if (map.primary(shard) != 0 && map.primary(shard) != local.self) {
-                if (!map.isRecovering(shard) && !map.lacksQuorum(shard)) {
-                    return shard;
-                }
-                troubled = troubled == NO_SHARD ? shard : troubled;
+            boolean isElsewhere = map.primary(shard) != 0 && map.primary(shard) != local.self;
+            if (isElsewhere && !map.isRecovering(shard) && !map.lacksQuorum(shard)) {
+                return shard;
             }
         }
-        return troubled;
+        return NO_SHARD;
     }
 
     /**
@@ -244,11 +246,11 @@ final class Keeper {
         List<Save> due = saves;
         saves = new ArrayList<>();
         for (Save save : due) {
-            if (save.whenSaved != null && (save.set.isEmpty() || now - save.nextTryNanos >= 0)) {
+            if (save.whenOver != null && (save.set.isEmpty() || now - save.nextTryNanos >= 0)) {
                 save.slowTries++;
                 pursue(save);
             }
-            if (save.whenSaved != null) {
+            if (save.whenOver != null) {
                 saves.add(save);
             }
         }

@@ -152,8 +152,8 @@ public final class MemberRecords implements RecordSets {
     }
 
     @Override
-    public void save(RecordSet set, Runnable whenSaved) {
-        keeper.save(set, whenSaved);
+    public void save(RecordSet set, Runnable whenOver) {
+        keeper.save(set, whenOver);
     }
 
     @Override
@@ -217,6 +217,24 @@ public final class MemberRecords implements RecordSets {
             remembered.forgetBehind(walk.horizon());
             if (remembered.isEmpty()) {
                 cache.clear();
+            }
+            if (!walk.horizon().excepted().isEmpty() && keeper.hasReadyLog()) {
+                saveOverdue();
+            }
+        }
+    }
+
+    /**
+     * An excepted shard may be down for hours. Its open records would travel with every reader for that long, and each set that
+     * had one would be remembered. They stop once any log has saved them.
+     */
+    private void saveOverdue() {
+        remembered.forEachOverdue(this::shorten);
+        for (TermLog log : logs.all()) {
+            if (walk.horizon().excepted().contains(log.shard)) {
+                log.unsaved().stream()
+                        .takeWhile(record -> record.round < walk.horizon().round())
+                        .forEach(record -> shorten(record.link));
             }
         }
     }

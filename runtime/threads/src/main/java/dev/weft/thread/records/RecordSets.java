@@ -15,6 +15,9 @@ public interface RecordSets {
     /** The same for a thread that others queue behind. It also bounds what a write or a loan's message carries. */
     int LARGE_BOUND = 16 << 10;
 
+    /** A thread fails well before it has waited this long for a save. Its wait must end too, or an outage would fill the heap. */
+    long PATIENCE_NANOS = 10_000_000_000L;
+
     /** Whether all its records are known to be saved. If so, the set {@linkplain RecordSet#isEmpty is empty} from now on. */
     boolean isSaved(RecordSet set);
 
@@ -43,9 +46,12 @@ public interface RecordSets {
     /** Comes straight after that write, and returns the key's new set: its record, its earlier ones, and what it followed. */
     RecordSet wrote(int shard, Ref ref, long stamp, RecordSet followed);
 
-    /** Tries logs until one has saved the set, which is then empty. It has no time limit, and ends only with an expulsion. */
-    void save(RecordSet set, Runnable whenSaved);
+    /** Tries logs until one has saved the set, which is then empty, or for {@link #PATIENCE_NANOS}. The callback runs either way. */
+    void save(RecordSet set, Runnable whenOver);
 
-    /** Has the shard's own log save up to that stamp soon. It gives false if the stamp's term is over here before that. */
+    /**
+     * Has the shard's own log save up to that stamp soon. It gives false if the stamp's term is over here before that, and may do so
+     * after {@link #PATIENCE_NANOS}.
+     */
     void whenSavedAtHome(int shard, long stamp, BooleanConsumer saved);
 }

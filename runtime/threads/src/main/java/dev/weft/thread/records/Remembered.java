@@ -93,6 +93,13 @@ final class Remembered {
         rounds.values().removeIf(round -> round.number < horizon.round() && forget(round));
     }
 
+    /** Shows the visitor the links that are open only because the horizon excepts a shard. */
+    void forEachOverdue(Consumer<RecordSet> visitor) {
+        rounds.values().stream()
+                .filter(round -> round.number < horizon.round())
+                .forEach(round -> round.links.forEach(visitor));
+    }
+
     /** Returns whether nothing is left of the round. */
     private boolean forget(Round round) {
         if (horizon.excepted().isEmpty()) {

@@ -7,8 +7,10 @@ import it.unimi.dsi.fastutil.booleans.BooleanConsumer;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class TermLog {
     /** Those of one stamp wake in the order in which they came. */
-    private record Waiter(long stamp, long number, BooleanConsumer saved) implements Comparable<Waiter> {
+    private record Waiter(long stamp, long number, long sinceNanos, boolean mayExpire, BooleanConsumer saved)
+            implements Comparable<Waiter> {
         @Override
         public int compareTo(Waiter other) {
             return stamp != other.stamp ? Long.compare(stamp, other.stamp) : Long.compare(number, other.number);
@@ -40,6 +43,7 @@ final class TermLog {
     private final PriorityQueue<Waiter> waiters = new PriorityQueue<>();
     private long waitersSoFar;
     private long waitingSinceNanos;
+    private long expiredAtNanos;
 
     private long saved;
     private long hurried;
@@ -58,6 +62,7 @@ final class TermLog {
         generation = local.view().shards().generation(shard);
         saved = shards.saved(shard);
         appended = saved;
+        expiredAtNanos = local.loop.heldNanos();
     }
 
     boolean isLive() {
@@ -105,17 +110,37 @@ final class TermLog {
         appended = shards.keep(shard, guests, length, highestRound);
     }
 
-    /** Has the log flushed up to that stamp. Gives false if the term ends first. */
+    /** Has the log flushed up to that stamp. Gives false if the term ends first, and may after {@link RecordSets#PATIENCE_NANOS}. */
     void whenSaved(long stamp, BooleanConsumer then) {
+        await(stamp, true, then);
+    }
+
+    /** As {@link #whenSaved} with no time limit, for one who has just appended guests. Congestion bounds their number. */
+    void whenGuestsAreSaved(BooleanConsumer then) {
+        await(appended, false, then);
+    }
+
+    private void await(long stamp, boolean mayExpire, BooleanConsumer then) {
         if (stamp <= saved) {
             local.loop.execute(() -> then.accept(true));
             return;
         }
+        long now = local.loop.heldNanos();
         if (waiters.isEmpty()) {
-            waitingSinceNanos = local.loop.heldNanos();
+            waitingSinceNanos = now;
+        } else if (now - expiredAtNanos >= RecordSets.PATIENCE_NANOS) {
+            expireWaiters(now);
         }
-        waiters.add(new Waiter(stamp, waitersSoFar++, then));
+        waiters.add(new Waiter(stamp, waitersSoFar++, now, mayExpire, then));
         hurry(stamp);
+    }
+
+    private void expireWaiters(long now) {
+        expiredAtNanos = now;
+        Predicate<Waiter> isOld = waiter -> waiter.mayExpire && now - waiter.sinceNanos >= RecordSets.PATIENCE_NANOS;
+        List<Waiter> old = waiters.stream().filter(isOld).toList();
+        waiters.removeIf(isOld);
+        old.forEach(waiter -> local.loop.execute(() -> waiter.saved.accept(false)));
     }
 
     void hurry(long stamp) {

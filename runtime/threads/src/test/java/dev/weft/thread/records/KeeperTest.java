@@ -128,4 +128,48 @@ class KeeperTest {
 
         assertThat(answers).containsExactly(true, false, false);
     }
+
+    /** Its thread has failed by then, and an outage brings new ones all the time. */
+    @Test
+    void aSaveThatNoLogCanMakeIsGivenUp() {
+        RecordSet set = one.write(0, "a", NONE);
+        one.sets.save(set, () -> saves++);
+        cluster.loop.runFor(5_000);
+        assertThat(saves).isZero();
+        cluster.loop.runFor(10_000);
+        assertThat(saves).isOne();
+        assertThat(one.open(set)).containsExactly("a");
+
+        long requests = one.sets.counts().keepRequests;
+        cluster.loop.runFor(60_000);
+        assertThat(one.sets.counts().keepRequests).isEqualTo(requests);
+    }
+
+    @Test
+    void aStalledLogKeepsOnlyItsRecentWaiters() {
+        List<Boolean> answers = new ArrayList<>();
+        one.write(0, "a", NONE);
+        for (int second = 0; second < 100; second++) {
+            one.sets.whenSavedAtHome(0, one.log(0).written, answers::add);
+            cluster.loop.runFor(1_000);
+        }
+        assertThat(answers).hasSizeBetween(75, 95).containsOnly(false);
+        one.saveLog(0);
+        assertThat(answers).hasSize(100).endsWith(true);
+    }
+
+    /** Each set that brings such a record to a node is remembered there until the shard is back. */
+    @Test
+    void theRecordsOfAShardThatCannotSaveStopTravelling() {
+        RecordSet atHome = one.write(0, "a", NONE);
+        RecordSet abroad = one.carry(atHome, two);
+        for (int i = 0; i < 2; i++) {
+            cluster.moveHorizon(0);
+            cluster.loop.runFor(250);
+        }
+        one.saveLog(1);
+        two.saveLog(2);
+        assertThat(one.open(atHome)).isEmpty();
+        assertThat(two.open(abroad)).isEmpty();
+    }
 }

@@ -25,6 +25,8 @@ and writes stopped at 94 and 107 MB. Now only the least of 15 to 30 s is believe
 
 Counting arrays by their length was wrong too. One of 2 MB and a header takes two regions, and nodes ended with half of their room seemingly left.
 
+At first a staged section was not counted until all of it had come, and with large values one section is a whole shard. No test yet fails without the extra room of the first staged copy.
+
 ## Arguments
 
 A caller keeps its copy until the call returns, so it must bound its own. It encodes first, and drops the copy if it has to wait. Small calls therefore never wait, and a waiter's `writeObject` runs twice.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weft.model.Ref;
 import dev.weft.store.disk.MemoryDisk;
 import dev.weft.store.memory.MemoryBudget;
+import java.util.Arrays;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -58,13 +59,21 @@ class RoomTest {
     @Test
     void aFullNodeCatchesUpOnAllItsShards() {
         setAll(VALUE_BYTES);
+        cluster.time.run(20_000 * MILLI); // until its disk has every value
         MemoryDisk disk = cluster.nodes.getFirst().disk.copy();
-        cluster.crash(0, 0);
-        cluster.time.run(100 * MILLI);
         setAll(VALUE_BYTES);
+        cluster.time.run(20_000 * MILLI);
+        cluster.crash(0, 0); // it is back at once, so it keeps its old copies until they are replaced
         cluster.restart(0, disk);
-        cluster.nodes.getFirst().store.limitMemory(ALL_BYTES, ALL_BYTES / 94 * 100);
+        FakeNode full = cluster.nodes.getFirst();
+        full.store.limitMemory(ALL_BYTES, ALL_BYTES / 94 * 100);
+        assertThat(full.store.budget().percentUsed()).isEqualTo(94);
         cluster.settleAndCheck();
         assertThat(cluster.controllers.placer.whyNotReady()).isNullOrEmpty();
+        Ref ref = Ref.of("T", "large 0");
+        for (int shard = 0; shard < SHARDS; shard++) {
+            byte[] newest = cluster.nodes.getLast().store.copy(shard).read(ref);
+            assertThat(Arrays.equals(full.store.copy(shard).read(ref), newest)).isTrue();
+        }
     }
 }

@@ -36,7 +36,11 @@ final class Contents {
 
     /** What the tables take, those of staged copies too. */
     Amount memory() {
-        return new Amount(pages.heapBytes(), pages.bytesInUse());
+        long heap = pages.heapBytes();
+        for (TableBuilder image : staged.values()) {
+            heap += image.pendingBytes();
+        }
+        return new Amount(heap, pages.bytesInUse());
     }
 
     /** About how much of that the staged copies take. */
@@ -44,7 +48,7 @@ final class Contents {
         Amount sum = Amount.NONE;
         for (TableBuilder image : staged.values()) {
             long heap = image.table.heapBytes();
-            sum = sum.plus(new Amount(heap, Math.max(0, image.table.bytes() - heap)));
+            sum = sum.plus(new Amount(heap + image.pendingBytes(), Math.max(0, image.table.bytes() - heap)));
         }
         return sum;
     }

@@ -39,6 +39,11 @@ public final class TableBuilder {
         return stamp;
     }
 
+    /** What it has in the heap for a section that is not in the table yet. With large values, that can be a whole shard. */
+    public long pendingBytes() {
+        return partial.length;
+    }
+
     public boolean complete() {
         return filled == Table.HASHES;
     }

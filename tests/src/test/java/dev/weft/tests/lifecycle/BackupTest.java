@@ -1,6 +1,5 @@
 package dev.weft.tests.lifecycle;
 
-import dev.weft.tests.transactions.Payroll;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.backup.Age;
@@ -11,6 +10,7 @@ import dev.weft.model.Ref;
 import dev.weft.model.SavedState;
 import dev.weft.tests.harness.Command;
 import dev.weft.tests.harness.TestCluster;
+import dev.weft.tests.transactions.Payroll;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;

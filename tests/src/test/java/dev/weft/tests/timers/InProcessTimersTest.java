@@ -1,6 +1,5 @@
 package dev.weft.tests.timers;
 
-import dev.weft.tests.transactions.Purse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,6 +16,7 @@ import dev.weft.local.Installation;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Command;
 import dev.weft.tests.harness.TestCluster;
+import dev.weft.tests.transactions.Purse;
 import java.io.File;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,8 +1,5 @@
 package dev.weft.tests.timers;
 
-import dev.weft.kestrel.Booking;
-import dev.weft.kestrel.Customer;
-import dev.weft.kestrel.Resource;
 import static dev.weft.tests.harness.Promises.EVENTUALLY;
 import static dev.weft.tests.harness.Promises.retrying;
 import static dev.weft.tests.harness.Promises.since;
@@ -11,10 +8,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.LogicalThread;
 import dev.weft.Weft;
+import dev.weft.kestrel.Booking;
+import dev.weft.kestrel.Customer;
 import dev.weft.kestrel.Depot;
 import dev.weft.kestrel.Order;
 import dev.weft.kestrel.Plan;
 import dev.weft.kestrel.Quote;
+import dev.weft.kestrel.Resource;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Faults;
 import dev.weft.tests.harness.OnCluster;

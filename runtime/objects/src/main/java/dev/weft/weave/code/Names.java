@@ -27,6 +27,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 
 /** The names that woven code uses, and how it calls hooks. Class names in this package are internal ones. */
 public final class Names {
@@ -45,6 +47,8 @@ public final class Names {
     /** Each but the first, which is the API itself, stands for its subpackages too. */
     private static final Set<String> WEFT_PACKAGES =
             Set.of("", "/spi", "/objects", "/weave", "/thread", "/values", "/model", "/loop", "/wire");
+
+    private static final Map<String, Pattern> PATTERNS = new ConcurrentHashMap<>();
 
     private record Hook(ClassDesc owner, MethodTypeDesc type) {}
 
@@ -106,6 +110,13 @@ public final class Names {
 
     public static String dotted(String name) {
         return name.replace('/', '.');
+    }
+
+    /** As {@link String#matches}, but compiles the expression only once. It must be a constant. */
+    public static boolean matches(String text, String expression) {
+        return PATTERNS.computeIfAbsent(expression, Pattern::compile)
+                .matcher(text)
+                .matches();
     }
 
     public static Set<String> words(String text) {

@@ -64,7 +64,7 @@ final class CallSites {
                 && !name.equals("equals")
                 && type.parameterCount() > 0
                 && type.parameterType(0).isClassOrInterface();
-        boolean swaps = reflects && name.matches("(weakC|c)ompareAndSet.*");
+        boolean swaps = reflects && Names.matches(name, "(weakC|c)ompareAndSet.*");
         boolean reads = reflects && name.startsWith("get") && !name.startsWith("getAnd");
         int accessor = reflects ? checkReflection(site, type, !swaps && !reads) : -1;
         // Object.wait has a checkpoint of its own.
@@ -139,7 +139,8 @@ final class CallSites {
                 ? owner.startsWith("java/util/concurrent/") || owner.equals("java/lang/Thread")
                 : (name.equals("wait") && owner.equals(Names.OBJECT))
                         || (BLOCKING_IN_QUEUES.contains(name)
-                                && owner.matches(
+                                && Names.matches(
+                                        owner,
                                         "java/util/concurrent/\\w*(Blocking|Transfer|Synchronous|Delay|Future)\\w*"));
     }
 

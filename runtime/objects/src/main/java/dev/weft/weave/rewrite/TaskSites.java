@@ -89,7 +89,7 @@ final class TaskSites {
     }
 
     private static boolean isFunction(ClassDesc type) {
-        return type.descriptorString().matches("Ljava/util/(function/\\w+|Comparator);");
+        return Names.matches(type.descriptorString(), "Ljava/util/(function/\\w+|Comparator);");
     }
 
     private static @Nullable String hookForTask(InvokeInstruction call, ClassDesc parameter) {

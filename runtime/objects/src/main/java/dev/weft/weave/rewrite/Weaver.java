@@ -23,6 +23,8 @@ import java.lang.constant.MethodTypeDesc;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Weaves one class at a time. Safe for many threads.
@@ -43,6 +45,8 @@ public final class Weaver {
 
     private final Hierarchy hierarchy;
     private final ClassFile classFile;
+    private final Set<String> fixedHashesFor = ConcurrentHashMap.newKeySet();
+    private final Set<String> failed = ConcurrentHashMap.newKeySet();
 
     public Weaver(Hierarchy hierarchy) {
         IdentityHashes.prepare();
@@ -65,13 +69,26 @@ public final class Weaver {
             if (strayHook != null) {
                 return refusing(model, strayHook);
             }
-            IdentitySites.prepare(model);
+            if (IdentitySites.prepare(model)) {
+                fixedHashesFor.add(model.thisClass().asInternalName());
+            }
             return build(model, false);
         } catch (RuntimeException e) {
+            failed.add(model.thisClass().asInternalName());
             return refusing(
                     model,
                     "Weft could not adapt it (" + e + "). If a method is near the JVM's limit of 64 KB, split it.");
         }
+    }
+
+    /** Whether weaving that class had to {@linkplain IdentitySites#prepare prepare} this JVM for it. */
+    boolean hasFixedHashesFor(String name) {
+        return fixedHashesFor.contains(name);
+    }
+
+    /** The cause may have been a passing one, such as a failed read. */
+    boolean hasFailedOn(String name) {
+        return failed.contains(name);
     }
 
     private byte[] build(ClassModel model, boolean castsAtMerges) {

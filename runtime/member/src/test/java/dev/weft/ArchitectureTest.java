@@ -68,7 +68,7 @@ class ArchitectureTest {
         assertThat(open).containsExactlyInAnyOrderElementsOf(words("""
                 Frame.running FrameMarks.written FrameMarks.reached FrameMarks.filled FrameMarks.readOnly
                 FrameMarks.read FrameMarks.hasRead FrameMarks.hasReadAField FrameMarks.keepsPart FrameMarks.walked
-                WriteBarrier.armed
+                WriteBarrier.armed WriteBarrier.threshold WriteBarrier.thresholdNow
                 """));
     }
 

@@ -4,9 +4,9 @@ import dev.weft.objects.barrier.KeptCopies;
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Identity;
 import dev.weft.thread.state.Frame;
+import dev.weft.values.reflect.FieldSlot;
 import dev.weft.values.reflect.Fields;
 import dev.weft.values.registry.CapturedCopies;
-import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -49,10 +49,10 @@ final class KeptCallbacks implements CapturedCopies {
     /** The objects in the callback's captured variables, or those in its other fields. */
     private static List<Object> values(Object callback, boolean captured) {
         List<Object> values = new ArrayList<>();
-        for (Field field : Fields.of(callback.getClass())) {
-            boolean isWanted =
-                    captured == (field.isSynthetic() || callback.getClass().isHidden());
-            Object value = isWanted && !field.getType().isPrimitive() ? Fields.read(field, callback) : null;
+        for (FieldSlot slot : Fields.references(callback.getClass())) {
+            boolean isWanted = captured
+                    == (slot.field().isSynthetic() || callback.getClass().isHidden());
+            Object value = isWanted ? slot.get(callback) : null;
             if (value != null) {
                 values.add(value);
             }

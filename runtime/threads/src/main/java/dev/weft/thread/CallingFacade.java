@@ -6,11 +6,13 @@ import dev.weft.thread.base.Limits;
 import dev.weft.thread.call.BodyMaker;
 import dev.weft.thread.call.InvocationOps;
 import dev.weft.thread.jvm.ClassInits;
+import dev.weft.thread.jvm.FrameMemo;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.RemoteHold;
 import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.TaskGroup;
 import dev.weft.thread.state.ThreadSegment;
+import dev.weft.thread.state.ThreadSegments;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -83,6 +85,16 @@ interface CallingFacade extends Calling, Facade {
         return segment == null
                 ? TaskGroup.forNewTask(null, joinsConstructor)
                 : CallParts.of(segment).taskCalls().groupsForTask(segment, joinsConstructor);
+    }
+
+    @Override
+    default void memoiseFrame() {
+        ThreadSegment segment = process().segments().get();
+        if (segment != null) {
+            segment.memoiseFrame();
+        } else if (ThreadSegments.of(Thread.currentThread()) == null) {
+            FrameMemo.note(true, true);
+        }
     }
 
     @Override

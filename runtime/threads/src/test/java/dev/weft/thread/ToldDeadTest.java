@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.ThreadFailedError;
+import dev.weft.loop.Attention;
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.base.Limits;
@@ -163,6 +164,30 @@ class ToldDeadTest {
 
             vouch(node, 60_000);
             assertThat(((Return) node.next(Return.class)).thread()).isEqualTo(VISITOR);
+        }
+    }
+
+    @Test
+    void aThreadThatWasWellPollsAgainOnceItsTimeIsOver() throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            CompletableFuture<Frame> inside = new CompletableFuture<>();
+            CompletableFuture<Byte> value = new CompletableFuture<>();
+            CompletableFuture<List<Boolean>> excused = new CompletableFuture<>();
+            node.method = frame -> {
+                Attention.excuseIf(ThreadPolls::isWell);
+                inside.complete(frame);
+                Byte result = value.join();
+                boolean still = Attention.isExcused();
+                Attention.excuseIf(ThreadPolls::isWell);
+                excused.complete(List.of(still, Attention.isExcused()));
+                return result;
+            };
+            callWithVoucher(node, 2_000);
+            while (!inside.get().segment.hasVoucherLapsed()) {
+                node.awaitTicks(1);
+            }
+            value.complete((byte) 7);
+            assertThat(excused.get()).containsExactly(false, false);
         }
     }
 

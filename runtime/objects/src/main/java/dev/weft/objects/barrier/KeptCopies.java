@@ -5,7 +5,6 @@ import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Identity;
 import dev.weft.objects.shared.Immutables;
 import dev.weft.thread.state.Frame;
-import dev.weft.values.identity.IdentityHashes;
 import dev.weft.values.lending.LentValues;
 import dev.weft.values.object.Reachable;
 import dev.weft.values.reflect.Classes;
@@ -37,8 +36,7 @@ public final class KeptCopies {
 
     private static final WeakIdentityMap<Holder> HOLDERS = new WeakIdentityMap<>();
 
-    /** For each copy, at most one holder of each class. */
-    private static final WeakIdentityMap<List<Holder>> MARKS = new WeakIdentityMap<>();
+    private static final WeakTable<Mark> MARKS = new WeakTable<>();
 
     /** The innermost loan of the calling thread. */
     private static final ThreadLocal<@Nullable Loan> LOANS = new ThreadLocal<>();
@@ -51,6 +49,16 @@ public final class KeptCopies {
             IdentityIndex keptCopies,
             @Nullable Loan outer) {}
 
+    private static final class Mark extends WeakReference<Object> {
+        /** At most one of each class. */
+        volatile List<Holder> holders;
+
+        Mark(Object copy, List<Holder> holders) {
+            super(copy);
+            this.holders = holders;
+        }
+    }
+
     /** One copy of a callback. */
     private static final class Holder extends WeakReference<Object> {
         final CallbackCode code;
@@ -61,6 +69,9 @@ public final class KeptCopies {
         /** A call has borrowed it, and nothing has shown since that it was kept. */
         volatile boolean mayBeDropped;
 
+        /** It has taken the place of another of its class in some mark, and that one may outlive it. */
+        volatile boolean standsForOthers;
+
         /** Threads may lose each other's counts. */
         int stackWalks;
 
@@ -70,7 +81,7 @@ public final class KeptCopies {
         }
 
         boolean isIdle() {
-            return isBorrowed || (refersTo(null) && !code.mayOutliveCallback());
+            return isBorrowed || (refersTo(null) && !standsForOthers && !code.mayOutliveCallback());
         }
     }
 
@@ -88,12 +99,15 @@ public final class KeptCopies {
         any = true;
         for (Object copy : copies) {
             PartType.of(copy).claiming();
-            List<Holder> earlier = MARKS.putIfAbsent(copy, holder.alone);
+            Mark mark = MARKS.add(copy, new Mark(copy, holder.alone));
+            List<Holder> earlier = mark.holders;
             if (!earlier.contains(holder)) {
                 List<Holder> holders = new ArrayList<>(earlier);
-                holders.removeIf(other -> other.code == holder.code);
+                if (holders.removeIf(other -> other.code == holder.code)) {
+                    holder.standsForOthers = true;
+                }
                 holders.add(holder);
-                MARKS.put(copy, holders);
+                mark.holders = holders;
             }
         }
     }
@@ -180,8 +194,8 @@ public final class KeptCopies {
     }
 
     private static List<Holder> holdersOf(Object object) {
-        List<Holder> holders = IdentityHashes.mayHaveOne(object) ? MARKS.get(object) : null;
-        return holders == null ? List.of() : holders;
+        Mark mark = MARKS.get(object);
+        return mark == null ? List.of() : mark.holders;
     }
 
     private static @Nullable Holder maybeHolder(Object copy, Object callback) {
@@ -195,7 +209,7 @@ public final class KeptCopies {
 
     // Checking
 
-    static boolean any() {
+    public static boolean any() {
         return any;
     }
 
@@ -234,6 +248,15 @@ public final class KeptCopies {
             }
             return isBorrowedFromKept(copy);
         };
+    }
+
+    /** The copies among these objects that belong to a kept callback which the calling thread is running. */
+    public static List<Object> handedOnAmong(List<Object> objects) {
+        boolean mayHaveAny = anyLoan(loan -> loan.keptCopies.size() > 0);
+        for (Object object : objects) {
+            mayHaveAny |= !holdersOf(object).isEmpty();
+        }
+        return mayHaveAny ? objects.stream().filter(lentForKept(List.of())).toList() : List.of();
     }
 
     private static boolean lends(Holder holder, Object copy, List<Object> lentCallbacks) {
@@ -289,11 +312,10 @@ public final class KeptCopies {
     }
 
     private static void unmark(Object copy, Holder holder) {
-        List<Holder> holders = holdersOf(copy);
-        if (holders.equals(holder.alone)) {
-            MARKS.remove(copy);
-        } else if (holders.contains(holder)) {
-            MARKS.put(copy, holders.stream().filter(other -> other != holder).toList());
+        Mark mark = MARKS.get(copy);
+        if (mark != null && mark.holders.contains(holder)) {
+            mark.holders =
+                    mark.holders.stream().filter(other -> other != holder).toList();
         }
     }
 }

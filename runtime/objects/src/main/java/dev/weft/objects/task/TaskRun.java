@@ -49,6 +49,7 @@ final class TaskRun {
 
     private Ties outerTies = Ties.NONE;
     private @Nullable StreamStep step;
+    private @Nullable Runnable endOfGuard;
 
     /** The frame that it has entered, and that frame's body. */
     private @Nullable Frame frame;
@@ -98,6 +99,7 @@ final class TaskRun {
         run.outerTies = member.ties();
         member.setTies(next.ties);
         lowest.top = run;
+        run.endOfGuard = next.guardKeptCopies();
         Frame around = CurrentThreads.frame();
         // A function may have been kept from an earlier call, so the JDK's piece or the thread's own frame knows
         // better.
@@ -133,6 +135,10 @@ final class TaskRun {
             lowest.top = outer;
             StreamStep.end(step);
             step = null;
+            if (endOfGuard != null) {
+                endOfGuard.run();
+                endOfGuard = null;
+            }
             member.setTies(outerTies);
             scope = TaskScope.FOR_NOBODY;
             task = null;

@@ -48,6 +48,9 @@ public interface Calling {
      */
     void expose();
 
+    /** May tell {@link dev.weft.thread.jvm.FrameMemo} about the calling thread, which must not be loading an object. */
+    default void memoiseFrame() {}
+
     /**
      * Runs application code that only observes the thread, such as a tracer's. To woven code the Java thread is no
      * logical thread meanwhile, so that code saves nothing, waits for no save, and is not stopped if the thread dies.

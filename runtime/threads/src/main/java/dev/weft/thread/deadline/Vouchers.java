@@ -66,7 +66,7 @@ public final class Vouchers {
     /** This member's own threads that are held back, since they are bound to one of those; see {@link StreamWorkers}. */
     private final Set<ThreadSegment> heldWorkers = new HashSet<>();
 
-    private boolean attention;
+    private final Attention.Fault attention = new Attention.Fault();
 
     /** No voucher has to lapse before this. */
     private long nextLapseNanos;
@@ -329,11 +329,6 @@ public final class Vouchers {
     }
 
     private void updateAttention() {
-        if (attention && lapsed.isEmpty()) {
-            Attention.lower();
-        } else if (!attention && !lapsed.isEmpty()) {
-            Attention.raise();
-        }
-        attention = !lapsed.isEmpty();
+        attention.set(!lapsed.isEmpty());
     }
 }

@@ -4,6 +4,7 @@ import dev.weft.loop.Loop;
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.base.LocalMember;
+import dev.weft.thread.jvm.FrameMemo;
 import dev.weft.thread.message.CallChain;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -130,11 +131,25 @@ public final class ThreadSegment extends SegmentHead {
 
     // Its frames and locks
 
+    private boolean isFrameMemoised;
+
     public @Nullable Frame frame() {
         return frame;
     }
 
+    /** For its own thread, which is loading no object; see {@link FrameMemo}. */
+    public void memoiseFrame() {
+        isFrameMemoised = true;
+        FrameMemo.note(
+                frame == null || frame.isExposed(),
+                frame == null || !frame.tasks().isVisiting());
+    }
+
     void setFrame(@Nullable Frame top) {
+        if (isFrameMemoised && thread != null) {
+            isFrameMemoised = false;
+            FrameMemo.forget(thread);
+        }
         if (frame != null) {
             frame.running = null;
         }

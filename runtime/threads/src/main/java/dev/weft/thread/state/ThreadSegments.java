@@ -5,6 +5,7 @@ import dev.weft.model.ThreadId;
 import dev.weft.thread.base.HashedTable;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.base.SlicedScan;
+import dev.weft.thread.jvm.FrameMemo;
 import dev.weft.thread.jvm.ThreadMap;
 import dev.weft.thread.message.CallChain;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -81,6 +82,7 @@ public final class ThreadSegments {
     /** One of the application's own threads has become a logical thread. Needs no lock. */
     public static void attached(Thread thread, ThreadSegment segment) {
         ORDINARY.put(thread, segment);
+        FrameMemo.forget(thread);
     }
 
     public ThreadSegment create(ThreadId id, CallChain callChain) {

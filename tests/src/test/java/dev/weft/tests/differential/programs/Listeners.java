@@ -1,5 +1,10 @@
 package dev.weft.tests.differential.programs;
 
+import java.io.ObjectOutputStream;
+import java.io.ObjectInputStream;
+import java.io.IOException;
+import java.io.Serializable;
+import java.lang.ref.WeakReference;
 import dev.weft.RefusedError;
 import dev.weft.Shared;
 import dev.weft.tests.differential.Differs;
@@ -29,6 +34,28 @@ public final class Listeners {
 
         void raise() {
             price++;
+        }
+    }
+
+    /** Its transient field is saved, as those of many libraries' collections are. */
+    static final class Tally implements Serializable {
+        private static final long serialVersionUID = 1;
+
+        transient int count;
+
+        private void writeObject(ObjectOutputStream out) throws IOException {
+            out.writeInt(count);
+        }
+
+        private void readObject(ObjectInputStream in) throws IOException {
+            count = in.readInt();
+        }
+    }
+
+    record Raise(Booking booking) implements Runnable {
+        @Override
+        public void run() {
+            booking.raise();
         }
     }
 
@@ -99,6 +126,17 @@ public final class Listeners {
             listeners.forEach(Runnable::run);
         }
 
+        void listenUnsaved(List<Runnable> several) {
+            unsaved.addAll(several);
+        }
+
+        synchronized void dropLastUnsaved() {
+            WeakReference<Runnable> dropped = new WeakReference<>(unsaved.removeLast());
+            for (int tries = 0; tries < 3 && !dropped.refersTo(null); tries++) {
+                System.gc();
+            }
+        }
+
         synchronized void fireUnsavedOnce() {
             unsaved.remove().run();
         }
@@ -153,7 +191,9 @@ public final class Listeners {
             List<String> notes = booking.notes;
             Map<String, Integer> table = prices;
             List<Booking> some = List.of(mine);
+            Tally tally = new Tally();
             return switch (kind) {
+                case "tally" -> () -> tally.count++;
                 case "reset" -> () -> mine.price = 0;
                 case "at home" -> () -> notes.remove("" + prices);
                 case "task at home" ->
@@ -167,6 +207,7 @@ public final class Listeners {
                 case "entry" -> () -> table.entrySet().forEach(entry -> entry.setValue(2));
                 case "wrapped" -> () -> some.forEach(Booking::raise);
                 case "task" -> () -> CompletableFuture.runAsync(mine::raise).join();
+                case "record" -> () -> CompletableFuture.runAsync(new Raise(mine)).join();
                 case "inherited" -> new Raiser(mine) {};
                 case "declared" ->
                     new Runnable() {
@@ -179,6 +220,10 @@ public final class Listeners {
                     };
                 default -> throw new IllegalArgumentException(kind);
             };
+        }
+
+        void subscribeTwice(Dock dock) {
+            dock.listenUnsaved(List.of(make("reset"), make("reset")));
         }
 
         void subscribe(Dock dock, String kind) {
@@ -459,6 +504,25 @@ public final class Listeners {
         Dock dock = run.get(Dock.class);
         carrier(run).bookByCallbacks(dock);
         return dock.raiseAll();
+    }
+
+    @Differs({"Booking.price", KEPT})
+    public static Object oneOfTwoOverTheSameCopyIsDropped(Run run) {
+        Dock dock = run.get(Dock.class);
+        run.get(Carrier.class).subscribeTwice(dock);
+        dock.dropLastUnsaved();
+        dock.fireUnsavedOnce();
+        return "fired";
+    }
+
+    @Differs({"Tally.count", KEPT})
+    public static Object aTransientFieldThatIsSaved(Run run) {
+        return dock(run, "tally").fire();
+    }
+
+    @Differs({"Booking.price", KEPT})
+    public static Object aTaskOfAStaticClass(Run run) {
+        return dock(run, "record").fire();
     }
 
     public static Object aCapturedIteratorIsUsedUp(Run run) {

@@ -1,10 +1,10 @@
 package dev.weft.objects.task;
 
-import dev.weft.objects.barrier.KeptCopies;
 import dev.weft.RefusedError;
 import dev.weft.ThreadFailedError;
 import dev.weft.jdk.JdkClass;
 import dev.weft.loop.SpinLock;
+import dev.weft.objects.barrier.KeptCopies;
 import dev.weft.objects.barrier.Parts;
 import dev.weft.objects.shared.Constructions;
 import dev.weft.objects.shared.CurrentThreads;

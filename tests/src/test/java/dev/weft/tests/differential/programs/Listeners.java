@@ -1,14 +1,14 @@
 package dev.weft.tests.differential.programs;
 
-import java.io.ObjectOutputStream;
-import java.io.ObjectInputStream;
-import java.io.IOException;
-import java.io.Serializable;
-import java.lang.ref.WeakReference;
 import dev.weft.RefusedError;
 import dev.weft.Shared;
 import dev.weft.tests.differential.Differs;
 import dev.weft.tests.differential.Run;
+import java.io.IOException;
+import java.io.ObjectInputStream;
+import java.io.ObjectOutputStream;
+import java.io.Serializable;
+import java.lang.ref.WeakReference;
 import java.net.Socket;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -207,7 +207,8 @@ public final class Listeners {
                 case "entry" -> () -> table.entrySet().forEach(entry -> entry.setValue(2));
                 case "wrapped" -> () -> some.forEach(Booking::raise);
                 case "task" -> () -> CompletableFuture.runAsync(mine::raise).join();
-                case "record" -> () -> CompletableFuture.runAsync(new Raise(mine)).join();
+                case "record" ->
+                    () -> CompletableFuture.runAsync(new Raise(mine)).join();
                 case "inherited" -> new Raiser(mine) {};
                 case "declared" ->
                     new Runnable() {
@@ -365,7 +366,7 @@ public final class Listeners {
         return dock(run, "at home").fire();
     }
 
-    @Differs({"IllegalStateException", "Booking.price", KEPT})
+    @Differs({"RefusedError", "Booking.price", KEPT})
     public static Object aTaskOnItsMakersNode(Run run) {
         return dock(run, "task at home").fire();
     }

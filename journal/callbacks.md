@@ -105,7 +105,17 @@ These are microseconds on one node, on three cores of a busy machine. Each range
 | A call with an inner listener that has a counter, from an object of 10,000 parts | 11–27 | 2,100–2,700 |
 | A keeper's store into an object that its listener has captured | under 0.04 | 8–10 |
 
-The second pays for a weak reference to each copy. The third walks the sender, since claims miss transient fields and would slow its saves. The fourth walks the stack. None of them has been tuned.
+The second pays for a weak reference to each copy. The third walks the sender, since claims miss transient fields and would slow its saves. The fourth walks the stack. They were then tuned, and timed by another
+program on cores that were busier still. Each figure is one run.
+
+| µs | untuned | tuned | change |
+| --- | --- | --- | --- |
+| 10,000 captured objects | 32,500; 11,900; 28,800 | 11,600; 28,400; 13,800; 21,600 | The marks use the claims' open table. The noise hides any gain. |
+| An inner listener from 10,000 parts | 1,590; 1,740; 3,250 | 360; 510; 570; 500 | A first search notes no paths, and no object that leads nowhere. |
+| A keeper's store | 6.8; 10.9 | 14.7; 27.0 | None was kept. A first walk that shows only classes gave 13.6. Why the store became slower is not known; the barrier has one more frame now. |
+
+A second reader found three lost writes, each now a program in `Listeners`. Of two listeners of one class over one copy, only the later had a mark, which ended
+when that one was collected. A store into a transient field that is saved passed unless something was claimed. And a task of a static class was not the callback's code.
 
 ## A callback's own lock
 

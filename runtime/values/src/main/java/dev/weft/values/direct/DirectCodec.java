@@ -1,5 +1,7 @@
 package dev.weft.values.direct;
 
+import dev.weft.values.format.Scalars;
+import dev.weft.values.format.Tag;
 import dev.weft.values.graph.ConstantFinder;
 import dev.weft.values.graph.ObjectTable;
 import dev.weft.values.registry.CodecRegistry;
@@ -36,8 +38,16 @@ public final class DirectCodec {
     /** False if the values need the general walk. */
     public boolean write(Out out, @Nullable Object[] values) {
         int start = out.size();
+        out.u8(Tag.VERSION).varint(values.length);
+        int next = 0;
+        while (next < values.length && writeScalar(values[next], out)) {
+            next++;
+        }
+        if (next == values.length) {
+            return true; // most results need no writer
+        }
         DirectWriter writer = takeWriter();
-        boolean written = writer.writeCall(out, values);
+        boolean written = writer.writeCall(out, values, next);
         giveBack(writer);
         if (!written) {
             out.truncate(start);
@@ -45,9 +55,20 @@ public final class DirectCodec {
         return written;
     }
 
+    private boolean writeScalar(@Nullable Object value, Out out) {
+        return (value == null || constants.maybeCompared(value, true) == null) && Scalars.write(value, out);
+    }
+
     /** Null if the values need the general walk. */
     public @Nullable Object @Nullable [] read(In in) {
         int start = in.position();
+        if (in.u8() == Tag.VERSION && in.u8() == 1) {
+            int tag = in.u8();
+            if (tag < Tag.STRING) {
+                return new Object[] {Scalars.read(tag, in)}; // most results need no reader
+            }
+        }
+        in.rewind(start);
         DirectReader reader = takeReader();
         @Nullable Object[] values = reader.readCall(in);
         giveBack(reader);

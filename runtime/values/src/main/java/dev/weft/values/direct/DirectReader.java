@@ -71,27 +71,27 @@ final class DirectReader implements ReadContext {
     @Nullable
     Object @Nullable [] readCall(In from) {
         in = from;
-        Shape root = null;
+        Shape first = null;
         try {
             expect(Tag.VERSION);
             @Nullable Object[] values = newParts();
             for (int i = 0; i < values.length; i++) {
                 owed--;
                 int tag = in.count();
-                if (tag != Tag.NEW_TYPE) {
+                if (tag != Tag.NEW_TYPE || first != null) {
                     values[i] = read(tag);
                     continue;
                 }
-                root = shapes.maybeDescribed(in);
-                if (root == null || root.skipsRead()) {
+                first = shapes.maybeDescribed(in);
+                if (first == null || first.skipsRead()) {
                     return null;
                 }
-                values[i] = readAs(declare(root), 0);
+                values[i] = readAs(declare(first), 0);
             }
             return values;
         } catch (RuntimeException _) {
-            if (root != null) {
-                root.readFailed();
+            if (first != null) {
+                first.readFailed();
             }
             return null;
         }

@@ -33,7 +33,7 @@ final class DirectWriter implements WriteContext {
     private Out out = NOWHERE;
     private boolean isState;
 
-    /** The size of the buffer at which the graph would reach its limit. */
+    /** The size of the buffer past which the graph may be over its limit. */
     private long end;
 
     DirectWriter(CodecRegistry codecs, ConstantFinder constants, Shapes shapes) {
@@ -42,12 +42,11 @@ final class DirectWriter implements WriteContext {
         this.shapes = shapes;
     }
 
-    private void begin(Out to, boolean state, int roots) {
+    private void begin(Out to, boolean state) {
         out = to;
         isState = state;
         depth = 0;
-        end = (long) to.size() + (state ? SizeLimits.MAX_STATE_BYTES : SizeLimits.MAX_CALL_BYTES);
-        to.u8(Tag.VERSION).varint(roots);
+        end = state ? SizeLimits.MAX_STATE_BYTES : SizeLimits.MAX_CALL_BYTES;
     }
 
     /** Lets go of the graph, so that the writer can be used again. */
@@ -56,25 +55,28 @@ final class DirectWriter implements WriteContext {
         numbering.clear();
     }
 
-    /** False if the values need the general walk. */
-    boolean writeCall(Out to, @Nullable Object[] values) {
-        begin(to, false, values.length);
-        Shape root = null;
+    /** Writes the values from that index on. Those before it were scalars. False if they need the general walk. */
+    boolean writeCall(Out to, @Nullable Object[] values, int from) {
+        begin(to, false);
+        Shape first = null;
         try {
-            for (Object value : values) {
+            for (int i = from; i < values.length; i++) {
+                Object value = values[i];
                 if (!writeScalar(value) && value != null) {
                     Shapes.OfClass known = shapes.of(value.getClass());
-                    root = known.shape();
-                    if (root == null || root.skipsWrite()) {
-                        return false;
+                    if (first == null) {
+                        first = known.shape();
+                        if (first == null || first.skipsWrite()) {
+                            return false;
+                        }
                     }
                     writeTyped(value, known);
                 }
             }
             return out.size() <= end;
         } catch (NeedsWalk | ValueException _) {
-            if (root != null) {
-                root.writeFailed();
+            if (first != null) {
+                first.writeFailed();
             }
             return false;
         }
@@ -83,7 +85,8 @@ final class DirectWriter implements WriteContext {
     /** Null if the body needs the general walk. */
     @Nullable
     ObjectTable writeState(Out to, Object body, Shape shape) {
-        begin(to, true, 1);
+        begin(to, true);
+ to.u8(Tag.VERSION).u8(1);
         try {
             NeedsWalk.unless(shape.codec.forValue(body) == shape.codec && isNew(body));
             writeObject(body, shape);

@@ -18,3 +18,6 @@ and that call is walked as before. A client's outermost call has no frame, and i
 
 One bit of the path says whether any method on it has a handler, besides that of a `synchronized` block. If no frame of a visiting segment has one, nobody can see its
 `ThreadFailedError`, which then gets no trace.
+
+**Measured.** Traces and the writing of exceptions went from 14.2 and 16.6 µs a plan to 4.0 and 4.9, in [two pairs of profiles](direct-codec.md). That includes the new codec's share.
+The walk alone was 7.5. The gain after a kill was not measured.

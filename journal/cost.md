@@ -14,8 +14,8 @@ The budget is a guess, from throwaway patches that left out fencing, leases and 
 | calls, monitors and the application | 145 | | 45 |
 | heartbeats and vouchers | 22 | | 8 |
 | parking and thawing | 42 | | 8 |
-| exceptions | 22 | | 8 |
-| codecs | 42 | | 15 |
+| exceptions | 22 | 4 to 5, on 3 nodes | 8 |
+| codecs | 42 | 27 to 30, on 3 nodes | 15 |
 | dependencies, notices and undo versions; now sets of records | 110 | | 11 |
 | the store, as primary | 38 | | 22 |
 | the store, as backup | 49 | | 24 |

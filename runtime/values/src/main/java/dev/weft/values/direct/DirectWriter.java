@@ -86,7 +86,7 @@ final class DirectWriter implements WriteContext {
     @Nullable
     ObjectTable writeState(Out to, Object body, Shape shape) {
         begin(to, true);
- to.u8(Tag.VERSION).u8(1);
+        to.u8(Tag.VERSION).u8(1);
         try {
             NeedsWalk.unless(shape.codec.forValue(body) == shape.codec && isNew(body));
             writeObject(body, shape);

@@ -1,14 +1,14 @@
 package dev.weft.values.revision;
 
-import dev.weft.values.reflect.FieldSlot;
-import dev.weft.values.object.ObjectCodec;
-import dev.weft.wire.Bytes;
 import dev.weft.values.codec.TypeCodec;
 import dev.weft.values.format.SizeLimits;
 import dev.weft.values.format.Tag;
 import dev.weft.values.graph.GraphCodec;
 import dev.weft.values.graph.GraphNumbering;
 import dev.weft.values.graph.PartWriter;
+import dev.weft.values.object.ObjectCodec;
+import dev.weft.values.reflect.FieldSlot;
+import dev.weft.wire.Bytes;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.util.ArrayList;

@@ -17,6 +17,7 @@ import dev.weft.model.StateDiff;
 import dev.weft.model.ThreadId;
 import dev.weft.placement.ShardMap;
 import dev.weft.replication.Room;
+import dev.weft.store.memory.MemoryBudget;
 import dev.weft.replication.Shards;
 import dev.weft.store.delta.Patch;
 import dev.weft.thread.api.Application;
@@ -93,6 +94,7 @@ final class LoneNode implements AutoCloseable {
     volatile boolean recovering;
     volatile boolean draining;
     volatile boolean peerIsClient;
+    private volatile Room room = Room.UNLIMITED;
 
     /** The stamps of the records that the log has taken as guests. */
     final List<Long> guests = new CopyOnWriteArrayList<>();
@@ -220,7 +222,7 @@ final class LoneNode implements AutoCloseable {
 
     private Shards shards() {
         return fake(Shards.class, (name, arguments) -> switch (name) {
-            case "room" -> Room.UNLIMITED;
+            case "room" -> room;
             case "serves", "isRead" -> primary == SELF;
             case "term" -> 1;
             case "read" -> stored;
@@ -414,6 +416,13 @@ final class LoneNode implements AutoCloseable {
             loop.schedule(ticks * Limits.TICK_NANOS, () -> over.complete(true));
         }
         over.join();
+    }
+
+    /** Leaves the memory budget no room. */
+    void fillMemory() {
+        MemoryBudget budget = Room.UNLIMITED.budget();
+        budget.limit(MemoryBudget.Amount.NONE);
+        room = fake(Room.class, (name, _) -> name.equals("budget") ? budget : null);
     }
 
     void skipSent() {

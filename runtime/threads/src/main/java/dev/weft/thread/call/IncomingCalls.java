@@ -182,6 +182,7 @@ public final class IncomingCalls {
     }
 
     private boolean answer(Incoming call, Reply reply) {
+        call.segment.clearIncomingCall(); // it may have been refused before it was taken up
         if (!heads.answer(call.segment, call.caller, reply)) {
             return false;
         }

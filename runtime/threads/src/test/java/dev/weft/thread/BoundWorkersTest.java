@@ -1,6 +1,7 @@
 package dev.weft.thread;
 
 import static dev.weft.thread.LoneNode.PEER;
+import static dev.weft.thread.deadline.DeadlineMessages.change;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +9,8 @@ import dev.weft.ThreadFailedError;
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.deadline.DeadlineMessages.AskVouchers;
+import dev.weft.thread.deadline.DeadlineMessages.Covered;
+import dev.weft.thread.deadline.DeadlineMessages.Heartbeat;
 import dev.weft.thread.deadline.DeadlineMessages.Vouched;
 import dev.weft.thread.fencing.FencingMessages.Dead;
 import dev.weft.thread.fencing.FencingMessages.Heard;
@@ -15,6 +18,7 @@ import dev.weft.thread.message.Baggage;
 import dev.weft.thread.message.Call;
 import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
+import dev.weft.thread.message.Return;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FrameReports;
 import dev.weft.thread.state.FrameTasks;
@@ -95,6 +99,33 @@ class BoundWorkersTest {
             assertThat(node.hasSent(Vouched.class)).isFalse();
             vouch(node, 60_000);
             assertThat(((Vouched) node.next(Vouched.class)).triples()[0]).isEqualTo(worker[0]);
+        }
+    }
+
+    @Test
+    void theBlanketOfAWorkersEarlierCallGainsItNoTime() throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            CompletableFuture<ThreadSegment> segment = new CompletableFuture<>();
+            var _ = callWithWorker(node, 2_500, () -> {
+                StreamStep otherWork = StreamStep.begin(null);
+                callPeer(node);
+                StreamStep.end(otherWork);
+                StreamStep.operating(segment.join());
+                node.hear(new Heartbeat(0, false, Baggage.NONE, new long[] {
+                    change(segment.join().id.number(), false)
+                }));
+                node.threads.call(Ref.of("Counter", "elsewhere"), Reply.EMPTY);
+            });
+            ThreadId worker = ((Call) node.next(Call.class)).thread();
+            node.underLock(wiring -> segment.complete(wiring.segments.get(worker)));
+            node.hear(new Heartbeat(
+                    0, false, new long[] {worker.number(), 0}, new long[] {change(worker.number(), true)}));
+            node.next(Covered.class);
+            node.hear(new Return(worker, LoneNode.NO_BAGGAGE, Reply.done(new byte[1])));
+
+            node.next(Call.class);
+            node.hear(new AskVouchers(0, new long[] {worker.number()}));
+            assertThat(((Vouched) node.next(Vouched.class)).triples()[1]).isLessThanOrEqualTo(2_500);
         }
     }
 

@@ -26,7 +26,8 @@ class RefusedCallbackTest {
             chain.push(PEER, 0);
             node.fillMemory();
             node.underLock(RefusedCallbackTest::fillRoom);
-            node.hear(new Call(outer.thread(), 2, 0, chain, NO_BAGGAGE, Op.INVOKE, LoneNode.COUNTER, new byte[100_000]));
+            node.hear(
+                    new Call(outer.thread(), 2, 0, chain, NO_BAGGAGE, Op.INVOKE, LoneNode.COUNTER, new byte[100_000]));
             assertThat(((Return) node.next(Return.class)).reply().text()).contains("is full");
 
             node.awaitTicks(2);

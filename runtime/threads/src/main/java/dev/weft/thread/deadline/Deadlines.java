@@ -197,8 +197,11 @@ public final class Deadlines {
         }
     }
 
-    /** Promises what keeps the error in time: the slack, from the earliest time at which this origin could give up. */
-    void vouchFor(ThreadSegment segment) {
+    /**
+     * Promises what keeps the error in time: the slack, from the earliest time at which this origin could give up. Returns the
+     * time that other members may be told. A stream's worker must not pass on what it was promised before it was bound.
+     */
+    long vouchFor(ThreadSegment segment) {
         long now = local.loop.heldNanos();
         // An origin that loses its membership gives up all its calls.
         long used = Math.max(heldUpNanos(segment, now), local.membership.renewalOverdueNanos(now));
@@ -207,10 +210,17 @@ public final class Deadlines {
             used = Math.max(used, peers.silentNanos(segment.callChain().member(i), peers.clockAt(now)));
         }
         long until = now + voucherNanos(used);
-        if (!StreamWorkers.leadersOf(segment).isEmpty()) {
+        boolean isBound = !StreamWorkers.leadersOf(segment).isEmpty();
+        if (isBound) {
             until = now + Math.min(until - now, boundNanos(segment, now));
         }
-        segment.extendVoucher(until, local.membership.toClusterTime(until));
+        long clusterTime = local.membership.toClusterTime(until);
+        segment.extendVoucher(until, clusterTime);
+        if (isBound) {
+            segment.passOnOnly(clusterTime);
+            return until;
+        }
+        return now + segment.voucherNanosLeft(now);
     }
 
     static long voucherNanos(long usedNanos) {
@@ -222,16 +232,10 @@ public final class Deadlines {
         Watch atRest = rests.get(worker.id.number());
         if (atRest != null) {
             rests.wake(atRest, peers.clock());
-            if (atRest.call != outermostCall(worker)) {
-                worker.withdrawVoucher(now);
-            }
         }
         long least = Long.MAX_VALUE;
         for (ThreadSegment leader : StreamWorkers.leadersOf(worker)) {
-            if (leader.lifetime() != null) {
-                vouchFor(leader);
-            }
-            least = Math.min(least, leader.coveredNanosLeft(now));
+            least = Math.min(least, leader.lifetime() != null ? vouchFor(leader) - now : leader.coveredNanosLeft(now));
         }
         return least;
     }
@@ -260,14 +264,13 @@ public final class Deadlines {
         for (long number : question.threads()) {
             ThreadSegment segment = segments.get(new ThreadId(local.self, number));
             if (segment != null && segment.death() == null) {
-                vouchFor(segment);
-                if (!StreamWorkers.leadersOf(segment).isEmpty()
-                        && segment.voucherNanosLeft(local.loop.nanoTime()) < LEAST_VOUCHED_NANOS) {
+                long left = vouchFor(segment) - local.loop.nanoTime();
+                if (!StreamWorkers.leadersOf(segment).isEmpty() && left < LEAST_VOUCHED_NANOS) {
                     postponed.add(number);
                     continue;
                 }
                 triples.add(number);
-                triples.add(Math.max(0, segment.voucherNanosLeft(local.loop.nanoTime())) / Limits.MILLI);
+                triples.add(Math.max(0, left) / Limits.MILLI);
                 triples.add(segment.vouchedUntil());
                 Watch atRest = rests.get(number);
                 if (atRest != null) {

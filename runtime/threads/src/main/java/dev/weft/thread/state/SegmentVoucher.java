@@ -49,10 +49,9 @@ public abstract sealed class SegmentVoucher extends SegmentInterrupts permits Se
         return blanket == null ? voucherNanosLeft(now) : Math.max(voucherNanosLeft(now), blanket.nanosLeft(now));
     }
 
-    /** On the origin, between two calls: nobody relies on the earlier promises, so the next may be shorter. */
-    public final void withdrawVoucher(long now) {
-        untilNanos = now;
-        clusterTime = 0;
+    /** On the origin: the head is to leave with this cluster time. An error still waits for any longer promise. */
+    public final void passOnOnly(long asClusterTime) {
+        clusterTime = asClusterTime;
     }
 
     /** A cluster time. */

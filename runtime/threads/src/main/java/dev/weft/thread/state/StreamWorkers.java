@@ -74,9 +74,6 @@ public final class StreamWorkers {
         Lifetime lifetime = Objects.requireNonNull(worker.lifetime);
         lifetime.boundTo = new ArrayList<>(lifetime.boundTo);
         lifetime.boundTo.add(call);
-        if (worker.outcall() == null && !worker.callChain().holdsAny()) {
-            worker.withdrawVoucher(worker.loop().heldNanos());
-        }
     }
 
     static void unbind(ThreadSegment worker, Frame call) {

@@ -408,7 +408,7 @@ public final class LogStore implements Store, Closeable {
         @Override
         public void expect(byte[] change, int offset, int length) {
             if (Change.hasKey(change, offset, length)) {
-                lookahead.add(state.table, Table.hash(expected.reset(change, offset, length)));
+                lookahead.add(state.table, Change.hashOfKey(expected.reset(change, offset, length)));
                 expected.reset(Bytes.NONE, 0, 0);
             }
         }

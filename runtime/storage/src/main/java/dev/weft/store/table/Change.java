@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * The bytes that turn one key's value into the next: the key, a kind, and then nothing, the whole value, or a patch. A
  * patch is a check of the value that it was made against, the new length, and {@link Delta} steps.
  *
- * <p>Three kinds have an empty key, and concern the copy's {@linkplain GuestBlocks guests}.
+ * <p>Three kinds have an empty key, and concern the copy's {@linkplain GuestBlocks guests}. A fourth names its key by a hash.
  *
  * <p>An instance is a buffer that holds the change that a copy last made. The bytes are its head and then its rest.
  */
@@ -38,6 +38,15 @@ public final class Change {
 
     /** Applies guests in turn, and raises the mark to its own term's start. Body: the guests' shard, and their stamps. */
     private static final int OPEN = 5;
+
+    /**
+     * Patches a small entry that shares its hash with no other. The key would be half of such a change, and each of its bytes is
+     * logged many times. Body: the hash, a check of the key and the old value, the new length, and steps.
+     */
+    private static final int PATCH_BY_HASH = 6;
+
+    /** The empty key and the kind. */
+    private static final int KEYLESS_HEAD_BYTES = 2;
 
     private static final int MAX_KEPT_BYTES = 1 << 20;
 
@@ -85,17 +94,15 @@ public final class Change {
     /** Sets the value in the table, or with null deletes it, and becomes that change. A large value is kept. */
     public void write(Table table, Ref ref, byte @Nullable [] value) {
         clear();
-        head.bytes(ref.bytes());
         Cursor old = table.cursor.seek(ref);
         if (value == null) {
-            head.u8(DELETE);
+            head.bytes(ref.bytes()).u8(DELETE);
             old.remove();
             return;
         }
-        int start = head.size();
         if (!old.found() || !writePatch(old, value)) {
-            head.truncate(start);
-            head.u8(PUT);
+            head.truncate(0);
+            head.bytes(ref.bytes()).u8(PUT);
             endWith(value);
         }
         old.put(value, 0, value.length, true);
@@ -159,9 +166,17 @@ public final class Change {
         if (large != null && large.length() > MAX_FLATTENED_BYTES && !large.isFlat()) {
             return false;
         }
-        int limit = head.size() + Math.min(value.length, MAX_STEPS_BYTES);
-        head.u8(PATCH).i32(old.check()).varint(value.length);
-        return old.diff(delta, value, head, limit);
+        int limit = beginPatch(old).size() - Integer.BYTES + Math.min(value.length, MAX_STEPS_BYTES);
+        return old.diff(delta, value, head.varint(value.length), limit);
+    }
+
+    /** Writes all up to the end of the check. */
+    private Out beginPatch(Cursor old) {
+        if (old.isNamedByItsHash()) {
+            return head.u8(0).u8(PATCH_BY_HASH).i32(old.hash()).i32(old.checkWithKey());
+        }
+        old.key().write(head);
+        return head.u8(PATCH).i32(old.check());
     }
 
     /** Applies a {@link Patch} to the value in the table, and becomes that change. */
@@ -171,7 +186,7 @@ public final class Change {
         if (!old.found()) {
             throw new IllegalArgumentException(ref + " has no value to patch");
         }
-        head.bytes(ref.bytes()).u8(PATCH).i32(old.check()).raw(patch, 0, patch.length);
+        beginPatch(old).raw(patch, 0, patch.length);
         old.patch(new In(patch));
     }
 
@@ -187,7 +202,7 @@ public final class Change {
                 apply(table, stamp, replayed.get(i), false);
             }
         } else if (!applyToKey(table, in, keep)) {
-            throw drifted(table.cursor);
+            throw drifted(new Slice(change, offset, length));
         }
         in.reset(Bytes.NONE, 0, 0);
     }
@@ -196,12 +211,33 @@ public final class Change {
         apply(table, stamp, change.array(), change.offset(), change.length(), keep);
     }
 
+    /** Whether it changes one key, however it names that. */
     public static boolean hasKey(byte[] change, int offset, int length) {
-        return length > 0 && change[offset] != 0;
+        return length > 0 && (change[offset] != 0 || isByHash(change, offset, length));
+    }
+
+    /** The hash in a {@link Table} of the key of the change that comes next. */
+    public static int hashOfKey(In change) {
+        if (!isByHash(change.array(), change.position(), change.remaining())) {
+            return Table.hash(change);
+        }
+        change.skip(KEYLESS_HEAD_BYTES);
+        return change.i32();
+    }
+
+    private static boolean isByHash(byte[] change, int offset, int length) {
+        return length >= KEYLESS_HEAD_BYTES && change[offset] == 0 && change[offset + 1] == PATCH_BY_HASH;
     }
 
     /** False, with nothing changed, if it was made against another value. */
     private static boolean applyToKey(Table table, In in, boolean keep) {
+        if (isByHash(in.array(), in.position(), in.remaining())) {
+            boolean found = table.cursor.seekChecked(hashOfKey(in), in.i32());
+            if (found) {
+                table.cursor.patch(in);
+            }
+            return found;
+        }
         Cursor old = table.cursor.seek(in);
         switch (in.u8()) {
             case DELETE -> old.remove();
@@ -254,8 +290,11 @@ public final class Change {
         return new IllegalArgumentException("malformed change: its kind is unknown");
     }
 
-    private static IllegalArgumentException drifted(Cursor old) {
+    private static IllegalArgumentException drifted(Slice change) {
+        Object key = isByHash(change.array(), change.offset(), change.length())
+                ? "the key with hash " + Integer.toHexString(hashOfKey(change.in()))
+                : Ref.read(change.in());
         return new IllegalArgumentException(
-                "a change to " + new Ref(old.key().toBytes()) + " was made against another value than this copy has");
+                "a change to " + key + " was made against another value than this copy has");
     }
 }

@@ -37,8 +37,9 @@ public final class GuestBlocks {
 
     /** One record. The change is in a page. */
     public record Guest(long stamp, long after, Slice change) {
+        /** It goes by the keys' hashes, since a change may have no more. */
         public boolean hasSameKey(Guest other) {
-            return Slice.read(change.in()).sameBytes(Slice.read(other.change.in()));
+            return Change.hashOfKey(change.in()) == Change.hashOfKey(other.change.in());
         }
     }
 

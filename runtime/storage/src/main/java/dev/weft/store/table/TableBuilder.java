@@ -97,7 +97,7 @@ public final class TableBuilder {
 
     private void place(long changeStamp, Slice change, boolean keep) {
         if (Change.hasKey(change.array(), change.offset(), change.length())) {
-            long hash = Integer.toUnsignedLong(Table.hash(change.in()));
+            long hash = Integer.toUnsignedLong(Change.hashOfKey(change.in()));
             if (hash < filled) {
                 Change.apply(table, changeStamp, change, keep);
             } else if (hash < partialTo) {

@@ -47,7 +47,9 @@ public final class Causality {
             // A failover does not ask clients what they hold, so a client could bring back a record that was given up.
             return false;
         }
-        byte[] set = sets.encode(deps, segment.contended() > 0 ? RecordSets.LARGE_BOUND : RecordSets.SMALL_BOUND);
+        // A queue that forms during a wait spreads along nested monitors, so their holder does not wait for one to show.
+        boolean holdsOthersUp = segment.contended() > 0 || segment.callChain().holdsSeveral();
+        byte[] set = sets.encode(deps, holdsOthersUp ? RecordSets.LARGE_BOUND : RecordSets.SMALL_BOUND);
         if (set != null) {
             records.raw(set, 0, set.length);
         }

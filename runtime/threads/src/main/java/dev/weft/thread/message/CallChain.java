@@ -96,6 +96,19 @@ public final class CallChain implements Writable {
         return false;
     }
 
+    /** Whether it has two different monitors. */
+    public boolean holdsSeveral() {
+        long first = 0;
+        for (int i = 0; i < size; i++) {
+            if (first == 0) {
+                first = monitor(i);
+            } else if (monitor(i) != 0 && monitor(i) != first) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     public boolean names(long member) {
         for (int i = size - 1; i >= 0; i--) {
             if (member(i) == member) {

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * {@link Remembered}, until its home is known to have saved it or the horizon has passed it.
  */
 public final class MemberRecords implements RecordSets {
+    /** A busy log commits less often than this, and one flush saves most of what the next set would have. */
+    private static final long UNAWAITED_FLUSH_GAP_NANOS = 1_000_000;
+
     private final LocalMember local;
     private final RecordCounts counts = new RecordCounts();
     private final TermLogs logs = new TermLogs();
@@ -33,9 +36,11 @@ public final class MemberRecords implements RecordSets {
 
     private final Records cursor = new Records();
     private final List<CarriedRecord> arrived = new ArrayList<>();
+    private long nextFlushNanos;
 
     public MemberRecords(LocalMember local) {
         this.local = local;
+        nextFlushNanos = local.loop.nanoTime();
         requests = new KeepRequests(local, logs, walk, counts, this::arrive);
         keeper = new Keeper(local, logs, walk, requests, counts);
         rescue = new Rescue(local, logs, remembered, walk, requests);
@@ -68,7 +73,7 @@ public final class MemberRecords implements RecordSets {
             return null;
         }
         byte[] encoded = walk.encode();
-        if (encoded.length > SMALL_BOUND) {
+        if (encoded.length > SMALL_BOUND && local.loop.heldNanos() - nextFlushNanos >= 0) {
             flushNearestHome();
         }
         return encoded;
@@ -80,6 +85,7 @@ public final class MemberRecords implements RecordSets {
             TermLog home = record.liveHome();
             if (home != null) {
                 home.hurry(record.stamp);
+                nextFlushNanos = local.loop.heldNanos() + UNAWAITED_FLUSH_GAP_NANOS;
                 return;
             }
         }

@@ -10,10 +10,14 @@ import dev.weft.wire.Out;
  *
  * <pre>
  * record = length shard term index gap epoch count change     varints but for the change; the length is of all that follows it
- * set    = record*                                            in any order
+ * set    = (record | note)*                                   in any order
+ * note   = 0 length bytes
  * </pre>
  */
 public final class Records {
+    /** Begins something else that travels with records. The cursor passes over it. */
+    public static final int NOTE = 0;
+
     private final In in = new In(Bytes.NONE);
 
     private int offset;
@@ -67,6 +71,10 @@ public final class Records {
         }
         offset = in.position();
         int length = in.count();
+        if (length == NOTE) {
+            in.skip(in.count());
+            return next();
+        }
         int start = in.position();
         shard = in.count();
         stamp = Stamp.of(in.count(), in.varint());

@@ -4,6 +4,7 @@ import static dev.weft.store.log.Rig.bytes;
 import static dev.weft.store.log.Rig.put;
 import static dev.weft.store.log.Rig.ref;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import dev.weft.model.Ref;
@@ -149,6 +150,20 @@ public class TableTest {
         // Each side makes a checksum's state, unless the compiler spares it that.
         assertThat(allocated / 100_000).isLessThan(50);
         assertThat(other.cursor.seek(ref).copyOfValue()).isEqualTo(value);
+    }
+
+    @Test
+    void aSmallPatchLeavesOutItsKeyAndFitsNoOtherValue() {
+        Ref ref = Ref.of("T", "x".repeat(100));
+        byte[] value = bytes(random, 200);
+        putInBoth(ref, value);
+        value[100]++;
+        byte[] change = putInBoth(ref, value);
+
+        assertThat(change).hasSizeLessThan(30);
+        assertThatThrownBy(() -> backup.apply(copy.stamp() + 1, change, 0, change.length))
+                .hasMessageContaining("another value");
+        assertThat(backup.read(ref)).isEqualTo(value);
     }
 
     @Test

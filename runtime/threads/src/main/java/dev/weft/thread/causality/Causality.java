@@ -41,6 +41,7 @@ public final class Causality {
     public boolean packRecords(ThreadSegment segment, long peer, Out records) {
         RecordSet deps = segment.deps();
         if (deps.isEmpty()) {
+            sets.tellSaves(peer, records);
             return true;
         }
         if (!local.isNode(peer)) {
@@ -51,6 +52,7 @@ public final class Causality {
         boolean holdsOthersUp = segment.contended() > 0 || segment.callChain().holdsSeveral();
         byte[] set = sets.encode(deps, holdsOthersUp ? RecordSets.LARGE_BOUND : RecordSets.SMALL_BOUND);
         if (set != null) {
+            sets.tellSaves(peer, records);
             records.raw(set, 0, set.length);
         }
         return set != null;

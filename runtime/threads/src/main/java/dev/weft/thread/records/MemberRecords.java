@@ -7,6 +7,7 @@ import dev.weft.replication.Shards;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.message.Inbox;
 import dev.weft.wire.Bytes;
+import dev.weft.wire.Out;
 import it.unimi.dsi.fastutil.booleans.BooleanConsumer;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -27,7 +28,8 @@ public final class MemberRecords implements RecordSets {
     private final LocalMember local;
     private final RecordCounts counts = new RecordCounts();
     private final TermLogs logs = new TermLogs();
-    private final SetWalk walk = new SetWalk();
+    private final HomeSaves homeSaves = new HomeSaves();
+    private final SetWalk walk = new SetWalk(homeSaves);
     private final RecordCache cache = new RecordCache();
     private final Remembered remembered = new Remembered(this::shorten);
     private final KeepRequests requests;
@@ -92,16 +94,28 @@ public final class MemberRecords implements RecordSets {
     }
 
     @Override
+    public void tellSaves(long peer, Out set) {
+        long now = local.loop.heldNanos();
+        if (homeSaves.hasNews(now) && local.isNode(peer)) {
+            homeSaves.tell(peer, now, set);
+        }
+    }
+
+    @Override
     public RecordSet arrive(byte[] set) {
         return set.length == 0 ? RecordSet.NONE : takeIn(set);
     }
 
     private RecordSet takeIn(byte[] set) {
         counts.carriedBytes += set.length;
+        homeSaves.hear(set);
         boolean hasNews = false;
         long highestRound = 0;
         for (cursor.over(set); cursor.next(); ) {
             highestRound = Math.max(highestRound, cursor.round());
+            if (homeSaves.covers(cursor.shard(), cursor.stamp())) {
+                continue;
+            }
             CarriedRecord record = cache.find(cursor.shard(), cursor.stamp(), cursor.round());
             if (record == null) {
                 record = unlessSavedAtHome(cursor);
@@ -190,7 +204,12 @@ public final class MemberRecords implements RecordSets {
 
     /** See {@link Shards.Listener#saved}. */
     public void saved(int shard) {
-        Objects.requireNonNull(logs.of(shard)).advance();
+        TermLog log = Objects.requireNonNull(logs.of(shard));
+        int unsaved = log.unsaved().size();
+        log.advance();
+        if (log.unsaved().size() < unsaved) {
+            homeSaves.saved(shard, log.saved(), local.loop.heldNanos());
+        }
     }
 
     /** See {@link Shards.Listener#ended}. The records that the log has not saved become like any that have arrived. */
@@ -212,6 +231,7 @@ public final class MemberRecords implements RecordSets {
     }
 
     public void viewChanged() {
+        homeSaves.forgetPeers();
         requests.viewChanged();
         rescue.reviewSoon();
     }

@@ -1,6 +1,7 @@
 package dev.weft.thread.records;
 
 import dev.weft.model.Ref;
+import dev.weft.wire.Out;
 import it.unimi.dsi.fastutil.booleans.BooleanConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,9 +28,12 @@ public interface RecordSets {
     /**
      * The open records, for a message; no bytes if there are none. Null if they take more than the bound, so that the set
      * must be {@linkplain #save saved} first. A result of over {@link #SMALL_BOUND} starts to save what this node
-     * has written of it.
+     * has written of it, unless another has just done so.
      */
     byte @Nullable [] encode(RecordSet set, int bound);
+
+    /** Writes what the peer, if it is a node, has not been told of this node's latest saves. An encoded set may follow. */
+    void tellSaves(long peer, Out set);
 
     /**
      * Takes in and remembers what another node has encoded. The array is kept, and must never change. Call this in the hold

@@ -19,6 +19,7 @@ final class SetWalk {
 
     private static final int ROOM = 64;
 
+    private final HomeSaves homeSaves;
     private Horizon horizon = Horizon.NONE;
     private long number;
     private long steps;
@@ -29,6 +30,10 @@ final class SetWalk {
     private int foundCount;
     private long bytes;
     private long highestRound;
+
+    SetWalk(HomeSaves homeSaves) {
+        this.homeSaves = homeSaves;
+    }
 
     Horizon horizon() {
         return horizon;
@@ -62,7 +67,7 @@ final class SetWalk {
         begin();
         for (OwnRecord record : records) {
             add(record.link);
-            if (record.link.isEmpty() || record.isSaved(horizon)) {
+            if (record.link.isEmpty() || isSaved(record)) {
                 take(record);
             }
         }
@@ -107,7 +112,7 @@ final class SetWalk {
             }
             for (CarriedRecord record : link.records) {
                 steps++;
-                if (record.liveHome() != null && !record.isSaved(horizon)) {
+                if (record.liveHome() != null && !isSaved(record)) {
                     return record.home;
                 }
             }
@@ -115,6 +120,10 @@ final class SetWalk {
             add(link.second);
         }
         return null;
+    }
+
+    private boolean isSaved(CarriedRecord record) {
+        return record.isSaved(horizon) || homeSaves.covers(record.shard, record.stamp);
     }
 
     private void begin() {
@@ -134,7 +143,7 @@ final class SetWalk {
             // A write stands for all behind it, since its home has those before it.
             CarriedRecord written = link.written();
             if ((log != null && link.keptIn == log)
-                    || (written != null && ((log != null && written.home == log) || written.isSaved(horizon)))) {
+                    || (written != null && ((log != null && written.home == log) || isSaved(written)))) {
                 continue;
             }
             if (!takeOpen(link.records, log, bound)) {
@@ -154,7 +163,7 @@ final class SetWalk {
         for (CarriedRecord record : records) {
             if (record.visit < number) {
                 record.visit = number;
-                if (!record.isSaved(horizon) && (log == null || (record.keptIn != log && record.home != log))) {
+                if (!isSaved(record) && (log == null || (record.keptIn != log && record.home != log))) {
                     take(record);
                     if (bytes > bound) {
                         return false;

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.model.Records;
 import dev.weft.model.Stamp;
+import dev.weft.wire.Out;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -40,6 +41,60 @@ class CarryingTest {
         assertThat(List.of(arrived, b)).allMatch(RecordSet::isEmpty);
         assertThat(one.carry(a, two)).isSameAs(NONE);
         assertThat(one.sets.isSaved(a)).isFalse();
+    }
+
+    @Test
+    void aHeadTellsWhatItsNodesLogsHaveSaved() {
+        RecordSet made = one.write(1, "b", one.write(0, "a", NONE));
+        byte[] underWay = one.encode(made);
+        RecordSet arrived = two.sets.arrive(underWay);
+        one.saveLog(0);
+
+        assertThat(two.sets.arrive(newsForTwo())).isSameAs(NONE);
+        assertThat(two.open(arrived)).containsExactly("b");
+        assertThat(two.open(two.sets.arrive(underWay))).containsExactly("b");
+        assertThat(two.open(one.carry(one.write(0, "c", NONE), two))).containsExactly("c");
+        assertThat(newsForTwo()).isEmpty();
+    }
+
+    @Test
+    void oldSavesAreNotTold() {
+        one.write(0, "a", NONE);
+        one.saveLog(0);
+        cluster.loop.runFor(10);
+
+        assertThat(newsForTwo()).isEmpty();
+    }
+
+    private byte[] newsForTwo() {
+        Out news = new Out();
+        one.sets.tellSaves(two.self(), news);
+        return news.toBytes();
+    }
+
+    @Test
+    void aSaveInALaterTermSaysNothingOfAnEarlierOne() {
+        HomeSaves primary = new HomeSaves();
+        HomeSaves other = new HomeSaves();
+        Out news = new Out();
+        primary.saved(7, Stamp.of(2, 5), 0);
+        primary.tell(1, 0, news);
+        other.hear(news.toBytes());
+
+        assertThat(other.covers(7, Stamp.of(2, 5))).isTrue();
+        assertThat(other.covers(7, Stamp.of(1, 3))).isFalse();
+    }
+
+    @Test
+    void largeSetsInARowStartOneSave() {
+        one.encode(one.write(0, "a", SMALL_BOUND, NONE));
+        RecordSet second = one.write(1, "b", SMALL_BOUND, NONE);
+        one.encode(second);
+        assertThat(one.log(1).hurried).isZero();
+
+        cluster.loop.runFor(1);
+        one.encode(second);
+        assertThat(one.log(1).hurried).isEqualTo(one.log(1).written);
     }
 
     @Test

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * Bounds the log by appending a snapshot of whichever copy reaches furthest back, so that the oldest files can go.
  *
  * <p>A snapshot misses the processor's cache at every entry, so a busy log gets some <em>headroom</em>. Within that, the compactor
- * writes two fifths as much as the others do. Past it, it writes twice as much and at least one chunk for each commit, in short steps
+ * writes half as much as the others do. Past it, it writes twice as much and at least one chunk for each commit, in short steps
  * between the loop's other work. While nobody else writes, it goes on with commits of its own.
  */
 final class Compactor {
@@ -66,7 +66,7 @@ final class Compactor {
             return;
         }
         boolean hasHeadroom = seen < headroomEnd;
-        creditBytes = hasHeadroom ? Math.max(creditBytes, -chunkBytes) + others * 2 / 5 : Math.max(creditBytes, 0) + 2 * others;
+        creditBytes = hasHeadroom ? Math.max(creditBytes, -chunkBytes) + others / 2 : Math.max(creditBytes, 0) + 2 * others;
         if (others == 0) {
             stepAndCommit();
         } else if (hasHeadroom && creditBytes < 0) {
@@ -137,7 +137,7 @@ final class Compactor {
         if (excess <= 0) {
             return null;
         }
-        headroomEnd = log.appended() - excess + Math.min(image * 3 / 2, HEADROOM_SEGMENTS * log.segments.segmentSize());
+        headroomEnd = log.appended() - excess + Math.min(image, HEADROOM_SEGMENTS * log.segments.segmentSize());
         if (contents.metaBase() == floor) {
             contents.setMeta(contents.meta(), log.append(RecordType.NODE_META, 0, 0, Slice.of(contents.meta())));
             return maybeBegin();

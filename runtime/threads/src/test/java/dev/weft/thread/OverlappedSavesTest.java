@@ -79,6 +79,25 @@ class OverlappedSavesTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"7, true", "8, false"})
+    void aHolderOfTwoMonitorsTakesALargeSetAlong(long secondMonitor, boolean waits) throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            ended(node.call());
+            node.holdSaves(true);
+            var chain = LoneNode.fromPeer();
+            chain.push(LoneNode.PEER, 7);
+            chain.push(LoneNode.PEER, secondMonitor);
+            Baggage baggage = LoneNode.baggage(0, LoneNode.foreignRecord(1100));
+            node.hear(new Call(VISITOR, 1, 0, chain, baggage, Op.INVOKE, COUNTER, Reply.EMPTY));
+            if (waits) {
+                assertReturnsOnlyAfterTheSave(node);
+            } else {
+                assertThat(nextReturnsRecords(node)).containsExactly(LoneNode.FOREIGN);
+            }
+        }
+    }
+
     @Test
     void aWriteThatFollowsTooMuchWaitsUntilThatIsSaved() throws Exception {
         try (LoneNode node = new LoneNode()) {

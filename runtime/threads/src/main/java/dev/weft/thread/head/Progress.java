@@ -43,8 +43,11 @@ public class Progress {
     /** This segment's slow calls to other members and waits for saves, since the origin was last told. */
     private @Nullable SlowSteps slowSteps;
 
-    /** The present wait in the runtime, or the one that is about to begin, is for a save. */
+    /** The present wait in the runtime, or the one that is about to begin, is for a save of the thread's own writes. */
     private boolean awaitsSave;
+
+    /** It has written, or made a call that may have, since its last such wait. A wait for others' writes shows no pace. */
+    private boolean mayHaveWritten;
 
     private Activity activity = Activity.APPLICATION;
     private long sinceNanos;
@@ -81,11 +84,16 @@ public class Progress {
 
     /** The head is back from a call. One that the callee's pause has slowed is no step. Comes before {@link #progressArrives}. */
     public final void callReturned(long now, long thawedNanos, boolean calleeHasThawed) {
+        noteWrite();
         if (calleeHasThawed) {
             calleeThawedNanos = now;
         } else {
             endStep(now, thawedNanos, false);
         }
+    }
+
+    public final void noteWrite() {
+        mayHaveWritten = true;
     }
 
     private void endStep(long now, long thawedNanos, boolean isSave) {
@@ -114,6 +122,7 @@ public class Progress {
     public final boolean endStretch(Activity next, long now, long thawedNanos) {
         if (activity == Activity.RUNTIME && awaitsSave) {
             awaitsSave = false;
+            mayHaveWritten = false;
             endStep(now, thawedNanos, true);
         }
         boolean passedGate = wasAtGate && !atGate;
@@ -141,7 +150,7 @@ public class Progress {
     /** The head begins a wait for a save. Returns when the first one of this stretch began. */
     public final long countSaveWait(long now) {
         savesAwaited++;
-        awaitsSave = true;
+        awaitsSave = mayHaveWritten;
         return activity == Activity.RUNTIME ? sinceNanos : now;
     }
 

@@ -32,6 +32,7 @@ public abstract sealed class SegmentDeps extends SegmentParking permits SegmentI
     /** The thread has written this record in that shard, after all its dependencies. */
     public final void wrote(int shard, RecordSet record) {
         writtenShard = shard;
+        noteWrite();
         deps = record;
         saveWait = null;
     }

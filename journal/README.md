@@ -44,6 +44,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Loans that outlive their primary](loans.md)
 - [Backups and rolling restarts](backup.md)
 - [Unsaved records travel with the thread](keep.md)
+- [Fewer records and bytes for each save](cheap-saves.md)
 - [Building records that travel with the thread](keep-plan.md)
 
 ## The cluster

@@ -238,6 +238,28 @@ Compaction can more than double both. If that shows, number the classes in keys 
 
 ## As built
 
+### Against the design before
+
+bdbeb7dc (without) and 5839f76b (with) ran three times each in turn, on a 32-vCPU AMD EPYC guest. `peak` through a kill had 8 cores, `plan` 12 and `hot` 11, side by side.
+The host was so busy during the first three runs that only the last three say much.
+
+| run | without | with | without | with | without | with |
+| --- | --- | --- | --- | --- | --- | --- |
+| CPUs waited for the host, s | 1,457 | 620 | 857 | 17 | 5 | 1 |
+| `peak`: CPU a plan, µs | 1,070 | 977 | 1,638 | 893 | 930 | 896 |
+| its p99, ms | 11,977 | 8,413 | 20,890 | 3,156 | 4,110 | 189 |
+| its violations, whose kinds were not kept | 22,144 | 5,730 | 28,811 | 3,472 | 4 | 3 |
+| `plan`: rate held | none | none | none | 16,000 | 20,000 | 20,000 |
+| most plans ended a second | 18,700 | 21,200 | 25,100 | 30,500 | 30,700 | 29,000 |
+| `hot`: rate held | none | none | none | none | 6,000 | 4,500 |
+| plans ended a second, of 9,000 | | 3,400 | 1,200 | 5,600 | 8,900 | 5,000 |
+| longest stall after three kills, ms | 391 | 286 | 248 | 244 | 174 | 208 |
+| restart with 2,000,000 objects, s | 6.9 | 8.2 | 8.3 | 6.1 | 6.4 | 6.0 |
+| change in a 10 MB array, ms | 10.8 | | 11.5 | 7.9 | 7.5 | 6.8 |
+
+So `peak` took 4% less CPU, and not the 15% that was hoped for. `plan`, a restart and large changes were level, and a failover was perhaps slower. **`hot` lost two fifths of its ceiling**, which [later changes](cheap-saves.md) went after.
+One of those tells other nodes of saves after all, but only as a hint that rides with a head.
+
 ### On a cluster
 
 These are the [metrics](../docs/operations.md#metrics) of a local cluster of 8 nodes with 20,000 objects, divided by the plans that ended. Each is one run of 15 or 20 s.

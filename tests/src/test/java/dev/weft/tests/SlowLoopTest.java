@@ -38,6 +38,22 @@ class SlowLoopTest {
         }
     }
 
+    @Test
+    void aSlowSaveAndThenAWaitForOthersAreNoLoop() {
+        Progress progress = new Progress();
+        long second = 1_000 * Limits.MILLI;
+        progress.beginProgress(0);
+        progress.noteWrite();
+        progress.countSaveWait(0);
+        progress.endStretch(Activity.RUNTIME, 0, NEVER_PAUSED);
+        progress.endStretch(Activity.APPLICATION, second, NEVER_PAUSED);
+        assertThat(progress.mayHaveWritten()).isFalse();
+
+        progress.countWaitForOthers(second);
+        progress.endStretch(Activity.RUNTIME, second, NEVER_PAUSED);
+        assertThat(progress.endStretch(Activity.APPLICATION, 2 * second, NEVER_PAUSED)).isFalse();
+    }
+
     private static boolean savesAreReported(long eachMillis) {
         Progress progress = new Progress();
         progress.beginProgress(0);

@@ -96,6 +96,10 @@ public class Progress {
         mayHaveWritten = true;
     }
 
+    public final boolean mayHaveWritten() {
+        return mayHaveWritten;
+    }
+
     private void endStep(long now, long thawedNanos, boolean isSave) {
         if (thawedNanos - sinceNanos > 0 || unservedShard >= 0) {
             slowSteps = null;
@@ -147,10 +151,15 @@ public class Progress {
         return countedNanos >= ENOUGH_NANOS;
     }
 
-    /** The head begins a wait for a save. Returns when the first one of this stretch began. */
+    /** The head begins a wait for a save of its own writes. Returns when this stretch's first wait for a save began. */
     public final long countSaveWait(long now) {
+        awaitsSave = true;
+        return countWaitForOthers(now);
+    }
+
+    /** The same, for a save of only others' writes. */
+    public final long countWaitForOthers(long now) {
         savesAwaited++;
-        awaitsSave = mayHaveWritten;
         return activity == Activity.RUNTIME ? sinceNanos : now;
     }
 

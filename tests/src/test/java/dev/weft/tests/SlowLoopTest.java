@@ -51,7 +51,8 @@ class SlowLoopTest {
 
         progress.countWaitForOthers(second);
         progress.endStretch(Activity.RUNTIME, second, NEVER_PAUSED);
-        assertThat(progress.endStretch(Activity.APPLICATION, 2 * second, NEVER_PAUSED)).isFalse();
+        assertThat(progress.endStretch(Activity.APPLICATION, 2 * second, NEVER_PAUSED))
+                .isFalse();
     }
 
     private static boolean savesAreReported(long eachMillis) {

@@ -66,7 +66,8 @@ final class Compactor {
             return;
         }
         boolean hasHeadroom = seen < headroomEnd;
-        creditBytes = hasHeadroom ? Math.max(creditBytes, -chunkBytes) + others / 2 : Math.max(creditBytes, 0) + 2 * others;
+        creditBytes =
+                hasHeadroom ? Math.max(creditBytes, -chunkBytes) + others / 2 : Math.max(creditBytes, 0) + 2 * others;
         if (others == 0) {
             stepAndCommit();
         } else if (hasHeadroom && creditBytes < 0) {

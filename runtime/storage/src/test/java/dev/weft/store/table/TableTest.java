@@ -4,8 +4,8 @@ import static dev.weft.store.log.Rig.bytes;
 import static dev.weft.store.log.Rig.put;
 import static dev.weft.store.log.Rig.ref;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.model.Ref;
 import dev.weft.store.Store;

@@ -48,7 +48,8 @@ public final class Causality {
             // A failover does not ask clients what they hold, so a client could bring back a record that was given up.
             return false;
         }
-        // A queue that forms during a wait spreads along nested monitors, so their holder does not wait for one to show.
+        // A queue that forms during a wait spreads along nested monitors, so their holder does not wait for one to
+        // show.
         boolean holdsOthersUp = segment.contended() > 0 || segment.callChain().holdsSeveral();
         byte[] set = sets.encode(deps, holdsOthersUp ? RecordSets.LARGE_BOUND : RecordSets.SMALL_BOUND);
         if (set != null) {

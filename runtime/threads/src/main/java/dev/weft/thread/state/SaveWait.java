@@ -14,7 +14,8 @@ public final class SaveWait {
     public final int shard;
 
     public SaveWait(ThreadSegment segment, long sinceNanos, int shard) {
-        this.firstSinceNanos = segment.mayHaveWritten() ? segment.countSaveWait(sinceNanos) : segment.countWaitForOthers(sinceNanos);
+        this.firstSinceNanos =
+                segment.mayHaveWritten() ? segment.countSaveWait(sinceNanos) : segment.countWaitForOthers(sinceNanos);
         this.segment = segment;
         this.sinceNanos = sinceNanos;
         this.shard = shard;

@@ -134,6 +134,15 @@ class WeavingTest {
             }
         }
 
+        /** It calls no shared object by itself, so it takes no path. */
+        void detour(boolean staysInClass) {
+            if (staysInClass) {
+                overridable(".");
+            } else {
+                outside(".");
+            }
+        }
+
         void overridable(String rest) {
             helper(rest);
         }
@@ -178,6 +187,12 @@ class WeavingTest {
         }
         assertThat(traceOf("e.").getFirst().getLineNumber())
                 .isEqualTo(traceOf("d.").getFirst().getLineNumber() + 1);
+    }
+
+    @Test
+    void aHelperDoesNotTakeThePathToAnotherMethod() {
+        assertThatThrownBy(() -> Relay.of("").detour(true)).hasStackTraceContaining(".overridable(");
+        assertThatThrownBy(() -> Relay.of("").detour(false)).hasStackTraceContaining(".outside(");
     }
 
     @Test

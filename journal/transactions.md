@@ -29,3 +29,16 @@ A booking takes a vehicle, a dock and a charge. One kill left 14,219, 14,220 and
 - **A wait for a transaction's end counted as a wait in the runtime,** so its origin would have failed the call after 4 s.
 - **Undoing an object with transient fields failed all who queued for it.** That is fair after a fault, but a transaction is undone with none. Only the body goes now.
 - **An intent's save replaced the table of the committed state's objects,** without which an undoing fails waiters that it could spare. Both tables are kept.
+- **An `@Atomic` call inside a transaction wrapped only the method's body,** so a constructor that threw did not doom the outer one.
+
+## Measured
+
+`weft bench plan` at 600 plans a second, on 3 nodes with 100,000 objects. All processes shared two cores. Each row is one run of 15 s after 30 s of warming up. **The highest rate of either has not been measured.**
+
+| plans | CPU a plan, ms | p50, ms | p99, ms |
+| --- | --- | --- | --- |
+| plain | 1.31 | 1.9 | 26 |
+| `--atomic` | 1.79 | 11.9 | 37 |
+
+The scenario `transfers` caught nine mutants, the rarest at seed 105. It did not catch a borrower that drops its intent in 67 seeds, so that has a unit test.
+Nor did it catch a sweeper that deletes a decision without its visits. That needs an object which nobody uses for seconds after a failover, and has no judge yet.

@@ -50,9 +50,12 @@ public final class Dispatch {
 
     /** Gives the request's bytes, or a {@link Detour}. */
     private Object begin(Identity target, Operation operation, @Nullable Object[] arguments) {
-        if (operation.isAtomic && threads.transaction() == null) {
-            return (Detour) () -> callAtomically(target, operation, arguments);
-        }
+        return operation.isAtomic
+                ? (Detour) () -> callAtomically(target, operation, arguments)
+                : beginPlainly(target, operation, arguments);
+    }
+
+    private Object beginPlainly(Identity target, Operation operation, @Nullable Object[] arguments) {
         boolean isOwnCall = OwnCall.begins(target, operation);
         ClassInits.requireNone();
         Frame own = ownFrame(target);
@@ -80,7 +83,7 @@ public final class Dispatch {
         ClassInits.requireNone();
         return threads.<@Nullable Object, RuntimeException>atomically(() -> {
             try {
-                return call(target, operation, arguments);
+                return complete(target.ref, operation, beginPlainly(target, operation, arguments));
             } catch (Throwable thrown) {
                 throw SharedClasses.rethrow(thrown);
             }

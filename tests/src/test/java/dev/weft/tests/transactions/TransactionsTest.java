@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.Action;
+import dev.weft.Atomic;
 import dev.weft.LogicalThread;
 import dev.weft.OnLoad;
 import dev.weft.RefusedError;
@@ -59,6 +60,16 @@ class TransactionsTest {
         synchronized int loads() {
             return loads;
         }
+    }
+
+    @Shared
+    static class Unmakeable {
+        Unmakeable() {
+            throw new IllegalStateException();
+        }
+
+        @Atomic
+        void use() {}
     }
 
     @Shared
@@ -203,6 +214,15 @@ class TransactionsTest {
         assertThat(patient.join(EVENTUALLY)).isEqualTo(11);
         assertThat(List.of(purse.balance(), purse.visits())).containsExactly(111L, 2L);
 
+        open = new Open(() -> purse.add(1), () -> {
+            refused("cannot be deleted", () -> Weft.delete(Purse.class, Weft.keyOf(purse)));
+            return 0;
+        });
+        LogicalThread<Long> inside = Weft.start(() -> purse.add(1));
+        await(() -> purse.peek() == 113);
+        open.commit();
+        assertThat(inside.join(EVENTUALLY)).isEqualTo(113);
+
         Purse absent = Purse.fresh();
         open = new Open(() -> exists(absent), () -> assertThat(exists(absent)).isFalse());
         LogicalThread<Long> maker = Weft.start(absent::visit);
@@ -270,6 +290,9 @@ class TransactionsTest {
             refused("cannot begin", () -> Weft.atomically(() -> 1));
         }
         refused("left a transaction inside", () -> Weft.atomically(() -> purse.tryToPay(other, 1)));
+        refused(
+                "left a transaction inside",
+                () -> Weft.atomically(() -> assertThatThrownBy(Weft.get(Unmakeable.class, "")::use)));
         CountDownLatch over = new CountDownLatch(1);
         try (ExecutorService pool = Executors.newSingleThreadExecutor()) {
             Future<Long> late = Weft.atomically(() -> {

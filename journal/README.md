@@ -61,6 +61,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The cost of a hop](hot-path.md)
 - [The budget of a plan](cost.md)
 - [A flatter path for a call](call-path.md)
+- [What a call waits for, and frames without stacks](flat-calls.md)
 - [Exceptions without a walk of the stack](paths.md)
 - [Single operations: what was slow, and why](operations.md)
 - [One carrier, and helpers only when the application needs them](scheduler.md)

@@ -11,9 +11,9 @@ The budget is a guess, from throwaway patches that left out fencing, leases and 
 | kernel sockets | 94 | | 50 |
 | the loop, and sleeping | 35 | | 25 |
 | links and messages | 45 | | 15 |
-| calls, monitors and the application | 145 | | 45 |
+| calls, monitors and the application | 145 | [unchanged](flat-calls.md) | 45 |
 | heartbeats and vouchers | 22 | | 8 |
-| parking and thawing | 42 | | 8 |
+| parking and thawing | 42 | [14, from 50 in the same run](flat-calls.md) | 8 |
 | exceptions | 22 | 4 to 5, on 3 nodes | 8 |
 | codecs | 42 | 27 to 30, on 3 nodes | 15 |
 | dependencies, notices and undo versions; now sets of records | 110 | | 11 |

@@ -71,6 +71,11 @@ public final class Attention {
         }
     }
 
+    /** The calling Java thread is about to run another logical thread. */
+    public static void forgetExcuse() {
+        EXCUSED.forget(Thread.currentThread());
+    }
+
     /** Each call is matched by one {@link #lower}. */
     public static void raise() {
         REQUESTS.getAndAdd(1);

@@ -10,7 +10,7 @@ final class Backlog {
 
     private static final long STANDING_NANOS = 40_000_000;
 
-    private final Queue<Task> ready;
+    private final Queue<Ready> ready;
 
     /** The queues that go ahead of the ready one. After a mass cancel they have all the work. */
     private final Queue<Task> urgent;
@@ -27,7 +27,7 @@ final class Backlog {
 
     private boolean drainedAhead;
 
-    Backlog(Queue<Task> ready, Queue<Task> urgent, InterruptedQueue interrupted) {
+    Backlog(Queue<Ready> ready, Queue<Task> urgent, InterruptedQueue interrupted) {
         this.urgent = urgent;
         this.interrupted = interrupted;
         this.ready = ready;
@@ -35,6 +35,10 @@ final class Backlog {
 
     void queued(Task task) {
         task.queuedNanos = coarseNanos;
+    }
+
+    long coarseNanos() {
+        return coarseNanos;
     }
 
     void batchBegins(long now) {
@@ -46,8 +50,8 @@ final class Backlog {
         }
     }
 
-    private static boolean lags(@Nullable Task first, long now) {
-        return first != null && now - first.queuedNanos >= LAG_NANOS;
+    private static boolean lags(@Nullable Ready first, long now) {
+        return first != null && now - first.queuedNanos() >= LAG_NANOS;
     }
 
     void batchEnds() {

@@ -5,6 +5,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -66,7 +67,7 @@ final class Scheduler {
     private final Watchdog watchdog;
     private final Runnable loopTurn;
     private final Runnable wakeLoop;
-    private final Queue<Task> ready = new ConcurrentLinkedQueue<>();
+    private final Queue<Ready> ready = new ConcurrentLinkedQueue<>();
     private final Queue<Task> urgent = new ConcurrentLinkedQueue<>();
     private final InterruptedQueue interrupted = new InterruptedQueue();
     private final Queue<Task> refused = new ConcurrentLinkedQueue<>();
@@ -85,6 +86,9 @@ final class Scheduler {
     private int urgentInARow;
 
     private int stretches;
+
+    /** Until then the ready threads run, even if the batch is over. */
+    private long owedUntil;
 
     private volatile long batchDeadline;
 
@@ -116,9 +120,16 @@ final class Scheduler {
         backlog.queued(task);
         if (task.hurriedStretches > 0) {
             interrupted.add(task);
+        } else if (task.gate.isUrgent()) {
+            urgent.add(task);
         } else {
-            (task.gate.isUrgent() ? urgent : ready).add(task);
+            ready.add(task);
         }
+        wakeLeader();
+    }
+
+    void submit(BooleanSupplier body, Loop.Gate gate) {
+        ready.add(new Ready.Job(body, gate, backlog.coarseNanos()));
         wakeLeader();
     }
 
@@ -270,16 +281,82 @@ final class Scheduler {
             now = System.nanoTime();
             owedNanos = Math.max(owedNanos, Math.min(now - start, INTERRUPTED_TURN_NANOS) / INTERRUPTED_PER_READY);
         }
-        long owedUntil = now + owedNanos;
-        for (Task task = takeReady();
-                task != null;
-                task = now - owedUntil >= 0 && isBatchOver(now) ? null : takeReady()) {
+        owedUntil = now + owedNanos;
+        for (Task task = takeReady(); task != null; task = isRoundOver(now) ? null : takeReady()) {
+            task.leader = carrier;
             if (!run(carrier, task, now)) {
                 return false;
             }
-            now = account(now);
+            now = account(carrier.sinceNanos());
         }
         return true;
+    }
+
+    private boolean isRoundOver(long now) {
+        return now - owedUntil >= 0 && isBatchOver(now);
+    }
+
+    /** Runs one job, and then each that it can take over. */
+    private final class JobRunner implements Runnable {
+        final Task task;
+        private BooleanSupplier body;
+
+        JobRunner(Ready.Job first) {
+            body = first.body();
+            task = new Task(Scheduler.this, this, first.gate());
+        }
+
+        @Override
+        public void run() {
+            boolean goesOn = true;
+            while (goesOn) {
+                goesOn = body.getAsBoolean() && takeOver();
+            }
+        }
+
+        /** Does what the leader would do next, if that is to start a job. */
+        private boolean takeOver() {
+            Carrier leader = task.leader;
+            if (leader == null
+                    || task.hurriedStretches > 0
+                    || !(ready.peek() instanceof Ready.Job job)
+                    || !urgent.isEmpty()) {
+                return false;
+            }
+            long now = account(leader.sinceNanos());
+            if (!leader.beginAgain(now)
+                    || isRoundOver(now)
+                    || pool.isStopped()
+                    || needsReadyHelpers(pool.helpers() + 1)
+                    || !ready.remove(job)) {
+                return false;
+            }
+            stretches++;
+            body = job.body();
+            task.gate = job.gate();
+            if (!job.gate().adopt(task.thread)) {
+                return false;
+            }
+            if (!job.gate().tryMount()) {
+                Thread.yield();
+            }
+            return true;
+        }
+    }
+
+    /** A job gets its thread now. */
+    private @Nullable Task pollReady() {
+        for (Ready next = ready.poll(); next != null; next = ready.poll()) {
+            if (next instanceof Task task) {
+                return task;
+            }
+            Task task = new JobRunner((Ready.Job) next).task;
+            if (task.gate.adopt(task.thread)) {
+                task.startInHand();
+                return task;
+            }
+        }
+        return null;
     }
 
     /** False if the carrier lost its role meanwhile. */
@@ -318,7 +395,7 @@ final class Scheduler {
             if (task != null && task.claim() && !run(carrier, task, System.nanoTime())) {
                 return;
             }
-            task = needsReadyHelpers(pool.helpers()) ? ready.poll() : null;
+            task = needsReadyHelpers(pool.helpers()) ? pollReady() : null;
             if (task != null) {
                 long start = System.nanoTime();
                 if (!run(carrier, task, start)) {
@@ -336,7 +413,7 @@ final class Scheduler {
         Task task = urgentInARow < MOST_URGENT_IN_A_ROW || ready.isEmpty() ? urgent.poll() : null;
         urgentInARow = task == null ? 0 : urgentInARow + 1;
         if (task == null) {
-            task = ready.poll();
+            task = pollReady();
         }
         // Threads that arrive one by one are slow only because the caches are cold, as a helper's would be.
         if (!backlog.isDrained() && needsReadyHelpers(pool.helpers() + 1)) {
@@ -348,7 +425,8 @@ final class Scheduler {
 
     /** Runs one stretch. False if the carrier lost its role meanwhile. */
     private boolean run(Carrier carrier, Task task, long now) {
-        if (!task.gate.tryMount()) {
+        if (task.gate.isRunBy(task.thread) && !task.gate.tryMount()) {
+            task.leader = null;
             refused.add(task);
             wakeLoop.run();
             return true;

@@ -89,7 +89,10 @@ public final class VirtualThreads {
     /** One virtual thread, which its subclass schedules. */
     public abstract static class Scheduled {
         public final Thread thread;
-        final Loop.Gate gate;
+
+        /** Only the thread itself changes it, between two jobs. */
+        Loop.Gate gate;
+
         private final Relay relay;
 
         /** Set by the thread's start, which happens before every other call. */

@@ -12,6 +12,7 @@ import dev.weft.spi.SharedClasses;
 import dev.weft.thread.api.Threads;
 import dev.weft.thread.call.LargeTransfers;
 import dev.weft.thread.jvm.ClassInits;
+import dev.weft.thread.message.Reply;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FramePath;
 import dev.weft.thread.state.ThreadSegment;
@@ -29,8 +30,12 @@ import org.jspecify.annotations.Nullable;
  * {@code conf/compiler.options} names them, to keep their code out of the parked frame.
  */
 public final class Dispatch {
+    /** The callee of a {@link FramePath} that leads to {@code Object.wait}. */
+    public static final int WAIT = "java/lang/Object.wait".hashCode();
+
     private final Threads threads;
     private final Messages messages;
+    private final UnwindingSites sites = new UnwindingSites(this);
 
     Dispatch(Threads threads, Messages messages) {
         this.threads = threads;
@@ -45,7 +50,86 @@ public final class Dispatch {
 
     /** Runs a method or writes a field. Values are copied only if they come from outside the object. */
     public @Nullable Object call(Identity target, Operation operation, @Nullable Object[] arguments) throws Throwable {
-        return complete(target.ref, operation, begin(target, operation, arguments));
+        Frame frame = threads.frame();
+        Object requestOrDetour = begin(target, operation, arguments);
+        if (frame != null && requestOrDetour instanceof byte[] request) {
+            UnwindingSites.Site site = sites.of(frame, operation);
+            if (site != null) {
+
+                return resultOrUnwind(frame, target.ref, site, threads.callOrUnwind(target.ref, request));
+            }
+        }
+        return complete(target.ref, operation, requestOrDetour);
+    }
+
+    /** {@code Object.wait}. A limit of 0 is none. */
+    public void await(Ref monitor, long nanos) throws InterruptedException {
+        Frame frame = threads.frame();
+        if (frame != null) {
+            frame.confirmPath(WAIT, null);
+        }
+        UnwindingSites.Site site = frame == null ? null : sites.of(frame, null);
+        try {
+            if (frame == null || site == null) {
+                threads.await(monitor, nanos);
+            } else if (!threads.awaitOrUnwind(monitor, nanos)) {
+                frame.beginUnwinding(site);
+            }
+        } finally {
+            endWait(frame, monitor);
+        }
+    }
+
+    private void resumeWait(Frame frame, Ref monitor) throws InterruptedException {
+        try {
+            if (!threads.resumeWait(frame)) {
+                frame.beginUnwinding(frame.callSite());
+            }
+        } finally {
+            endWait(frame, monitor);
+        }
+    }
+
+    private static void endWait(@Nullable Frame frame, Ref monitor) {
+        if (frame == null || !frame.isUnwinding()) {
+            if (frame != null) {
+                var _ = frame.endPath();
+            }
+            LateStores.regained(monitor);
+        }
+    }
+
+    /** Goes on with the call or the wait to which the frame has just been rewound. */
+    public static @Nullable Object resume(Frame frame) throws Throwable {
+        frame.endRewinding();
+        UnwindingSites.Site site = (UnwindingSites.Site) frame.callSite();
+        Dispatch dispatch = site.dispatch();
+        Ref target = Objects.requireNonNull(frame.segment.pendingCall()).ref;
+        if (site.callee() == null) {
+            dispatch.resumeWait(frame, target);
+            return null;
+        }
+        return dispatch.resultOrUnwind(frame, target, site, dispatch.threads.resumeCall(frame));
+    }
+
+    /** The frame's methods have thrown this on their way back to its call, which must still be ended. The thread fails. */
+    static void failRewinding(Frame frame, Throwable thrown) throws Throwable {
+        try (var _ = frame.segment.loop().lock()) {
+            frame.segment.kill("its call in " + frame.ref() + " could not be resumed: "
+                    + thrown.getClass().getName());
+        }
+        var _ = resume(frame);
+        frame.segment.checkAlive();
+    }
+
+    private @Nullable Object resultOrUnwind(Frame frame, Ref target, UnwindingSites.Site site, byte[] reply)
+            throws Throwable {
+        Operation callee = Objects.requireNonNull(site.callee());
+        if (Reply.isUnwound(reply)) {
+            frame.beginUnwinding(site);
+            return callee.blankResult;
+        }
+        return result(target, callee, reply, null, site);
     }
 
     /** Gives the request's bytes, or a {@link Detour}. */
@@ -74,7 +158,7 @@ public final class Dispatch {
     /** The thread parks in here, with no handle, argument or request alive in this method. */
     private @Nullable Object complete(Ref target, Operation operation, Object requestOrDetour) throws Throwable {
         return requestOrDetour instanceof byte[] request
-                ? result(target, operation, threads.call(target, request), null)
+                ? result(target, operation, threads.call(target, request), null, null)
                 : ((Detour) requestOrDetour).take();
     }
 
@@ -138,7 +222,7 @@ public final class Dispatch {
     private Object encode(Identity target, Operation operation, @Nullable Object[] arguments, boolean isOwnCall) {
         Frame frame = threads.frame();
         if (frame != null) {
-            frame.confirmPath(operation.signatureHash ^ target.ref.hashCode());
+            frame.confirmPath(operation.signatureHash, target);
         }
         Peeks.calling(operation);
         Messages.Request request = messages.request(operation, arguments, isOwnCall);
@@ -177,7 +261,7 @@ public final class Dispatch {
         int loans = lent.canChange() ? 1 : 0;
         LateStores.countLoans(loans);
         try {
-            return result(target.ref, operation, call.perform(request), call);
+            return result(target.ref, operation, call.perform(request), call, null);
         } finally {
             LateStores.countLoans(-loans);
         }
@@ -201,9 +285,14 @@ public final class Dispatch {
         return send(outer, Objects.requireNonNull(InnerMethods.maybeOf(values)), values, true);
     }
 
-    private @Nullable Object result(Ref target, Operation operation, byte[] reply, @Nullable LendingCall lending)
+    private @Nullable Object result(
+            Ref target,
+            Operation operation,
+            byte[] reply,
+            @Nullable LendingCall lending,
+            UnwindingSites.@Nullable Site site)
             throws Throwable {
-        Object outcome = decode(target, operation, reply, lending);
+        Object outcome = decode(target, operation, reply, lending, site);
         if (Messages.isThrown(reply)) {
             throw (Throwable) Objects.requireNonNull(outcome); // here, since each compiled frame is slow to unwind
         }
@@ -211,7 +300,12 @@ public final class Dispatch {
     }
 
     /** What the operation has returned or thrown. */
-    private @Nullable Object decode(Ref target, Operation operation, byte[] reply, @Nullable LendingCall lending)
+    private @Nullable Object decode(
+            Ref target,
+            Operation operation,
+            byte[] reply,
+            @Nullable LendingCall lending,
+            UnwindingSites.@Nullable Site site)
             throws Throwable {
         Frame frame = threads.frame();
         long path = frame == null ? FramePath.UNKNOWN_PATH : frame.endPath();
@@ -222,7 +316,7 @@ public final class Dispatch {
         try {
             Object outcome = lending == null ? messages.value(reply) : messages.takeBack(reply, lending.lent, lending);
             return Messages.isThrown(reply)
-                    ? messages.thrownBy(operation, path, (Throwable) Objects.requireNonNull(outcome))
+                    ? messages.thrownBy(operation, path, site, (Throwable) Objects.requireNonNull(outcome))
                     : outcome;
         } catch (RefusedError unreadable) {
             // A refusal would say that the method's writes have been undone, and the owner has released them.

@@ -17,6 +17,7 @@ import dev.weft.spi.TimerTable.WakeUp;
 import dev.weft.thread.api.Invoking;
 import dev.weft.thread.api.ThreadContext;
 import dev.weft.thread.jvm.ClassInits;
+import dev.weft.thread.message.Reply;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FrameFailure;
 import dev.weft.thread.state.FramePath;
@@ -53,6 +54,9 @@ final class Invoker implements Invoking {
         Identity identity = Identity.require(frame.body());
         List<Long> monitors = null;
         try {
+            if (frame.isRewinding()) {
+                return rewind(frame, identity);
+            }
             monitors = reenter(identity);
             Operation operation = find(frame, identity, request);
             return operation != null
@@ -61,7 +65,11 @@ final class Invoker implements Invoking {
         } catch (Throwable thrown) {
             return failureIn(frame, thrown);
         } finally {
-            leave(frame, identity, monitors);
+            if (frame.isUnwinding()) {
+                frame.endUnwinding();
+            } else {
+                leave(frame, identity, monitors);
+            }
         }
     }
 
@@ -156,13 +164,16 @@ final class Invoker implements Invoking {
             @Nullable Object[] arguments,
             @Nullable BorrowedValues borrowed)
             throws Throwable {
-        prepare(frame, identity, operation);
+        prepare(frame, identity, operation, borrowed != null);
         Contexts contexts = space.contexts;
         Object result;
         try {
             result = contexts == null
                     ? operation.run(frame, arguments)
                     : contexts.traced(frame, operation.method, () -> operation.run(frame, arguments));
+            if (frame.isUnwinding()) {
+                return Reply.UNWOUND.payload();
+            }
             awaitRoomForResult(frame, operation);
         } catch (Throwable thrown) {
             return threw(frame, identity, operation, borrowed, thrown);
@@ -170,14 +181,39 @@ final class Invoker implements Invoking {
         return returned(frame, identity, operation, borrowed, result);
     }
 
-    private void prepare(Frame frame, Identity identity, Operation operation) {
+    /** Runs the rest of a method that has unwound. */
+    private byte[] rewind(Frame frame, Identity identity) throws Throwable {
+        Operation operation = (Operation) Objects.requireNonNull(frame.code());
+        Object result;
+        try {
+            result = operation.rewind(frame);
+            if (frame.isUnwinding()) {
+                return Reply.UNWOUND.payload();
+            }
+            awaitRoomForResult(frame, operation);
+        } catch (Throwable thrown) {
+            if (frame.isRewinding()) {
+                Dispatch.failRewinding(frame, thrown);
+            }
+            return threw(frame, identity, operation, null, thrown);
+        }
+        return returned(frame, identity, operation, null, result);
+    }
+
+    private void prepare(Frame frame, Identity identity, Operation operation, boolean borrows) {
         Dispatch.exposeFor(operation);
         if (frame.tasks().group() != null || FrameFailure.isBesideFailedCall(frame)) {
             frame.setExact(true);
             Parts.watch(identity); // so that the barrier tells what a task changes from what it only reads
         }
-        // A carrier of context sees what the method throws.
-        frame.offerPath(FramePath.FIRST_PATH | (space.contexts == null ? 0 : FramePath.HAS_HANDLER), operation.keyHash);
+        long path = FramePath.FIRST_PATH;
+        if (space.contexts != null) {
+            path |= FramePath.FLAGS; // a carrier of context is on the stack, and sees what the method throws
+        } else if (borrows || identity.hasLent() || operation.id == Operation.INNER || operation.isLambda) {
+            path |= FramePath.NEEDS_STACK;
+        }
+        frame.setCode(operation);
+        frame.offerPath(path, operation.keyHash);
     }
 
     /** The method has thrown. If it has borrowed values, and none go back with the exception, that is thrown again to end the loan first. */

@@ -250,8 +250,8 @@ final class Messages {
     }
 
     /** What the calling thread's operation threw, with the caller's frame in its trace. */
-    Throwable thrownBy(Operation operation, long path, Throwable thrown) {
-        return traces.stitch(thrown, operation, path);
+    Throwable thrownBy(Operation operation, long path, UnwindingSites.@Nullable Site site, Throwable thrown) {
+        return traces.stitch(thrown, operation, path, site);
     }
 
     Throwable thrown(byte[] reply) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Joins the stack traces of a chain's frames into what one process would have shown.
@@ -75,7 +76,7 @@ final class Traces {
     }
 
     /** Adds the calling frame to the trace of a throwable that has just come back from the operation. */
-    Throwable stitch(Throwable thrown, Operation operation, long path) {
+    Throwable stitch(Throwable thrown, Operation operation, long path, UnwindingSites.@Nullable Site site) {
         if (thrown.getCause() != null) {
             Set<Throwable> seen = Collections.newSetFromMap(new IdentityHashMap<>());
             for (Throwable cause = thrown.getCause(); cause != null && seen.add(cause); cause = cause.getCause()) {
@@ -88,7 +89,7 @@ final class Traces {
         StackTraceElement[] trace = innermostFrame(thrown.getStackTrace());
         boolean overflow = thrown instanceof StackOverflowError;
         if (trace.length < (overflow ? MAX_OVERFLOW_ELEMENTS : MAX_ELEMENTS)) {
-            StackTraceElement[] here = callingFrame(operation, path);
+            StackTraceElement[] here = site != null ? site.trace() : callingFrame(operation, path);
             // A method's prologue made the call, and the method is in the trace already.
             int skipped = operation.isMethod() && trace.length > 0 && here.length > 0 ? 1 : 0;
             int added = Math.min(here.length, MAX_ELEMENTS) - skipped;
@@ -142,7 +143,7 @@ final class Traces {
     }
 
     /** The application's elements, down to where the runtime entered a shared object. */
-    private static StackTraceElement[] innermostFrame(StackTraceElement[] trace) {
+    static StackTraceElement[] innermostFrame(StackTraceElement[] trace) {
         StackTraceElement[] kept = new StackTraceElement[trace.length];
         int count = 0;
         for (StackTraceElement element : trace) {

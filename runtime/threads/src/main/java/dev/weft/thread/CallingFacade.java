@@ -7,6 +7,9 @@ import dev.weft.thread.call.BodyMaker;
 import dev.weft.thread.call.InvocationOps;
 import dev.weft.thread.jvm.ClassInits;
 import dev.weft.thread.jvm.FrameMemo;
+import dev.weft.thread.jvm.ThreadLocals;
+import dev.weft.thread.message.Op;
+import dev.weft.thread.message.Reply;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.RemoteHold;
 import dev.weft.thread.state.ResidentObject;
@@ -41,6 +44,39 @@ interface CallingFacade extends Calling, Facade {
         try {
             return CallParts.of(segment).taskCalls().call(segment, target, request);
         } finally {
+            endCall(segment, null);
+        }
+    }
+
+    @Override
+    default byte[] callOrUnwind(Ref target, byte[] request) {
+        if (ThreadLocals.areInUse()) {
+            return call(target, request); // it may be a task, whose call must name its holds
+        }
+        ThreadSegment segment = prepareCall(target);
+        segment.enterCall();
+        Reply reply = null;
+        try {
+            reply = CallParts.of(segment).calls().performOrUnwind(segment, Op.INVOKE, target, request);
+            return reply.payload();
+        } finally {
+            endCall(segment, reply);
+        }
+    }
+
+    @Override
+    default byte[] resumeCall(Frame frame) {
+        Reply reply = null;
+        try {
+            reply = CallParts.of(frame.segment).calls().resume(frame.segment);
+            return reply.payload();
+        } finally {
+            endCall(frame.segment, reply);
+        }
+    }
+
+    private static void endCall(ThreadSegment segment, @Nullable Reply reply) {
+        if (reply == null || !reply.isUnwound()) {
             RemoteHold.called(segment);
             segment.leaveCall();
         }
@@ -100,6 +136,9 @@ interface CallingFacade extends Calling, Facade {
     @Override
     default void expose() {
         ThreadSegment segment = process().segments().get();
+        if (segment != null) {
+            segment.keepThread();
+        }
         ResidentObject loading = segment == null ? null : segment.loadingHere();
         if (loading != null && !loading.isExposed()) {
             try (var _ = process().loop().lock()) {

@@ -72,7 +72,8 @@ public final class ThreadRuntime
             @Override
             public void joined() {
                 LocalMember local = new LocalMember(loop, links, membership, shards, monitorNames);
-                current.begin(new Wiring(local, app, upgrader, timerClock, transactionClock, segments::newThread));
+                current.begin(
+                        new Wiring(local, app, upgrader, timerClock, transactionClock, loader, segments::newThread));
             }
 
             @Override

@@ -30,6 +30,7 @@ import dev.weft.thread.call.SynchronizedBlocks;
 import dev.weft.thread.call.TaskCalls;
 import dev.weft.thread.call.TaskFrames;
 import dev.weft.thread.call.TransactionOps;
+import dev.weft.thread.call.Visits;
 import dev.weft.thread.call.WaitProbes;
 import dev.weft.thread.call.WakeUpOps;
 import dev.weft.thread.causality.Causality;
@@ -114,6 +115,7 @@ final class Wiring implements Upcalls {
     private final Vouchers vouchers;
     private final Heartbeats heartbeats;
     private final Fencing fencing;
+    private final Visits visits;
     private final Monitors monitors;
     private final Calls calls;
     private final Settlements settlements;
@@ -129,6 +131,7 @@ final class Wiring implements Upcalls {
             StateUpgrader upgrader,
             TimerClock clock,
             LongSupplier transactionClock,
+            ClassLoader loader,
             BiFunction<ThreadSegment, Runnable, Thread> javaThreads) {
         Loop loop = local.loop;
         this.local = local;
@@ -193,6 +196,7 @@ final class Wiring implements Upcalls {
         HeadMoves heads = new HeadMoves(local, causality, heartbeats, interrupts, fencing);
         Owners owners = new Owners(local, residents, loans, fencing::isLockedByStuck);
         IncomingCalls incoming = new IncomingCalls(app, segments, owners, heads, transfers, operations, joins);
+        visits = new Visits(segments, incoming, invocations, loader);
         Arrivals arrivals = new Arrivals(local, segments, heads, transfers, operations, incoming);
         calls = new Calls(local, app, owners, heads, transfers, frames, operations, incoming);
         TaskCalls taskCalls = new TaskCalls(calls);
@@ -278,6 +282,16 @@ final class Wiring implements Upcalls {
     @Override
     public void created(ThreadSegment segment) {
         ticks.keepTicking();
+    }
+
+    @Override
+    public void startThread(ThreadSegment segment) {
+        visits.startThread(segment);
+    }
+
+    @Override
+    public void submitJob(ThreadSegment segment) {
+        visits.submitJob(segment);
     }
 
     @Override

@@ -3,7 +3,6 @@ package dev.weft.objects.hooks;
 import dev.weft.objects.InnerMethods;
 import dev.weft.objects.ObjectSpace;
 import dev.weft.objects.OwnCall;
-import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.FieldMarks;
 import dev.weft.objects.shared.Identity;
 import dev.weft.thread.state.Frame;
@@ -26,24 +25,30 @@ public final class CallHooks {
     }
 
     /** Begins a method that hands a {@link FramePath} on, and returns the path to it. */
-    public static long pathTo(int method) {
-        Frame frame = CurrentThreads.frame();
+    public static long pathTo(@Nullable Frame frame, int method) {
         return frame == null ? FramePath.UNKNOWN_PATH : frame.takePath(method);
     }
 
     /** Such a method is about to call one of its class's helpers. */
-    public static void callingHelper(long path, long site, int helper) {
-        Frame frame = CurrentThreads.frame();
+    public static void callingHelper(@Nullable Frame frame, long path, long site, int helper) {
         if (frame != null) {
             frame.offerPath(FramePath.extend(path, site), helper);
         }
     }
 
     /** Such a method is about to call what may be a handle. */
-    public static void callingShared(@Nullable Object target, long path, long site, int signature) {
+    public static void callingShared(
+            @Nullable Object target, @Nullable Frame frame, long path, long site, int signature) {
         Identity identity = Identity.of(target);
-        if (identity != null && identity.body() == null) {
-            callingHelper(path, site, signature ^ identity.ref.hashCode());
+        if (frame != null && identity != null && identity.body() == null) {
+            frame.offerPath(FramePath.extend(path, site), signature, identity);
+        }
+    }
+
+    /** Begins a handler of such a method. The exception may have kept a callee from taking its path. */
+    public static void withdrawPath(@Nullable Frame frame) {
+        if (frame != null) {
+            var _ = frame.endPath();
         }
     }
 

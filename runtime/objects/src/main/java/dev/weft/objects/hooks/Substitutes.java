@@ -2,7 +2,7 @@ package dev.weft.objects.hooks;
 
 import dev.weft.ThreadFailedError;
 import dev.weft.model.ThreadId;
-import dev.weft.objects.barrier.LateStores;
+import dev.weft.objects.ObjectSpace;
 import dev.weft.objects.shared.Constructions;
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Identity;
@@ -61,8 +61,10 @@ public final class Substitutes {
     }
 
     public static void wait(Object monitor, long millis, int nanos) throws InterruptedException {
+
         Identity identity = Identity.of(monitor);
         if (identity == null) {
+            CallHooks.withdrawPath(CurrentThreads.frame());
             MonitorHooks.awaitingOn(monitor);
             monitor.wait(millis, nanos);
             woke(monitor::notify);
@@ -72,12 +74,8 @@ public final class Substitutes {
             throw new IllegalArgumentException("nanosecond timeout value out of range");
         } else {
             long total = TimeUnit.MILLISECONDS.toNanos(millis) + nanos;
-            try {
-                // A wait of over a century has no limit, and no deadline that could overflow.
-                threads().await(identity.ref, total < 0 || total > Long.MAX_VALUE / 2 ? 0 : total);
-            } finally {
-                LateStores.regained(identity.ref);
-            }
+            // A wait of over a century has no limit, and no deadline that could overflow.
+            ObjectSpace.currentDispatch().await(identity.ref, total < 0 || total > Long.MAX_VALUE / 2 ? 0 : total);
         }
     }
 

@@ -10,9 +10,11 @@ import dev.weft.values.reflect.JdkValues;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
+import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +59,11 @@ public final class Operation {
     private final long mask;
     private final long reaches;
     private final long looksAt;
+    /** What a method is given when it is rewound, and what it gives when it unwinds. Nothing reads them, but they must be of its types. */
+    private final @Nullable Object[] blankArguments;
+
+    public final @Nullable Object blankResult;
+
     private @Nullable MethodHandle handle;
 
     Operation(Class<?> shared, java.lang.reflect.Member member, boolean writes, String wireName) {
@@ -79,7 +86,17 @@ public final class Operation {
         this.reaches = mayHoldParts() ? mask : 0;
         this.isSynchronized = member instanceof Method declared && declared.isAnnotationPresent(WasSynchronized.class);
         this.isAtomic = member instanceof Method declared && declared.isAnnotationPresent(Atomic.class);
+        Class<?>[] parameters = member instanceof Method declared ? declared.getParameterTypes() : new Class<?>[0];
+        this.blankArguments = new Object[parameters.length];
+        for (int i = 0; i < parameters.length; i++) {
+            blankArguments[i] = blank(parameters[i]);
+        }
+        this.blankResult = member instanceof Method declared ? blank(declared.getReturnType()) : null;
         this.isLambda = isMethod() && Modifier.isPrivate(member.getModifiers()) && isLambda(member.getName());
+    }
+
+    private static @Nullable Object blank(Class<?> type) {
+        return type.isPrimitive() && type != void.class ? Array.get(Array.newInstance(type, 1), 0) : null;
     }
 
     /** A method of an inner object. Its arguments are two values that name it, the inner object, and then the method's own. */
@@ -183,6 +200,11 @@ public final class Operation {
         }
         frame.reach(reaches);
         return target;
+    }
+
+    /** Calls the method of a frame that {@linkplain Frame#isRewinding is being rewound}. */
+    public @Nullable Object rewind(Frame frame) throws Throwable {
+        return Objects.requireNonNull(handle).invokeExact(frame.body(), blankArguments);
     }
 
     private @Nullable Object assign(Frame frame, MethodHandle setter, @Nullable Object[] arguments) throws Throwable {

@@ -13,6 +13,7 @@ import dev.weft.objects.hooks.MonitorHooks;
 import dev.weft.objects.hooks.TaskHooks;
 import dev.weft.objects.hooks.ThreadHooks;
 import dev.weft.objects.hooks.TransientHooks;
+import dev.weft.objects.hooks.UnwindHooks;
 import dev.weft.objects.shared.Identity;
 import dev.weft.objects.shared.SharedObject;
 import java.lang.classfile.CodeBuilder;
@@ -58,6 +59,7 @@ public final class Names {
                 IdentityHooks.class,
                 CallHooks.class,
                 AtomicHooks.class,
+                UnwindHooks.class,
                 FieldHooks.class,
                 MonitorHooks.class,
                 ThreadHooks.class,

@@ -98,6 +98,12 @@ final class CallSites {
             site.code.dup().aload(accessor).swap().aload(accessor + 1).swap();
             site.hook("reflecting");
         }
+    }
+
+    /** Follows the call, once it is known not to unwind. */
+    static void after(WovenMethod site, InvokeInstruction call) {
+        String owner = call.owner().asInternalName();
+        String name = call.name().stringValue();
         // A lock, an item or a place in a queue that has been taken must reach its try block, so nothing is thrown
         // after those.
         if (blocks(owner, name)) {

@@ -114,6 +114,9 @@ final class MethodWeaver {
                 FieldSites.noteReads(site, i, loopEnd);
             }
             site.readsNoted = i <= loopEnd;
+            if (handlers.get(i) || paths.beginsCatch(i)) {
+                paths.inHandler();
+            }
             if (handlers.get(i)) {
                 site.hook("pollInHandler");
             }
@@ -135,6 +138,10 @@ final class MethodWeaver {
             updates.before(i);
             if (!monitors.weave(i)) {
                 weave(i);
+            }
+            if (listing.at(i) instanceof InvokeInstruction call) {
+                paths.after(i, call);
+                CallSites.after(site, call);
             }
             updates.after(i);
             guards.after(i);

@@ -103,11 +103,10 @@ public final class Weaver {
                     model.forEach(element -> copy(owner, builder, element));
                     addMembers(owner, builder);
                 });
-        return !castsAtMerges
-                        && merged.stream()
-                                .anyMatch(type -> hierarchy.info(Names.of(type)).isMissing())
-                ? build(model, true)
-                : woven;
+        if (merged.stream().anyMatch(type -> hierarchy.info(Names.of(type)).isMissing())) {
+            return castsAtMerges ? woven : build(model, true);
+        }
+        return owner.mayUnwind && !castsAtMerges ? UnwindSites.weave(classFile, hierarchy, woven) : woven;
     }
 
     private static void copy(WovenClass owner, ClassBuilder builder, ClassElement element) {

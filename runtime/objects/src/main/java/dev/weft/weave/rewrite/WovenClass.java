@@ -44,6 +44,9 @@ final class WovenClass {
 
     final LambdaSites lambdas = new LambdaSites(this);
 
+    /** Whether a method that has been woven has work for {@link UnwindSites}. */
+    boolean mayUnwind;
+
     /** Why this shared class must not be used, if so. */
     final @Nullable String refusal;
 

@@ -11,7 +11,7 @@ import dev.weft.thread.state.ThreadSegments;
 import dev.weft.wire.In;
 import java.util.function.IntFunction;
 
-/** Takes in the calls and returns of other members, on the loop, and wakes or starts the Java thread that goes on. */
+/** Takes in the calls and returns of other members, on the loop, and wakes the segment that goes on. */
 public final class Arrivals {
 
     private final LocalMember local;
@@ -20,7 +20,7 @@ public final class Arrivals {
     private final LargeTransfers transfers;
     private final IntFunction<Op> ops;
     private final IncomingCalls incoming;
-    private final Runnable visit;
+
     private final Baggage baggage = new Baggage();
 
     public Arrivals(
@@ -36,7 +36,6 @@ public final class Arrivals {
         this.transfers = transfers;
         this.ops = operations::withTag;
         this.incoming = incoming;
-        this.visit = incoming::visit;
     }
 
     public void register(Inbox inbox) {
@@ -74,10 +73,6 @@ public final class Arrivals {
         incoming.receive(segment, from, call);
         local.willUse(call.ref());
 
-        Thread fresh = segment.thread() == null ? segments.newThread(segment, visit) : null;
         heads.arrive(segment, baggage, false);
-        if (fresh != null) {
-            fresh.start();
-        }
     }
 }

@@ -1,6 +1,7 @@
 package dev.weft.thread.call;
 
 import dev.weft.RefusedError;
+import dev.weft.jdk.JdkAccess;
 import dev.weft.model.Ref;
 import dev.weft.thread.api.Application;
 import dev.weft.thread.api.ThreadContext;
@@ -134,27 +135,62 @@ public final class Calls {
         this.incoming = incoming;
     }
 
-    /**
-     * Runs the operation wherever the object is. The frame that asks for it is paused meanwhile.
-     *
-     * <p>The thread parks in this very method, and all its work is in others. Each word of a parked stack costs memory and time to
-     * resume, and a wrong guess of the compiler's in here would have to be mended in every parked frame.
-     */
+    /** Runs the operation wherever the object is. The frame that asks for it is paused meanwhile. */
     public Reply perform(ThreadSegment segment, Op op, Ref ref, byte[] payload) {
+        return proceed(begin(segment, op, ref, payload));
+    }
+
+    /** As {@link #perform}, for a frame that can unwind. It may give {@link Reply#UNWOUND}, and {@link #resume} then goes on with the call. */
+    public Reply performOrUnwind(ThreadSegment segment, Op op, Ref ref, byte[] payload) {
         Outgoing call = begin(segment, op, ref, payload);
+        call.canUnwind = !Objects.requireNonNull(segment.frame()).isTiedToThread();
+        return proceed(call);
+    }
+
+    /** The innermost frame has been rewound to its call. This may give {@link Reply#UNWOUND} again. */
+    public Reply resume(ThreadSegment segment) {
+        Outgoing call = (Outgoing) Objects.requireNonNull(segment.pendingCall());
+        if (call.thrown == null && (call.state != State.HERE || call.reply == null)) {
+            return proceed(call);
+        }
+        end(call); // what ran on top of it has ended; see Visits
+        if (call.thrown != null) {
+            throw JdkAccess.unchecked(call.thrown);
+        }
+        return Objects.requireNonNull(call.reply);
+    }
+
+    /**
+     * A thread that cannot unwind parks in this very method, and all its work is in others. Each word of a parked stack costs memory and
+     * time to resume, and a wrong guess of the compiler's in here would have to be mended in every parked frame.
+     */
+    private Reply proceed(Outgoing call) {
+        Reply reply = null;
         try {
-            while (true) {
-                if (!advance(call)) {
-                    call.segment.park();
+            while (reply == null) {
+                if (call.state != State.HERE && !advance(call)) {
+                    reply = unwindOrPark(call);
                 } else if (call.state == State.CALLED_BACK) {
-                    incoming.serve(call.segment);
+                    incoming.serve(call.segment, false);
                 } else {
-                    return call.state == State.HERE ? operations.run(call) : Objects.requireNonNull(call.reply);
+                    reply = call.state == State.HERE ? operations.run(call) : call.reply;
                 }
             }
+            return reply;
         } finally {
-            end(call);
+            if (reply == null || !reply.isUnwound()) {
+                end(call);
+            }
         }
+    }
+
+    /** Null if the thread has parked. A call that has its answer waits for something here, such as a lease. */
+    private static @Nullable Reply unwindOrPark(Outgoing call) {
+        if (call.state == State.AWAY && call.reply == null && call.unwinds()) {
+            return Reply.UNWOUND;
+        }
+        call.segment.park();
+        return null;
     }
 
     /** Pauses the calling frame. Unless this throws, {@link #end} must follow. */
@@ -223,6 +259,9 @@ public final class Calls {
         call.state = State.AWAY;
         segment.pushOutcall(call);
         heads.call(call, payload);
+        if (call.isEchoed()) {
+            call.payload = Reply.EMPTY;
+        }
         return true;
     }
 
@@ -270,6 +309,9 @@ public final class Calls {
         if (reply.kind() != Reply.Kind.MOVED) {
             call.reply = reply;
             return true;
+        }
+        if (call.isEchoed()) {
+            call.payload = reply.echo();
         }
         redirect(call, reply.number());
         return false;

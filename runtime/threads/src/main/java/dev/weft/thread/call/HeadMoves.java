@@ -107,7 +107,7 @@ public final class HeadMoves {
         segment.headArrives(baggage, returning);
         heartbeats.arrived(segment, baggage, returning);
         if (baggage.permit()) {
-            Permits.give(Objects.requireNonNull(segment.thread()));
+            segment.givePermit();
         }
         if (baggage.interrupted()) {
             segment.interruptJavaThread();

@@ -1,13 +1,13 @@
 package dev.weft.thread.call;
 
 import dev.weft.RefusedError;
-import dev.weft.ThreadFailedError;
 import dev.weft.inspect.MethodName;
 import dev.weft.thread.api.Application;
 import dev.weft.thread.api.ThreadContext;
 import dev.weft.thread.jvm.OutOfMemory;
 import dev.weft.thread.lifecycle.Joins;
 import dev.weft.thread.message.Call;
+import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.state.SegmentCalls.ResultGate;
 import dev.weft.thread.state.ThreadSegment;
@@ -38,8 +38,8 @@ public final class IncomingCalls {
 
         ThreadContext.@Nullable Attached attached;
 
-        /** The segment still needs its Java thread once the head has left. */
-        boolean keepsThread;
+        /** The segment has a call open or a lock held once the head has left. */
+        boolean hasMoreToDo;
 
         Incoming(ThreadSegment segment, long caller, Call call, long nowNanos) {
             super(segment, call.op(), call.ref(), call.payload(), nowNanos, call.delayMillis());
@@ -96,35 +96,21 @@ public final class IncomingCalls {
         segment.receive(new Incoming(segment, from, call, segment.loop().heldNanos()), call.callChain());
     }
 
-    /** The life of a Java thread that was made for an incoming call. It outlasts the call only while pinned. */
-    void visit() {
-        ThreadSegment segment = Objects.requireNonNull(ThreadSegments.of(Thread.currentThread()));
-        try {
-            while (serve(segment)) {
-                awaitCall(segment);
-            }
-        } catch (ThreadFailedError e) {
-            abandon(segment);
-        }
-    }
-
-    private static void awaitCall(ThreadSegment segment) {
-        segment.await(() -> segment.incomingCall() != null);
-    }
-
-    private void abandon(ThreadSegment segment) {
-        try (var _ = segment.loop().lock()) {
-            segment.clearIncomingCall();
-            segment.detachThread();
-        }
-    }
-
-    /** Runs the incoming call and sends the head back. Returns whether the segment still needs its Java thread. */
-    boolean serve(ThreadSegment segment) {
+    /**
+     * Runs the incoming call and sends the head back, unless the call unwinds. Returns whether the segment has more to do here.
+     *
+     * @param canUnwind whether the Java stack has no other call on it
+     */
+    boolean serve(ThreadSegment segment, boolean canUnwind) {
         Incoming call = begin(segment);
         if (call.thrown == null && call.reply == null) {
+            call.canUnwind = canUnwind && call.op == Op.INVOKE && call.attached == null;
             try {
-                call.reply = operations.run(call);
+                Reply reply = operations.run(call);
+                if (reply.isUnwound()) {
+                    return true;
+                }
+                call.reply = reply;
             } catch (RuntimeException | Error e) {
                 call.thrown = e;
             }
@@ -144,7 +130,7 @@ public final class IncomingCalls {
             call.argumentBytes = arguments.take(call, call.payload);
             segment.await(call);
             if (!call.isHere()) {
-                call.reply = Reply.of(Reply.Kind.MOVED, call.owner);
+                call.reply = Reply.moved(call.owner, call.isEchoed() ? call.payload : Reply.EMPTY);
             }
         } catch (RuntimeException | Error e) {
             call.thrown = e;
@@ -152,7 +138,7 @@ public final class IncomingCalls {
         return call;
     }
 
-    /** Sends the head back with the call's reply. Returns whether the segment still needs its Java thread. */
+    /** Sends the head back with the call's reply. Returns whether the segment has more to do here. */
     boolean finish(Incoming call) {
         ThreadSegment segment = call.segment;
         arguments.giveBack(call.argumentBytes);
@@ -162,7 +148,7 @@ public final class IncomingCalls {
         Reply reply = call.thrown == null ? Objects.requireNonNull(call.reply) : refusal(segment, call.thrown);
         call.reply = transfers.sendAhead(call, call.caller, reply);
         segment.await(call);
-        return call.keepsThread;
+        return call.hasMoreToDo;
     }
 
     private boolean takeUp(Incoming call) {
@@ -186,7 +172,7 @@ public final class IncomingCalls {
         if (!heads.answer(call.segment, call.caller, reply)) {
             return false;
         }
-        call.keepsThread = headLeft(call.segment);
+        call.hasMoreToDo = headLeft(call.segment);
         return true;
     }
 

@@ -50,10 +50,7 @@ public final class Invocations {
 
     /** Only this method and {@link #run} stay on the stack while the application's method runs. */
     Reply invoke(Route call) {
-        if (enter(call)) {
-            run(call);
-        }
-        return leave(call);
+        return enter(call) ? run(call) : leave(call);
     }
 
     /** Returns whether the call has its frame, and its method is to run. {@link #leave} must follow in any case. */
@@ -67,6 +64,9 @@ public final class Invocations {
             Frame frame = entries.begin(call, app.invoking().isSynchronized(call.ref, call.payload));
             Meters.entered(frame);
             call.unfinished = bodies.entering(frame);
+            if (call.canUnwind) {
+                frame.allowUnwinding(call);
+            }
             return true;
         } catch (RuntimeException | Error e) {
             call.thrown = e;
@@ -74,12 +74,18 @@ public final class Invocations {
         }
     }
 
-    private void run(Route call) {
+    /** Runs the method of a call that has entered, or rewinds it. The call leaves unless its method unwinds. */
+    Reply run(Route call) {
         try {
-            call.reply = Reply.done(app.invoking().invoke(Objects.requireNonNull(call.frame), call.takePayload()));
+            byte[] reply = app.invoking().invoke(Objects.requireNonNull(call.frame), call.takePayload());
+            if (Reply.isUnwound(reply)) {
+                return Reply.UNWOUND;
+            }
+            call.reply = Reply.done(reply);
         } catch (Throwable e) {
             call.thrown = e;
         }
+        return leave(call);
     }
 
     /** Gives up all that {@link #enter} has taken, and returns what the caller is to get. */

@@ -50,10 +50,14 @@ public final class Operations {
     /** The handler runs without the lock. The operation's use of the object ends after it. */
     void onObject(Op op, ObjectHandler handler) {
         on(op, (route, payload) -> {
+            Reply reply = null;
             try {
-                return handler.run(route, Objects.requireNonNull(route.resident), payload);
+                reply = handler.run(route, Objects.requireNonNull(route.resident), payload);
+                return reply;
             } finally {
-                frames.finish(route);
+                if (reply == null || !reply.isUnwound()) {
+                    frames.finish(route);
+                }
             }
         });
     }

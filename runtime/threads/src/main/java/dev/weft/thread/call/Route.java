@@ -5,6 +5,7 @@ import dev.weft.thread.base.Limits;
 import dev.weft.thread.head.PendingCall;
 import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
+import dev.weft.thread.monitor.Monitors;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.ThreadSegment;
@@ -15,10 +16,12 @@ import org.jspecify.annotations.Nullable;
  * its end needs is in here, so the methods that stay on a parked stack keep nothing else.
  */
 class Route extends PendingCall {
+    private static final int LARGEST_ECHO_BYTES = 1_024;
+
     final ThreadSegment segment;
     final Op op;
 
-    /** The request. It is dropped once the owner has begun on it; see {@link #takePayload}. */
+    /** The request. It is dropped once the owner has begun on it, or it has left and {@link #isEchoed}. */
     byte[] payload;
 
     /** Null until the operation has been performed, or its return has arrived. */
@@ -54,6 +57,12 @@ class Route extends PendingCall {
     /** The call has taken the monitor for its method, and must leave it. */
     boolean holds;
 
+    /** All that lies below it on the Java stack can be {@linkplain dev.weft.thread.state.FrameStack unwound}. */
+    boolean canUnwind;
+
+    /** Set once it has begun, if it is a wait. */
+    Monitors.@Nullable Wait wait;
+
     /** What {@link BodyMaker#entering} gave. */
     byte @Nullable [] unfinished;
 
@@ -64,6 +73,16 @@ class Route extends PendingCall {
         this.segment = segment;
         this.op = op;
         this.payload = payload;
+    }
+
+    /** Whether the thread, which calls this, is to unwind rather than park for long. */
+    final boolean unwinds() {
+        return canUnwind && !Visits.needsItsThread(segment);
+    }
+
+    /** Whether a redirection brings the request back, so that its caller need not keep it for as long as the call lasts. */
+    final boolean isEchoed() {
+        return op == Op.INVOKE && payload.length <= LARGEST_ECHO_BYTES;
     }
 
     final byte[] takePayload() {

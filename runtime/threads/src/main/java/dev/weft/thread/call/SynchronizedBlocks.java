@@ -172,6 +172,15 @@ public final class SynchronizedBlocks {
         }
     }
 
+    /** {@code Object.wait}, for a frame that can unwind; see {@link Calls#performOrUnwind}. */
+    public Reply awaitOrUnwind(ThreadSegment segment, Ref ref, byte[] nanos) {
+        if (segment.remoteHolds() != null) {
+            return use(segment, Op.WAIT, ref, nanos);
+        }
+        requireHold(segment, ref);
+        return calls.performOrUnwind(segment, Op.WAIT, ref, nanos);
+    }
+
     private static void requireHold(ThreadSegment segment, Ref ref) {
         if (segment.holdingMember(ref) == 0) {
             throw new IllegalMonitorStateException("current thread is not owner");

@@ -311,7 +311,10 @@ public final class Heartbeats {
 
     private boolean makesProgress(ThreadSegment segment, long now) {
         Thread thread = segment.thread();
-        if (thread == null || (segment.isAtGate() && !segment.isReported())) {
+        if (thread == null) {
+            return segment.awaitedMonitor() != null; // it has unwound in wait, or else has not had its turn
+        }
+        if (segment.isAtGate() && !segment.isReported()) {
             return false;
         }
         boolean lasted = segment.hasLasted(now, pauses.thawedNanos(now));

@@ -82,10 +82,10 @@ public final class Census {
 
     private static boolean isParked(ThreadSegment segment) {
         Thread thread = segment.thread();
-        if (thread == null || !segment.hasHead()) {
+        if (!segment.hasHead()) {
             return false;
         }
-        if (segment.isBlocked()) {
+        if (thread == null || segment.isBlocked()) {
             boolean awaitsStart =
                     segment.lifetime() != null && segment.lifetime().awaitsStart();
             return awaitsStart

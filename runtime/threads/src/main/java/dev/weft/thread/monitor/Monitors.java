@@ -136,38 +136,52 @@ public final class Monitors {
         segment.checkAlive();
     }
 
-    /**
-     * {@code Object.wait}. Returns true if an interrupt ended it, with the status cleared. A waiter that is both
-     * notified and interrupted returns normally with the status set, so that no notification is lost.
-     */
-    public boolean await(ThreadSegment segment, ResidentObject resident, long nanos) {
+    /** Begins {@code Object.wait} with its release. Null, with the status cleared, if an interrupt has come first. */
+    public @Nullable Wait beginWait(ThreadSegment segment, ResidentObject resident, long nanos) {
         try (var _ = local.loop.lock()) {
             segment.checkAlive();
             if (segment.clearInterrupt()) {
-                return true;
+                return null;
             }
         }
         saves.release(segment, resident);
-        Wait wait = new Wait(segment, resident, nanos);
+        return new Wait(segment, resident, nanos);
+    }
+
+    /**
+     * Returns true once the waiter has the monitor again.
+     *
+     * @param unwinds whether it returns false rather than park among the waiters. It must then be called again when the segment is woken
+     */
+    public boolean await(Wait wait, boolean unwinds) {
+        ThreadSegment segment = wait.segment;
+        boolean isOver = true;
         try {
-            segment.await(wait::step);
-            unlocked.holding(segment, resident);
+            while (!segment.attempt(wait::step)) {
+                if (unwinds && segment.place().isWaiting() && !segment.isInterrupted()) {
+                    isOver = false;
+                    return false;
+                }
+                segment.park();
+            }
+            unlocked.holding(segment, wait.resident);
+            return true;
         } catch (ThreadFailedError e) {
             try (var _ = local.loop.lock()) {
                 endWaitOfDead(segment);
             }
             throw e;
         } finally {
-            if (wait.timer != null) {
+            if (isOver && wait.timer != null) {
                 try (var _ = local.loop.lock()) {
                     wait.timer.cancel();
                 }
             }
         }
-        return wait.interrupted;
     }
 
-    private final class Wait {
+    /** One call of {@code Object.wait}. */
+    public final class Wait {
         private final ThreadSegment segment;
         private final ResidentObject resident;
         private final long nanos;
@@ -182,7 +196,15 @@ public final class Monitors {
             this.nanos = nanos;
         }
 
-        boolean step() {
+        /**
+         * Whether an interrupt has ended it. The status is then cleared. A waiter that is both notified and interrupted returns
+         * normally with the status set, so that no notification is lost.
+         */
+        public boolean wasInterrupted() {
+            return interrupted;
+        }
+
+        private boolean step() {
             if (!begun) {
                 begun = true;
                 segment.setReleasedMonitor(resident);

@@ -75,6 +75,7 @@ public final class LateChanges {
     }
 
     private void watch(Frame frame, long number) {
+        frame.segment.keepThread();
         Thread thread = frame.segment.thread();
         failures.put(frame, new Failure(thread, number));
         if (thread != null) {

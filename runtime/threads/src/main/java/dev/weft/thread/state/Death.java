@@ -61,6 +61,7 @@ public final class Death {
     public static Death mark(ThreadSegment segment, String reason) {
         Death death = new Death(reason, segment.loop().nanoTime());
         segment.death = death;
+        segment.keepThread(); // unwound frames need one to fail on
         return death;
     }
 

@@ -118,6 +118,16 @@ public abstract sealed class SegmentActivity extends SegmentLoading implements L
     }
 
     @Override
+    public final boolean isRunBy(Thread thread) {
+        return segment().thread == thread;
+    }
+
+    /** Its Java thread gives it up, and may stay on its carrier for a while. */
+    final void threadLeaves() {
+        mounted = false;
+    }
+
+    @Override
     public final boolean tryMount() {
         if (suspended && mustKeepOut()) {
             return false;

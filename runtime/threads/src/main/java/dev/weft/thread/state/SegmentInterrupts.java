@@ -4,7 +4,6 @@ import dev.weft.loop.SocketWaits;
 import dev.weft.thread.head.InterruptLog;
 import dev.weft.thread.head.ReportTrail;
 import java.util.Arrays;
-import java.util.Objects;
 
 /**
  * A thread's interrupt status on one member, and the waits outside the runtime during which that is kept off its Java thread. This is a
@@ -59,6 +58,10 @@ public abstract sealed class SegmentInterrupts extends SegmentDeps implements So
         }
     }
 
+    final boolean isHurried() {
+        return hurried;
+    }
+
     @Override
     public final boolean takeHurry() {
         boolean was = hurried;
@@ -80,13 +83,21 @@ public abstract sealed class SegmentInterrupts extends SegmentDeps implements So
             interrupted = true;
             return;
         }
-        Thread running = Objects.requireNonNull(segment.thread);
+        Thread running = segment.thread;
+        if (running == null) {
+            // Its next Java thread gets the status, and goes first.
+            interrupted = true;
+            hurried = true;
+            wake();
+            return;
+        }
         running.interrupt();
         segment.loop().hurry(running);
     }
 
     public final boolean isInterrupted() {
-        return interrupted || Objects.requireNonNull(segment().thread).isInterrupted();
+        Thread running = segment().thread;
+        return interrupted || (running != null && running.isInterrupted());
     }
 
     public final boolean clearInterrupt() {

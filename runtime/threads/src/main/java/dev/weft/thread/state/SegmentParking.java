@@ -36,6 +36,9 @@ public abstract sealed class SegmentParking extends SegmentActivity implements L
     /** What the Java thread is to run before its next step; see {@link #ask}. */
     private @Nullable Runnable question;
 
+    /** It has been woken since the last step of {@link #await} began. A Java thread has its permit for this, but an unwound frame has none. */
+    private boolean woken;
+
     private ThreadSegment segment() {
         return (ThreadSegment) this;
     }
@@ -66,6 +69,11 @@ public abstract sealed class SegmentParking extends SegmentActivity implements L
         parkUntil(step, false);
     }
 
+    /** One try of {@link #block}. */
+    public final boolean attemptBlocked(BooleanSupplier step) {
+        return tryStep(step, false);
+    }
+
     /** As {@link #block}, but it throws if the thread is dead. The segment takes on nothing from its object meanwhile. */
     public final void awaitApart(BooleanSupplier step) {
         block(() -> {
@@ -93,8 +101,11 @@ public abstract sealed class SegmentParking extends SegmentActivity implements L
     @Override
     public final void wake() {
         ThreadSegment segment = segment();
+        woken = true;
         Thread parked = isBlocked() ? segment.thread : null;
-        if (parked != null && segment.isOrdinary()) {
+        if (segment.lacksThread() && segment.hasHead()) {
+            segment.findThread(segment.isHurried() || isUrgent());
+        } else if (parked != null && segment.isOrdinary()) {
             segment.loop().wakeOutsiders(() -> LockSupport.unpark(parked));
         } else {
             LockSupport.unpark(parked);
@@ -103,7 +114,7 @@ public abstract sealed class SegmentParking extends SegmentActivity implements L
 
     /** If the Java thread is parked in the runtime, has it run this under the lock, for what only that thread can tell. */
     public final void ask(Runnable asked) {
-        if (isBlocked()) {
+        if (isBlocked() && segment().thread != null) {
             Runnable earlier = question;
             question = earlier == null
                     ? asked
@@ -121,6 +132,10 @@ public abstract sealed class SegmentParking extends SegmentActivity implements L
             question = null;
             asked.run();
         }
+    }
+
+    public final boolean wasWoken() {
+        return woken;
     }
 
     public final boolean isBlocked() {
@@ -145,7 +160,7 @@ public abstract sealed class SegmentParking extends SegmentActivity implements L
         } finally {
             endStep(done, lock);
         }
-        if (done) {
+        if (done && isRunBy(Thread.currentThread())) {
             awaitSaver();
         }
         return done;
@@ -158,6 +173,7 @@ public abstract sealed class SegmentParking extends SegmentActivity implements L
             segment.collectInterrupt();
             answer();
         }
+        woken &= !alive;
         return !alive || mayRun(segment);
     }
 

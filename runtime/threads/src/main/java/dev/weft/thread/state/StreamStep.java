@@ -2,6 +2,7 @@ package dev.weft.thread.state;
 
 import dev.weft.model.Ref;
 import dev.weft.thread.base.Limits;
+import dev.weft.thread.jvm.ThreadLocals;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +31,7 @@ public final class StreamStep {
 
     /** The frame whose stream the calling thread works on. */
     public static @Nullable Frame waiting() {
-        StreamStep step = any ? CURRENT.get() : null;
+        StreamStep step = any && ThreadLocals.areInUse() ? CURRENT.get() : null;
         return step == null ? null : step.waiting;
     }
 
@@ -62,7 +63,7 @@ public final class StreamStep {
 
     /** Comes before the calling thread asks for an operation. A worker of a dead call fails here. */
     public static void operating(ThreadSegment worker) {
-        StreamStep step = any ? CURRENT.get() : null;
+        StreamStep step = any && ThreadLocals.areInUse() ? CURRENT.get() : null;
         if (step != null && step.waiting != null && step.bound != worker && worker.lifetime != null) {
             Frame call = FrameTasks.callOf(step.waiting);
             if (call.segment != worker && call.segment.loop() == worker.loop()) {

@@ -4,6 +4,7 @@ import dev.weft.RefusedError;
 import dev.weft.loop.SpinLock;
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
+import dev.weft.thread.jvm.ThreadLocals;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -256,7 +257,7 @@ public final class TaskGroup {
 
     /** The calling thread's ties. */
     public static Ties current() {
-        return any ? member().ties : Ties.NONE;
+        return any && ThreadLocals.areInUse() ? member().ties : Ties.NONE;
     }
 
     /** The open group of the object, if it has started the task that the calling thread runs. */
@@ -279,7 +280,7 @@ public final class TaskGroup {
     /** Comes before the calling thread uses the object. */
     public static void refuseIfUndone(Ref ref) {
         if (any) {
-            Ties ties = member().ties;
+            Ties ties = current();
             refuseIfUndone(ref, ties.joined);
             refuseIfUndone(ref, ties.startedBy);
         }

@@ -5,14 +5,16 @@ import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.jvm.FrameMemo;
+import dev.weft.thread.jvm.Permits;
 import dev.weft.thread.message.CallChain;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The part of one logical thread that is on one member: its frames there, the monitors that it holds there, and the one
  * Java thread that runs them all. A call that comes back to this member runs on that same Java thread, on top of the
- * call that led to it.
+ * call that led to it. Frames that wait may be {@linkplain FrameStack unwound}, and then go on on a new Java thread.
  *
  * <p>This class says which thread that is, where it is, and whether it lives. Each other concern is in a file of its own. Every segment has
  * the layers {@link SegmentHead}, {@link SegmentParking}, {@link SegmentLease}, {@link SegmentInterrupts}, {@link SegmentDeps},
@@ -25,9 +27,15 @@ public final class ThreadSegment extends SegmentHead {
     public final Upcalls upcalls;
     public final ThreadId id;
 
-    /** Null while the segment only holds monitors for a block that runs elsewhere. */
+    /** Null while the segment only holds monitors for a block that runs elsewhere, or {@link #lacksThread}. */
     @Nullable
     Thread thread;
+
+    /** Something may know the Java thread, so no other may take its place. */
+    private volatile boolean keepsThread;
+
+    /** It has a {@linkplain Loop#submit job} in the queue, which is to bring it a Java thread. */
+    private boolean awaitsJob;
 
     /** The innermost frame here. Written by the segment's own thread, under the lock. */
     @Nullable
@@ -80,10 +88,69 @@ public final class ThreadSegment extends SegmentHead {
 
     public void attachThread(Thread runner) {
         thread = runner;
+        awaitsJob = false;
     }
 
+    /** Whether it has unwound frames, or a call that has just come, and no Java thread. */
+    public boolean lacksThread() {
+        return thread == null && (frame != null || incomingCall() != null);
+    }
+
+    /** The head has work to do, and no Java thread. A job would wait behind those that this thread must overtake. */
+    void findThread(boolean overtakes) {
+        if (overtakes) {
+            upcalls.startThread(this);
+        } else if (!awaitsJob) {
+            awaitsJob = true;
+            upcalls.submitJob(this);
+        }
+    }
+
+    @Override
+    public boolean adopt(Thread runner) {
+        try (var _ = local.loop.lock()) {
+            if (!awaitsJob) {
+                return false;
+            }
+            attachThread(runner);
+            return true;
+        }
+    }
+
+    /** For the Java thread itself, under the lock. */
     public void detachThread() {
         thread = null;
+        threadLeaves();
+        if (frame != null) {
+            frame.running = null;
+        }
+    }
+
+    /** For a new Java thread, before it runs anything. */
+    public void takeOverFrames() {
+        if (frame != null) {
+            frame.running = thread;
+        }
+    }
+
+    /** From now on one Java thread runs the segment for as long as it has frames. For that thread, or under the lock. */
+    public void keepThread() {
+        if (!keepsThread) {
+            keepsThread = true;
+        }
+        if (lacksThread()) {
+            upcalls.startThread(this);
+        }
+    }
+
+    /** The application has unparked the thread, whose head is here. The permit is its Java thread's. */
+    public void givePermit() {
+        keepThread();
+        Permits.give(Objects.requireNonNull(thread));
+    }
+
+    public boolean keepsThread() {
+        return keepsThread;
     }
 
     /** Gives a Java thread of the runtime's the ID as its name, which logs show. Most never log, so it is done late. */
@@ -168,7 +235,7 @@ public final class ThreadSegment extends SegmentHead {
     /** Whether this member may still run code of the thread that is inside a shared call or monitor. */
     public boolean isInside() {
         if (lifetime == null) {
-            return thread != null;
+            return thread != null || lacksThread();
         }
         Death dead = death;
         // An application lock that is held between calls has no exit to wait for, but the thread must hear that it is

@@ -11,6 +11,12 @@ public interface Upcalls {
     /** The segment is new on this member. */
     void created(ThreadSegment segment);
 
+    /** Starts a Java thread for a segment that {@linkplain ThreadSegment#lacksThread lacks one}. */
+    void startThread(ThreadSegment segment);
+
+    /** Queues a job that brings it one in its turn. The segment has the head. */
+    void submitJob(ThreadSegment segment);
+
     /** Declares the thread dead, unless it is already. */
     void kill(ThreadSegment segment, String reason);
 

@@ -297,10 +297,12 @@ public final class ThreadQueries {
     private static ThreadState state(ThreadSegment segment) {
         if (segment.death() != null) {
             return ThreadState.DEAD;
-        } else if (!segment.hasHead() || segment.thread() == null) {
-            return ThreadState.CALLING;
-        } else if (awaitedBy(segment) != null) {
+        } else if (segment.hasHead() && awaitedBy(segment) != null) {
             return segment.place().isWaiting() ? ThreadState.WAITING : ThreadState.BLOCKED;
+        } else if (!segment.hasHead()) {
+            return ThreadState.CALLING;
+        } else if (segment.thread() == null) {
+            return ThreadState.RUNNING; // it has not had its turn
         }
         return switch (segment.thread().getState()) {
             case WAITING, TIMED_WAITING -> segment.isBlocked() ? ThreadState.STALLED : ThreadState.PARKED;

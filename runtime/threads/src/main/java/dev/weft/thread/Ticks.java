@@ -62,7 +62,8 @@ final class Ticks {
         boolean lapsed = !local.membership.leased();
         local.setLapsed(lapsed);
         saveTracker.tick();
-        deadlines.tick(pauses.tick(local.loop.nanoTime(), local.loop.isOverloaded()));
+        pauses.tick(local.loop.nanoTime(), local.loop.isOverloaded());
+        deadlines.tick();
         vouchers.expire();
         vouchers.forgetDead();
         heartbeats.tick();

@@ -98,7 +98,7 @@ public final class Deadlines {
         this.local = local;
         this.segments = segments;
         this.pauses = pauses;
-        peers = new Peers(local);
+        peers = new Peers(local, pauses);
         rests = new Rests(local, segments, peers, watch -> watches.put(watch.segment, watch));
         joinedNanos = local.loop.nanoTime();
         busyUntil = joinedNanos;
@@ -375,12 +375,8 @@ public final class Deadlines {
         }
     }
 
-    /** {@code elapsed} is the time since the last tick. */
-    public void tick(long elapsed) {
+    public void tick() {
         long real = local.loop.nanoTime();
-        if (pauses.thawedNanos(real) == real) {
-            peers.paused(elapsed);
-        }
         if (pauses.isBusy()) {
             busyUntil = peers.clock() + BUSY_NANOS;
         }

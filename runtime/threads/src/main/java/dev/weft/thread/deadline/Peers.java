@@ -18,12 +18,13 @@ final class Peers {
     }
 
     private final LocalMember local;
+    private final PauseDetector pauses;
     private final Long2ObjectLinkedOpenHashMap<Peer> peers = new Long2ObjectLinkedOpenHashMap<>();
-    private long pausedNanos;
     private boolean anyFellSilent;
 
-    Peers(LocalMember local) {
+    Peers(LocalMember local, PauseDetector pauses) {
         this.local = local;
+        this.pauses = pauses;
     }
 
     /** It stands still while this process is paused. */
@@ -32,11 +33,7 @@ final class Peers {
     }
 
     long clockAt(long realNanos) {
-        return realNanos - pausedNanos;
-    }
-
-    void paused(long nanos) {
-        pausedNanos += nanos;
+        return pauses.withoutPauses(realNanos);
     }
 
     /** Has the member watched for the next 4 s. If that is new, it counts as silent for that long already. */

@@ -58,6 +58,7 @@ final class ClosedPorts {
         public void closed(String reason) {
             if (reason.equals(Network.REFUSED) && isUnheardSince(member, closedAt)) {
                 watch.callSilent(member.incarnation());
+                proofs.awaitWitness(member);
             }
         }
     }

@@ -1,5 +1,6 @@
 package dev.weft.controller.lease;
 
+import java.util.ArrayList;
 import dev.weft.controller.quorum.InstanceLifecycle;
 import dev.weft.controller.quorum.Ticks;
 import dev.weft.controller.state.ClusterState;
@@ -41,6 +42,9 @@ final class CrashProofs {
     private final Map<Session, String> hosts = new HashMap<>();
     private final Set<Long> suspects = new HashSet<>();
 
+    /** Members that may be evicted already, and whose leases a proof would end. */
+    private final List<Registration> unproven = new ArrayList<>();
+
     CrashProofs(
             Loop loop,
             ProcessId self,
@@ -59,6 +63,10 @@ final class CrashProofs {
     void addWitness(Session session, ProcessId process) {
         if (!process.host().isEmpty() && hosts.putIfAbsent(session, process.host()) == null) {
             witnesses.computeIfAbsent(process.host(), _ -> new ArrayDeque<>()).addFirst(session);
+            unproven.stream()
+                    .map(member -> member.profile().process())
+                    .filter(process::sees)
+                    .forEach(lost -> session.send(new FromController.Probe(lost)));
         }
     }
 
@@ -68,6 +76,12 @@ final class CrashProofs {
             witnesses.computeIfPresent(
                     host, (_, sessions) -> sessions.remove(session) && sessions.isEmpty() ? null : sessions);
         }
+    }
+
+    /** Its next process will be a witness, if that starts soon. */
+    void awaitWitness(Registration member) {
+        unproven.add(member);
+        loop.schedule(Timing.LEASE_WAIT, () -> unproven.remove(member));
     }
 
     void suspect(Registration member) {
@@ -92,6 +106,9 @@ final class CrashProofs {
         state.members().stream()
                 .filter(member -> member.profile().process().equals(process))
                 .forEach(this::evict);
+        unproven.stream()
+                .filter(member -> member.profile().process().equals(process))
+                .forEach(member -> watch.endLease(member.ticket()));
     }
 
     /** Whether this controller can see for itself that the process is gone. */

@@ -111,6 +111,11 @@ final class Watch {
                         new Granted(last.incarnation, noticedAt - last.overAt < 0 ? noticedAt : last.overAt, true));
     }
 
+    /** The process is provably gone. */
+    void endLease(Ticket ticket) {
+        granted.remove(ticket);
+    }
+
     /** The recent incarnations whose processes are joining again, and so have declared their threads dead. */
     Set<Long> givenUp() {
         return granted.values().stream()

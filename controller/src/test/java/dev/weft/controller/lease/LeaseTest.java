@@ -198,6 +198,17 @@ class LeaseTest {
     }
 
     @Test
+    void itsNextProcessEndsThatWait() {
+        world.run(3_000); // until then the controllers allow for grants that they have forgotten
+        long old = a.client.self();
+        a.host.refuses = true;
+        a.host.kill();
+        world.await(500, () -> b.view().member(old) == null);
+        Member again = cluster.node("a", "ma");
+        world.await(300, () -> again.client.leased() && again.isStable());
+    }
+
+    @Test
     void aFirewallThatRefusesTheControllersEvictsNobody() {
         c.host.refuses = true;
         for (int i = 0; i < 20; i++) {

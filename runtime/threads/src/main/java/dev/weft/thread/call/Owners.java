@@ -44,26 +44,17 @@ public final class Owners {
         ThreadSegment segment = route.segment;
         segment.setAtGate(false);
         route.owner = locate(route);
-        if ((route.delayed && !route.isHere() && route.delayNanos() > Limits.SEARCH_NANOS)
-                || (route.owner == 0 && mustNotWait(route))) {
+        if (route.delayed && !route.isHere() && route.delayNanos() > Limits.SEARCH_NANOS) {
             segment.kill(route.ref + " cannot be served: " + whyUnserved(route));
             segment.checkAlive();
         }
         if (route.owner == 0) {
             route.delayed = true;
             segment.waitsFor(route.shard);
+            segment.checkAlive();
             segment.stall();
         }
         return route.owner != 0;
-    }
-
-    /**
-     * A shard without its quorum is not served until a node comes back. If a monitor's holder waited for that, those behind it would
-     * each wait in turn, and have their errors late.
-     */
-    private boolean mustNotWait(Route route) {
-        ShardMap map = local.view().shards();
-        return route.segment.callChain().holdsAny() && map.isRecovering(route.shard) && map.lacksQuorum(route.shard);
     }
 
     private String whyUnserved(Route route) {

@@ -429,7 +429,7 @@ public final class Deadlines {
 
     private String whyLate(Watch watch) {
         if (watch.outage == OutageLength.LONG) {
-            return "it needs shard " + watch.unservedShard + ", which cannot be served with so few intact copies";
+            return Outages.whyUnserved(watch.unservedShard);
         }
         long owner = watch.call.owner();
         return "a call to " + watch.call.ref + " was held up for 4 s by a failure"

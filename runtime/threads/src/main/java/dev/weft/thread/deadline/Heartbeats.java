@@ -212,9 +212,13 @@ public final class Heartbeats {
 
     /**
      * The segment waits for the shard. If that is out of service, a fault has touched the thread, and its origin is
-     * told.
+     * told. A monitor's holder does not wait for a node to come back, or those behind it would each wait in turn.
      */
     public void waitsFor(ThreadSegment segment, int shard) {
+        if (outages.awaitsANode(shard) && segment.callChain().holdsAny()) {
+            segment.kill(Outages.whyUnserved(shard));
+            return;
+        }
         long now = local.loop.nanoTime();
         OutageLength outage = outages.length(shard, now);
         boolean matters = outage == OutageLength.LONG

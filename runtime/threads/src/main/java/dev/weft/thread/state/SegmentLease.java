@@ -51,7 +51,7 @@ public abstract sealed class SegmentLease extends SegmentVoucher permits Segment
         stallAt(local.loop.nanoTime());
     }
 
-    /** The segment waits for the shard. If that is out of service, the thread's origin is told. */
+    /** The segment waits for the shard. If that is out of service, the thread's origin is told, or the thread dies. */
     public final void waitsFor(int shard) {
         segment().upcalls.waitsFor(segment(), shard);
     }

@@ -98,6 +98,9 @@ With two nodes lost, an outside check saw errors after 6.9 s: 3 s to the evictio
 | **Only a monitor's holder does** | Built. |
 | **A long queue fails once eight holders have died in a second** | Built. One dead holder says little of the others, and a short queue is soon through. |
 
+With those three, the check of two faults at once was **worse**: 19 errors were late, the slowest at 8.8 s. We had guessed that only the shards without a quorum stall.
+But every shard of the lost nodes stays closed until all their logs can be read. With those counted too, none of 10,612 cases was late, and the slowest behind a lock took 4.2 s. Each figure is one run on 8 cores.
+
 Two late seeds had other causes. In one, a link held a heartbeat back for 0.44 s, while its sender lost power. So a heartbeat now counts from when it left.
 That exposed the other: heartbeats that an origin read just after its own pause, before its first tick, were dated a whole pause ahead.
 

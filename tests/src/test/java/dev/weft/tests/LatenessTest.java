@@ -35,10 +35,6 @@ import org.junit.jupiter.api.Test;
 @Timed
 class LatenessTest {
     @Test
-    @KnownBug(
-            value = "queued-errors-late",
-            failsWith = "failed the check:.*TimeoutException: thread .* has not ended",
-            racy = true)
     void aLongQueueForALockFailsInTimeWhenWhatItsHoldersNeedIsLost() throws Exception {
         List<Box> boxes = Box.apart(3);
         Box gate = boxes.get(0);

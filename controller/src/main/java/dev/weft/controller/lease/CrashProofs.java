@@ -1,6 +1,5 @@
 package dev.weft.controller.lease;
 
-import java.util.ArrayList;
 import dev.weft.controller.quorum.InstanceLifecycle;
 import dev.weft.controller.quorum.Ticks;
 import dev.weft.controller.state.ClusterState;
@@ -12,6 +11,7 @@ import dev.weft.membership.process.ProcessId;
 import dev.weft.membership.process.Processes;
 import dev.weft.membership.protocol.FromController;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;

@@ -1,10 +1,10 @@
 package dev.weft.thread.deadline;
 
-import java.util.BitSet;
 import dev.weft.placement.ShardMap;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.message.OutageLength;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.BitSet;
 
 /** How long each shard has been out of service, as far as this member's views show. */
 final class Outages {

@@ -69,6 +69,7 @@ class UnwindingTest {
             return text.charAt(0);
         }
 
+        @SuppressWarnings("UnnecessaryStringBuilder") // the builder must outlive the wait
         void refuse(String why) {
             throw new IllegalStateException(why);
         }
@@ -141,6 +142,7 @@ class UnwindingTest {
             near.leaveNote();
         }
 
+        @SuppressWarnings("UnnecessaryStringBuilder") // the builder must outlive the wait
         void leaveNote() {
             NOTE.set("left");
         }
@@ -189,6 +191,7 @@ class UnwindingTest {
             }
         }
 
+        @SuppressWarnings("InterruptedInCatchBlock") // it reports the status that the exception has left
         synchronized String waitsFor(String entry, long millis) {
             log.add("waiting");
             notifyAll();

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Test;
 
 /** A frame that waits for another node gives up its Java stack where it can, and the application cannot tell. */
 @OnCluster
+@SuppressWarnings("UnnecessaryStringBuilder") // the builders are values that a frame must keep
 class UnwindingTest {
     private static final ThreadLocal<String> NOTE = new ThreadLocal<>();
     private static final BlockingQueue<String> HANDLED = new LinkedBlockingQueue<>();
@@ -69,7 +70,6 @@ class UnwindingTest {
             return text.charAt(0);
         }
 
-        @SuppressWarnings("UnnecessaryStringBuilder") // the builder must outlive the wait
         void refuse(String why) {
             throw new IllegalStateException(why);
         }
@@ -142,7 +142,6 @@ class UnwindingTest {
             near.leaveNote();
         }
 
-        @SuppressWarnings("UnnecessaryStringBuilder") // the builder must outlive the wait
         void leaveNote() {
             NOTE.set("left");
         }

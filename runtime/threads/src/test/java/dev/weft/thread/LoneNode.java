@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.link.Links;
 import dev.weft.loop.CarrierLoop;
+import dev.weft.loop.Loop;
 import dev.weft.membership.Membership;
 import dev.weft.membership.Restoration;
 import dev.weft.membership.View;
@@ -57,7 +58,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -119,15 +122,24 @@ final class LoneNode implements AutoCloseable {
     private byte @Nullable [] stored;
 
     LoneNode() {
-        this(false);
+        this(false, UnaryOperator.identity());
     }
 
     /** A client instead, which has no shard. */
     static LoneNode client() {
-        return new LoneNode(true);
+        return new LoneNode(true, UnaryOperator.identity());
     }
 
-    private LoneNode(boolean isClient) {
+    /** A node whose runtime reads that clock. Its timers still go by the real one. */
+    static LoneNode withClock(LongSupplier nanoTime) {
+        return new LoneNode(false, real -> (Loop) Proxy.newProxyInstance(
+                Loop.class.getClassLoader(),
+                new Class<?>[] {Loop.class},
+                (_, called, arguments) ->
+                        called.getName().equals("nanoTime") ? nanoTime.getAsLong() : called.invoke(real, arguments)));
+    }
+
+    private LoneNode(boolean isClient, UnaryOperator<Loop> wrapLoop) {
         primary = isClient ? PEER : SELF;
         ShardMap map = fake(ShardMap.class, (name, _) -> switch (name) {
             case "primary" -> (Object) primary;
@@ -171,7 +183,7 @@ final class LoneNode implements AutoCloseable {
         });
         try (var _ = loop.lock()) {
             ThreadRuntime runtime = new ThreadRuntime(
-                    loop,
+                    wrapLoop.apply(loop),
                     links,
                     membership,
                     isClient ? null : shards(),

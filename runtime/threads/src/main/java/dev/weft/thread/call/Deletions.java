@@ -115,7 +115,8 @@ public final class Deletions {
                         resident.ref + " cannot be deleted while another thread waits on it, runs in it or"
                                 + " holds one of its private locks. Let those calls end first.");
             }
-            return segment.wakeAt(segment.loop().nanoTime() + Limits.MILLI);
+            segment.loop().schedule(Limits.MILLI, segment::wake);
+            return false;
         });
     }
 }

@@ -46,6 +46,9 @@ Each file records one design decision: the problem, the options with their numbe
 - [Unsaved records travel with the thread](keep.md)
 - [Fewer records and bytes for each save](cheap-saves.md)
 - [Building records that travel with the thread](keep-plan.md)
+- [Guests in the logs](guests.md)
+- [Clearing a shard without slowing its failover](clearing.md)
+- [Transactions](transactions.md)
 
 ## The cluster
 

@@ -66,8 +66,7 @@ public final class LocksCommand extends SurveyCommand<LockList> {
             rows.add(List.of(
                     lock.object(),
                     lock.member(),
-                    orDash(lock.holder())
-                            + (lock.holderDead() ? " (dead)" : lock.inTransaction() ? " (transaction)" : ""),
+                    orDash(lock.holder()) + (lock.holderDead() ? " (dead)" : ""),
                     some(lock.queue(), lock.queued()),
                     lock.queued() == 0 ? "-" : time(lock.queuedMillis()),
                     some(lock.waiters(), lock.waiting())));

@@ -40,7 +40,6 @@ public final class ReliableLinks implements Links {
 
     private Out toSelfSpare = new Out();
     private boolean batchEndAsked;
-    private long messagesSent;
 
     /** Becomes the network's acceptor and a listener of the membership. */
     public ReliableLinks(Network network, Loop loop, Membership membership) {
@@ -60,7 +59,6 @@ public final class ReliableLinks implements Links {
         if (peer == null) {
             Links.super.sendHuge(to, lane, start, rest);
         } else {
-            messagesSent++;
             peer.send(lane, membership.view().epoch(), start, rest);
         }
     }
@@ -75,14 +73,8 @@ public final class ReliableLinks implements Links {
         }
         PeerLink peer = peerIfMember(to);
         if (peer != null) {
-            messagesSent++;
             peer.send(lane, membership.view().epoch(), message);
         }
-    }
-
-    @Override
-    public long messagesSent() {
-        return messagesSent;
     }
 
     @Override
@@ -223,7 +215,6 @@ public final class ReliableLinks implements Links {
         peers.values().forEach(PeerLink::drop);
         peers.clear();
         toSelf.truncate(0);
-        messagesSent = 0;
     }
 
     private final class Changes implements Membership.Listener {

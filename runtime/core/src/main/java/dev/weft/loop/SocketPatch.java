@@ -88,7 +88,7 @@ public final class SocketPatch {
         });
     }
 
-    static void define(MethodHandles.Lookup jdk, String name, byte[] patched)
+    private static void define(MethodHandles.Lookup jdk, String name, byte[] patched)
             throws ReflectiveOperationException, URISyntaxException, UnmodifiableClassException {
         try {
             jdk.defineClass(patched);

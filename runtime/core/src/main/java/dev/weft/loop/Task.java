@@ -2,7 +2,6 @@ package dev.weft.loop;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A virtual thread as the scheduler sees it.
@@ -20,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Only the carrier requeues a thread that is still mounted, and a queued one is not queued again, so the calls to
  * its gate never overlap. The JDK does submit a queued thread again, after anyone has taken its stack trace.
  */
-final class Task extends VirtualThreads.Scheduled implements Ready {
+final class Task extends VirtualThreads.Scheduled {
     private static final int OFF = 0;
     private static final int MOUNTED = 1;
     private static final int AGAIN = 2;
@@ -42,11 +41,8 @@ final class Task extends VirtualThreads.Scheduled implements Ready {
     /** In the scheduler's map of pre-empted threads. Belongs to the carrier that has the task. */
     boolean listed;
 
+    /** About when it was last queued. */
     long queuedNanos;
-
-    /** The leader, while that runs the task in its turn in the queue. Only then may the thread take over a job. */
-    @Nullable
-    Carrier leader;
 
     private final Scheduler scheduler;
     private volatile int state;
@@ -54,11 +50,6 @@ final class Task extends VirtualThreads.Scheduled implements Ready {
     Task(Scheduler scheduler, Runnable body, Loop.Gate gate) {
         super(body, gate);
         this.scheduler = scheduler;
-    }
-
-    @Override
-    public long queuedNanos() {
-        return queuedNanos;
     }
 
     @Override
@@ -73,20 +64,11 @@ final class Task extends VirtualThreads.Scheduled implements Ready {
         }
     }
 
-    /** Starts the thread for a carrier that is about to run it, so it joins no queue. */
-    void startInHand() {
-        state = QUEUED;
-        thread.start();
-    }
-
     /** Runs the thread until it lets go. True if it can run again already, and the caller must queue it. */
     boolean run() {
         state = MOUNTED;
         resume();
-        leader = null;
-        if (gate.isRunBy(thread)) {
-            gate.unmounted();
-        }
+        gate.unmounted();
         if (STATE.compareAndSet(this, MOUNTED, OFF)) {
             return false;
         }

@@ -66,9 +66,9 @@ public final class VirtualThreads {
     private static void setPinned(boolean pinned) {
         try {
             if (pinned) {
-                Internals.PIN.invokeExact();
+                Internals.PIN.invoke();
             } else {
-                Internals.UNPIN.invokeExact();
+                Internals.UNPIN.invoke();
             }
         } catch (RuntimeException | Error e) {
             throw e;
@@ -89,10 +89,7 @@ public final class VirtualThreads {
     /** One virtual thread, which its subclass schedules. */
     public abstract static class Scheduled {
         public final Thread thread;
-
-        /** Only the thread itself changes it, between two jobs. */
-        Loop.Gate gate;
-
+        final Loop.Gate gate;
         private final Relay relay;
 
         /** Set by the thread's start, which happens before every other call. */

@@ -45,7 +45,6 @@ public class WovenCodeTest {
                         "Comparing",
                         "Constructing",
                         "ReadingOnly",
-                        "Listening",
                         "Locking",
                         "Reading",
                         "Saving",

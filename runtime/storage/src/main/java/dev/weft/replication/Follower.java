@@ -51,8 +51,7 @@ final class Follower {
     }
 
     void receive(Item item, long number, byte[] body, int offset, int length) {
-        boolean outgrowsMemory =
-                item == Item.CHUNK && !Objects.requireNonNull(staged).mayGrow();
+        boolean outgrowsMemory = item == Item.CHUNK && !site.store.hasMemoryToSpare();
         if (outgrowsMemory) {
             site.condition.refusedACopy();
         }

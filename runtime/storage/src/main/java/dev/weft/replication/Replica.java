@@ -110,10 +110,9 @@ final class Replica {
     }
 
     void resign() {
-        Leader former = leader;
-        if (former != null) {
+        if (leader != null) {
+            leader.stop();
             leader = null;
-            former.stop();
         }
     }
 

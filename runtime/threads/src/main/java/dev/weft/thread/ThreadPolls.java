@@ -1,6 +1,5 @@
 package dev.weft.thread;
 
-import dev.weft.loop.Attention;
 import dev.weft.thread.jvm.ClassInits;
 import dev.weft.thread.resident.ResidentObjects;
 import dev.weft.thread.state.Death;
@@ -26,12 +25,6 @@ public final class ThreadPolls {
                 : segment;
     }
 
-    /** Whether the calling thread is neither dead nor without a voucher. */
-    public static boolean isWell() {
-        ThreadSegment segment = ThreadSegments.of(Thread.currentThread());
-        return segment == null || (segment.death() == null && !segment.hasVoucherLapsed());
-    }
-
     /** In a loop, or after a wait. */
     public static void poll() {
         ThreadSegment segment = current();
@@ -54,7 +47,7 @@ public final class ThreadPolls {
      * has its locks, so it is not stopped here, where it may be in the middle of cleaning up.
      */
     public static void pollLease() {
-        ThreadSegment segment = Attention.isExcused() ? null : current();
+        ThreadSegment segment = current();
         if (segment == null) {
             return;
         }
@@ -101,7 +94,9 @@ public final class ThreadPolls {
                 || segment.callChain().size() > 0
                 || segment.isStarted()
                 || segment.locks().anchors().length > 0;
-        if (counts && segment.death() == null && (keptOut || segment.hasLeaseLapsed() || segment.isHeldAtPolls())) {
+        if (counts
+                && segment.death() == null
+                && (keptOut || segment.hasLeaseLapsed() || segment.voucher.holdsAtPolls())) {
             segment.holdAtPoll();
         }
     }

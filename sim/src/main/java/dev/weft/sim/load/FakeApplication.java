@@ -10,13 +10,11 @@ import dev.weft.thread.api.Invoking;
 import dev.weft.thread.api.Lifecycle;
 import dev.weft.thread.api.Undoing;
 import dev.weft.thread.base.Retention;
-import dev.weft.thread.message.Reply;
 import dev.weft.thread.state.Frame;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.util.Arrays;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -54,14 +52,7 @@ final class FakeApplication implements Invoking, Lifecycle, Encoding, Undoing {
 
     @Override
     public byte[] invoke(Frame frame, byte[] request) {
-        if (!frame.isRewinding()) {
-            frame.setCode(step(request));
-        }
-        new Interpreter(workload, stack, frame).body((Step) Objects.requireNonNull(frame.code()));
-        if (frame.isUnwinding()) {
-            frame.endUnwinding();
-            return Reply.UNWOUND.payload();
-        }
+        new Interpreter(workload, stack, frame).body(step(request));
         return new byte[0];
     }
 

@@ -16,14 +16,10 @@ import java.util.function.Supplier;
 
 /** The client that starts plans. */
 public final class KestrelPlanner implements Planner {
-    private final boolean isAtomic;
-
-    private KestrelPlanner(boolean isAtomic) {
-        this.isAtomic = isAtomic;
-    }
+    private KestrelPlanner() {}
 
     public static void main(String[] args) throws IOException, InterruptedException {
-        Driver.serve(new KestrelPlanner(false));
+        Driver.serve(new KestrelPlanner());
     }
 
     @Override
@@ -33,14 +29,14 @@ public final class KestrelPlanner implements Planner {
 
     @Override
     public int plan(Trip trip) throws InterruptedException {
-        Plan plan = new Plan(
-                trip.id(), trip.shipment(), trip.facilities(), trip.holdsFacilities(), trip.callsBack(), trip.quote());
-        return isAtomic ? Weft.atomically(plan::run) : plan.run();
-    }
-
-    @Override
-    public Planner atomic() {
-        return new KestrelPlanner(true);
+        return new Plan(
+                        trip.id(),
+                        trip.shipment(),
+                        trip.facilities(),
+                        trip.holdsFacilities(),
+                        trip.callsBack(),
+                        trip.quote())
+                .run();
     }
 
     @Override

@@ -32,8 +32,7 @@ final class EventCodec {
             Event.Owners.class,
             Event.Calls.class,
             Event.Visited.class,
-            Event.InterrupterFailed.class,
-            Event.Counted.class);
+            Event.InterrupterFailed.class);
     private static final List<RecordComponent[]> COMPONENTS =
             TYPES.stream().map(Class::getRecordComponents).toList();
     private static final List<Constructor<?>> CONSTRUCTORS = TYPES.stream()

@@ -3,7 +3,6 @@ package dev.weft.objects.hooks;
 import dev.weft.objects.shared.Caches;
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Identity;
-import dev.weft.thread.jvm.ClassInits;
 import dev.weft.thread.state.Frame;
 import dev.weft.values.object.Births;
 import dev.weft.values.object.UnsetFields;
@@ -31,7 +30,7 @@ public final class TransientHooks {
 
     /** Gives what the constructor must keep, and pass to {@link #birthTurnsTo} and {@link #birthEnds}. */
     public static Object birthBegins(Object target) {
-        return Births.begin(target, ClassInits.isRunning(Thread.currentThread()));
+        return Births.begin(target);
     }
 
     /** A constructor itself is about to read the field. */

@@ -16,6 +16,7 @@ import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -25,7 +26,6 @@ import java.util.Set;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One shared class: makes its instances, and knows its operations. */
@@ -59,8 +59,8 @@ public final class SharedType {
     private final MethodHandle blank;
     private final Map<String, Operation> byKey = new HashMap<>();
     private final Long2ObjectOpenHashMap<Operation> byId = new Long2ObjectOpenHashMap<>();
-    private Field[] transients = {};
-    private Field[] stampedLocks = {};
+    private final List<Field> transients = new ArrayList<>();
+    private final List<Field> stampedLocks = new ArrayList<>();
 
     /** An instance whose fields stay blank, to compare with. */
     private final Object unused;
@@ -155,7 +155,9 @@ public final class SharedType {
             if ((method.getModifiers() & (Modifier.STATIC | Modifier.ABSTRACT)) == 0
                     || (Operation.isKotlinLambda(method.getName(), method.getModifiers())
                             && List.of(method.getParameterTypes()).contains(owner))) {
-                String signature = Operation.signatureOf(method);
+                String signature = method.getName()
+                        + MethodType.methodType(method.getReturnType(), method.getParameterTypes())
+                                .descriptorString();
                 names.add(Operation.methodKey(internal, signature), method, false, signature);
             }
         }
@@ -166,17 +168,13 @@ public final class SharedType {
                 names.add(Operation.setterKey(internal, field.getName()), field, true, signature + "=");
                 if (Modifier.isTransient(field.getModifiers())) {
                     field.setAccessible(true);
-                    transients = with(transients, field);
+                    transients.add(field);
                 } else if (field.getType() == StampedLock.class) {
                     field.setAccessible(true);
-                    stampedLocks = with(stampedLocks, field);
+                    stampedLocks.add(field);
                 }
             }
         }
-    }
-
-    private static Field[] with(Field[] fields, Field next) {
-        return Stream.concat(Stream.of(fields), Stream.of(next)).toArray(Field[]::new);
     }
 
     public Operation operation(String key) {
@@ -195,7 +193,7 @@ public final class SharedType {
     }
 
     public boolean hasTransients() {
-        return transients.length > 0;
+        return !transients.isEmpty();
     }
 
     Object construct() throws Throwable {

@@ -4,7 +4,6 @@ import dev.weft.objects.barrier.Parts;
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Identity;
 import dev.weft.thread.api.Threads;
-import dev.weft.thread.jvm.FrameMemo;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FrameTasks;
 import dev.weft.thread.state.TaskGroup;
@@ -49,14 +48,12 @@ public final class TaskSignals {
     }
 
     static void enable() {
-        if (!any) {
-            any = true; // each store would take the flag out of every worker's cache
-        }
+        any = true;
     }
 
     /** Before the thread signals by a call on that object, or in a way that is not known. */
     public static void publishing(@Nullable Object via) {
-        if (!FrameMemo.isInNoTask() && (via == null || SIGNALS.get(via.getClass()))) {
+        if (via == null || SIGNALS.get(via.getClass())) {
             publishingIn(via);
         }
     }
@@ -64,7 +61,7 @@ public final class TaskSignals {
     /** As {@link #publishing}, whatever the object's class. A change to a part is saved by whoever reads it. */
     public static void publishingIn(@Nullable Object via) {
         Threads threads = CurrentThreads.maybe();
-        if (threads == null || FrameMemo.isInNoTask()) {
+        if (threads == null) {
             return;
         }
         Frame frame = threads.frame();
@@ -97,8 +94,6 @@ public final class TaskSignals {
             }
             CurrentThreads.tell(
                     CurrentThreads.POLL); // a dead thread has saved nothing, and the checkpoint does not say so
-        } else {
-            Parts.memoiseFrame();
         }
     }
 }

@@ -1,6 +1,5 @@
 package dev.weft.weave.code;
 
-import dev.weft.objects.hooks.AtomicHooks;
 import dev.weft.objects.hooks.BarrierHooks;
 import dev.weft.objects.hooks.CallHooks;
 import dev.weft.objects.hooks.ClassHooks;
@@ -13,7 +12,6 @@ import dev.weft.objects.hooks.MonitorHooks;
 import dev.weft.objects.hooks.TaskHooks;
 import dev.weft.objects.hooks.ThreadHooks;
 import dev.weft.objects.hooks.TransientHooks;
-import dev.weft.objects.hooks.UnwindHooks;
 import dev.weft.objects.shared.Identity;
 import dev.weft.objects.shared.SharedObject;
 import java.lang.classfile.CodeBuilder;
@@ -28,8 +26,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.regex.Pattern;
 
 /** The names that woven code uses, and how it calls hooks. Class names in this package are internal ones. */
 public final class Names {
@@ -49,8 +45,6 @@ public final class Names {
     private static final Set<String> WEFT_PACKAGES =
             Set.of("", "/spi", "/objects", "/weave", "/thread", "/values", "/model", "/loop", "/wire");
 
-    private static final Map<String, Pattern> PATTERNS = new ConcurrentHashMap<>();
-
     private record Hook(ClassDesc owner, MethodTypeDesc type) {}
 
     static {
@@ -58,8 +52,6 @@ public final class Names {
                 ClassHooks.class,
                 IdentityHooks.class,
                 CallHooks.class,
-                AtomicHooks.class,
-                UnwindHooks.class,
                 FieldHooks.class,
                 MonitorHooks.class,
                 ThreadHooks.class,
@@ -112,13 +104,6 @@ public final class Names {
 
     public static String dotted(String name) {
         return name.replace('/', '.');
-    }
-
-    /** As {@link String#matches}, but compiles the expression only once. It must be a constant. */
-    public static boolean matches(String text, String expression) {
-        return PATTERNS.computeIfAbsent(expression, Pattern::compile)
-                .matcher(text)
-                .matches();
     }
 
     public static Set<String> words(String text) {

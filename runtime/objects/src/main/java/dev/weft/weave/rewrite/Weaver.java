@@ -1,6 +1,5 @@
 package dev.weft.weave.rewrite;
 
-import dev.weft.objects.task.StreamPieces;
 import dev.weft.values.identity.IdentityHashes;
 import dev.weft.weave.analysis.Polls;
 import dev.weft.weave.analysis.SharedRules;
@@ -23,8 +22,6 @@ import java.lang.constant.MethodTypeDesc;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Weaves one class at a time. Safe for many threads.
@@ -45,12 +42,9 @@ public final class Weaver {
 
     private final Hierarchy hierarchy;
     private final ClassFile classFile;
-    private final Set<String> fixedHashesFor = ConcurrentHashMap.newKeySet();
-    private final Set<String> failed = ConcurrentHashMap.newKeySet();
 
     public Weaver(Hierarchy hierarchy) {
         IdentityHashes.prepare();
-        StreamPieces.prepare();
         this.hierarchy = hierarchy;
         this.classFile = ClassFile.of(ClassFile.ClassHierarchyResolverOption.of(hierarchy));
     }
@@ -69,26 +63,13 @@ public final class Weaver {
             if (strayHook != null) {
                 return refusing(model, strayHook);
             }
-            if (IdentitySites.prepare(model)) {
-                fixedHashesFor.add(model.thisClass().asInternalName());
-            }
+            IdentitySites.prepare(model);
             return build(model, false);
         } catch (RuntimeException e) {
-            failed.add(model.thisClass().asInternalName());
             return refusing(
                     model,
                     "Weft could not adapt it (" + e + "). If a method is near the JVM's limit of 64 KB, split it.");
         }
-    }
-
-    /** Whether weaving that class had to {@linkplain IdentitySites#prepare prepare} this JVM for it. */
-    boolean hasFixedHashesFor(String name) {
-        return fixedHashesFor.contains(name);
-    }
-
-    /** The cause may have been a passing one, such as a failed read. */
-    boolean hasFailedOn(String name) {
-        return failed.contains(name);
     }
 
     private byte[] build(ClassModel model, boolean castsAtMerges) {
@@ -103,10 +84,11 @@ public final class Weaver {
                     model.forEach(element -> copy(owner, builder, element));
                     addMembers(owner, builder);
                 });
-        if (merged.stream().anyMatch(type -> hierarchy.info(Names.of(type)).isMissing())) {
-            return castsAtMerges ? woven : build(model, true);
-        }
-        return owner.mayUnwind && !castsAtMerges ? UnwindSites.weave(classFile, hierarchy, woven) : woven;
+        return !castsAtMerges
+                        && merged.stream()
+                                .anyMatch(type -> hierarchy.info(Names.of(type)).isMissing())
+                ? build(model, true)
+                : woven;
     }
 
     private static void copy(WovenClass owner, ClassBuilder builder, ClassElement element) {

@@ -95,6 +95,7 @@ final class WovenMethod {
         code.iload(exposedSlot);
         hook("expose");
         code.istore(exposedSlot);
+        hook("pollLease");
     }
 
     /** Moves a call's arguments from the stack to new locals, and returns those. */

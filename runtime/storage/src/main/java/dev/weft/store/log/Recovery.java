@@ -79,7 +79,7 @@ final class Recovery {
         if (found.salt.isEmpty()) {
             found.salt = OptionalLong.of(new SecureRandom().nextLong());
         }
-        if (!found.salt.equals(marked) || !identity.isCurrent(disk)) {
+        if (!found.salt.equals(marked)) {
             identity.write(disk, found.salt());
         }
         Store.Damage damage = found.damage;
@@ -150,13 +150,13 @@ final class Recovery {
     }
 
     private List<Replay.Batch> findFrames(Out file, Segment segment) throws IOException {
-        boolean sealed = isSealed(file);
+        int format = format(file);
         // If a file of format 1 were written again, its old values could pass for frames.
-        segment.reusable = sealed;
+        segment.reusable = format == FolderOwner.FORMAT;
         List<Replay.Batch> batches = new ArrayList<>();
         LogFrame last = null;
         for (int offset = 0; offset <= file.size() - LogFrame.HEADER; ) {
-            LogFrame frame = Bytes.i64(file.array(), offset) == segment.number ? ownFrame(file, offset, sealed) : null;
+            LogFrame frame = Bytes.i64(file.array(), offset) == segment.number ? ownFrame(file, offset, format) : null;
             if (frame == null) {
                 offset += LogFrame.ALIGNMENT;
             } else {
@@ -175,23 +175,23 @@ final class Recovery {
         return batches;
     }
 
-    /** Whether the file's frames are sealed. It also learns their salt. */
-    private boolean isSealed(Out file) throws IOException {
+    /** The format of the file's frames. It also learns their salt. */
+    private int format(Out file) throws IOException {
         LogFrame first = LogFrame.maybeRead(file, 0);
         if (first == null) {
-            return salt.isPresent();
+            return salt.isEmpty() ? LogFrame.UNSEALED_FORMAT : FolderOwner.FORMAT;
         }
         identity.check(disk, first);
         if (first.sealed() && first.bodyIsWhole(file, 0)) {
             salt = OptionalLong.of(first.salt(file, 0));
         }
-        return first.sealed();
+        return first.format();
     }
 
-    private @Nullable LogFrame ownFrame(Out file, int offset, boolean sealed) {
+    private @Nullable LogFrame ownFrame(Out file, int offset, int format) {
         LogFrame frame = LogFrame.maybeRead(file, offset);
         boolean own = frame != null
-                && frame.sealed() == sealed
+                && frame.format() == format
                 && frame.owner() == identity.mark()
                 && (!frame.sealed() || salt.equals(OptionalLong.of(frame.salt(file, offset))))
                 && frame.bodyIsWhole(file, offset);

@@ -17,7 +17,6 @@ public final class Pages {
 
     private final ArrayDeque<Page> free = new ArrayDeque<>();
     private int count;
-    private long heapBytes;
 
     synchronized Page take() {
         if (free.isEmpty()) {
@@ -33,15 +32,6 @@ public final class Pages {
 
     synchronized void giveBack(Page page) {
         free.addFirst(page);
-    }
-
-    synchronized void countInHeap(long more) {
-        heapBytes += more;
-    }
-
-    /** What the tables that use these pages have in the heap besides. */
-    public synchronized long heapBytes() {
-        return heapBytes;
     }
 
     public synchronized long bytesInUse() {

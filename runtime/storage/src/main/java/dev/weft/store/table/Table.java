@@ -25,9 +25,6 @@ public final class Table {
     /** All reading and changing by key goes through it. */
     public final Cursor cursor;
 
-    /** They are no keys, but are changed, scanned and rebuilt together with the keys. */
-    public final GuestBlocks guests = new GuestBlocks();
-
     private Bucket[] directory = {new Bucket(0)};
     private int depth;
     private int buckets = 1;
@@ -62,14 +59,9 @@ public final class Table {
         return bytes;
     }
 
-    /** What its large entries and its buckets take. */
-    public long heapBytes() {
-        return cells.heapBytes();
-    }
-
     /** No less than a scan of the table takes in the log. */
     public long imageBytes() {
-        return bytes + 4 * size + 128L * (buckets + 1) + guests.bytes();
+        return bytes + 4 * size + 128L * buckets;
     }
 
     Bucket bucket(int hash) {
@@ -164,14 +156,12 @@ public final class Table {
             Arrays.fill(directory, first, first + width / 2, halves[0]);
             Arrays.fill(directory, first + width / 2, first + width, halves[1]);
             buckets++;
-            cells.countInHeap(Bucket.FULL_BYTES);
         }
     }
 
     /** Empties the table. The collector would not give its pages back. */
     public void clear() {
         cells.clear();
-        guests.clear();
         directory = new Bucket[] {new Bucket(0)};
         depth = 0;
         buckets = 1;

@@ -27,10 +27,6 @@ final class ResultRoom {
     /** Written under the loop lock. */
     private volatile long bytes;
 
-    long bytes() {
-        return bytes;
-    }
-
     boolean isFull() {
         return bytes > MOST_BYTES;
     }
@@ -73,7 +69,7 @@ final class ResultRoom {
     void stall(long to, long now) {
         Peer peer = peers.get(to);
         if (peer != null) {
-            peer.waiting.forEach(segment -> segment.stallAt(now));
+            peer.waiting.forEach(segment -> segment.progress.stall(now));
         }
     }
 

@@ -21,13 +21,6 @@ public final class InterruptLog {
     /** Copies that came by while the head was elsewhere, to be looked at when it is back. */
     private @Nullable List<Interrupt> kept;
 
-    /** It only steers the scheduler, which reads it without the lock. */
-    private long latestSender;
-
-    public long latestSender() {
-        return latestSender;
-    }
-
     public long[] raised() {
         return raised;
     }
@@ -37,10 +30,6 @@ public final class InterruptLog {
     }
 
     public void arrive(long[] brought) {
-        int changed = Arrays.mismatch(raised, brought);
-        if (changed >= 0 && changed < brought.length) {
-            latestSender = brought[changed & ~1];
-        }
         raised = brought;
     }
 
@@ -54,7 +43,6 @@ public final class InterruptLog {
             return false;
         }
         raised = Arrays.copyOf(raised, Math.max(raised.length, at + 2));
-        latestSender = interrupt.sender();
         raised[at] = interrupt.sender();
         raised[at + 1] = interrupt.number();
         return true;
@@ -66,7 +54,8 @@ public final class InterruptLog {
             kept = new ArrayList<>(1);
         }
         for (Interrupt copy : kept) {
-            if (copy.isCopyOf(interrupt) && (!copy.hasRecords() || interrupt.hasRecords())) {
+            if (copy.isCopyOf(interrupt)
+                    && (copy.deps().isEmpty() || !interrupt.deps().isEmpty())) {
                 return false;
             }
         }

@@ -16,10 +16,11 @@ public abstract class PendingCall {
     /** The operation on this member that this one is part of. */
     public final @Nullable PendingCall outer;
 
-    public PendingCall(Ref ref, long sinceNanos, @Nullable PendingCall outer) {
+    public PendingCall(OpenCalls calls, Ref ref, long sinceNanos) {
         this.ref = ref;
         this.sinceNanos = sinceNanos;
-        this.outer = outer;
+        this.outer = calls.pending;
+        calls.latestTarget = ref;
     }
 
     /** The member that it goes to, or 0 until that has been found. */

@@ -1,35 +1,26 @@
 package dev.weft.thread.jvm;
 
 import dev.weft.loop.SpinLock;
+import java.lang.foreign.Arena;
 
 /**
  * The write barrier's switches. Woven code skips the barrier while it is <em>off</em>. A thread that is <em>armed</em>
  * must report each change before it makes it: it runs beside a monitor's holder, or a snapshot is stopping it. Threads
- * share slots by their IDs, so a thread may also report without need.
+ * share 64 bits by their IDs, so a thread may also report without need.
  *
  * <p>Why plain reads are enough is in {@code docs/internals/weaving.md}.
  */
 public final class WriteBarrier {
-    /** How many times threads are armed. Whoever arms one is that thread, or sees to it that the thread stops once. */
-    public static int armed;
+    /** Whoever sets a thread's bit is that thread, or sees to it that the thread stops once. */
+    public static long armed;
 
-    /** A crash may arm thousands of threads at once, and those should seldom share a slot with one that computes. */
-    private static final int SLOTS = 1 << 15;
-
-    private static final int[] COUNTS = new int[SLOTS];
+    private static final int[] COUNTS = new int[Long.SIZE];
     private static final SpinLock LOCK = new SpinLock();
 
-    /** The {@link #threshold} while the barrier is off. */
-    public static final long OFF = Long.MAX_VALUE;
+    private static boolean on;
 
-    /**
-     * A change takes the slow path if the hash and lock bits of its object exceed this. While the barrier is on it is zero, since
-     * whatever is claimed or marked has an identity hash. It is negative while any thread is armed.
-     */
-    public static long threshold = OFF;
-
-    /** The same, for after a change. The compiler can neither reuse an earlier read for this one, nor for the reads that follow. */
-    public static volatile long thresholdNow = OFF;
+    /** The same. A VarHandle could read one field both ways, but is slow until the code is optimised. */
+    private static volatile boolean onNow;
 
     private static boolean staysOn;
 
@@ -37,24 +28,33 @@ public final class WriteBarrier {
 
     /** Before a change. */
     public static boolean isOn() {
-        return threshold != OFF;
+        return on;
     }
 
-    /** After a change. */
+    /** After a change. The compiler can neither reuse an earlier read for this one, nor for the reads that follow. */
     public static boolean isOnNow() {
-        return thresholdNow != OFF;
+        return onNow;
     }
 
     /** For good. */
     public static void switchOn() {
         try (var _ = LOCK.lock()) {
             staysOn = true;
-            setThreshold();
+            on = true;
+            onNow = true;
         }
     }
 
+    /**
+     * Has every thread of the process pass a full fence, which spares them one of their own in a race with a rare
+     * event. The JVM does that to close a shared arena, since no thread may be about to use it.
+     */
+    public static void fenceAllThreads() {
+        Arena.ofShared().close();
+    }
+
     public static boolean isArmed() {
-        return armed != 0 && COUNTS[slot(Thread.currentThread())] != 0;
+        return armed != 0 && (armed & (1L << slot(Thread.currentThread()))) != 0;
     }
 
     /** Each call is matched by one {@link #disarm}. */
@@ -69,17 +69,13 @@ public final class WriteBarrier {
     private static void count(int slot, int change) {
         try (var _ = LOCK.lock()) {
             COUNTS[slot] += change;
-            armed += change;
-            setThreshold();
+            armed = COUNTS[slot] == 0 ? armed & ~(1L << slot) : armed | (1L << slot);
+            on = staysOn || armed != 0;
+            onNow = on;
         }
     }
 
-    private static void setThreshold() {
-        threshold = armed != 0 ? -1 : staysOn ? 0 : OFF;
-        thresholdNow = threshold;
-    }
-
     private static int slot(Thread thread) {
-        return (int) thread.threadId() & (SLOTS - 1);
+        return (int) (thread.threadId() % Long.SIZE);
     }
 }

@@ -51,10 +51,13 @@ final class Resaver {
     private boolean settle(ThreadSegment segment, ShardPass pass, Ref ref) {
         byte[] older;
         try (var _ = local.loop.lock()) {
-            older = local.serves(pass.shard) ? states.read(pass.shard, ref) : null;
+            if (!local.serves(pass.shard) || !states.has(pass.shard, ref)) {
+                return true;
+            }
+            older = states.read(pass.shard, ref);
         }
         if (older == null) {
-            return true;
+            return false;
         }
         try {
             byte[] upgraded = upgrade(segment, ref, older);

@@ -100,7 +100,7 @@ public final class Monitors {
                 return false;
             }
             grant(segment, resident);
-        } else if (resident.holder() != segment && segment.awaitedMonitor() == null) {
+        } else if (resident.holder() != segment && segment.monitors.awaited() == null) {
             if (segment.death() == null && resident.holder().death() == null && heldByStuckThread.test(resident.ref)) {
                 local.retryLater(segment); // it passed on while that thread's member was evicted; the queue must end
                 return false;
@@ -110,12 +110,6 @@ public final class Monitors {
             if (segment.frame() != null) {
                 FrameUpdates.queues(segment.frame());
             }
-        }
-        if (segment.transaction() != null
-                && resident.holder() != segment
-                && segment.death() == null
-                && segment.releasedMonitor() == null) {
-            segment.upcalls.mayDeadlock(segment);
         }
         return resident.holder() == segment;
     }
@@ -136,52 +130,38 @@ public final class Monitors {
         segment.checkAlive();
     }
 
-    /** Begins {@code Object.wait} with its release. Null, with the status cleared, if an interrupt has come first. */
-    public @Nullable Wait beginWait(ThreadSegment segment, ResidentObject resident, long nanos) {
+    /**
+     * {@code Object.wait}. Returns true if an interrupt ended it, with the status cleared. A waiter that is both
+     * notified and interrupted returns normally with the status set, so that no notification is lost.
+     */
+    public boolean await(ThreadSegment segment, ResidentObject resident, long nanos) {
         try (var _ = local.loop.lock()) {
             segment.checkAlive();
             if (segment.clearInterrupt()) {
-                return null;
+                return true;
             }
         }
         saves.release(segment, resident);
-        return new Wait(segment, resident, nanos);
-    }
-
-    /**
-     * Returns true once the waiter has the monitor again.
-     *
-     * @param unwinds whether it returns false rather than park among the waiters. It must then be called again when the segment is woken
-     */
-    public boolean await(Wait wait, boolean unwinds) {
-        ThreadSegment segment = wait.segment;
-        boolean isOver = true;
+        Wait wait = new Wait(segment, resident, nanos);
         try {
-            while (!segment.attempt(wait::step)) {
-                if (unwinds && segment.place().isWaiting() && !segment.isInterrupted()) {
-                    isOver = false;
-                    return false;
-                }
-                segment.park();
-            }
-            unlocked.holding(segment, wait.resident);
-            return true;
+            segment.await(wait::step);
+            unlocked.holding(segment, resident);
         } catch (ThreadFailedError e) {
             try (var _ = local.loop.lock()) {
                 endWaitOfDead(segment);
             }
             throw e;
         } finally {
-            if (isOver && wait.timer != null) {
+            if (wait.timer != null) {
                 try (var _ = local.loop.lock()) {
                     wait.timer.cancel();
                 }
             }
         }
+        return wait.interrupted;
     }
 
-    /** One call of {@code Object.wait}. */
-    public final class Wait {
+    private final class Wait {
         private final ThreadSegment segment;
         private final ResidentObject resident;
         private final long nanos;
@@ -196,18 +176,10 @@ public final class Monitors {
             this.nanos = nanos;
         }
 
-        /**
-         * Whether an interrupt has ended it. The status is then cleared. A waiter that is both notified and interrupted returns
-         * normally with the status set, so that no notification is lost.
-         */
-        public boolean wasInterrupted() {
-            return interrupted;
-        }
-
-        private boolean step() {
+        boolean step() {
             if (!begun) {
                 begun = true;
-                segment.setReleasedMonitor(resident);
+                segment.monitors.setReleased(resident);
                 Causality.exchangeDepsOnExit(segment, resident);
                 free(segment, resident);
                 resident.putInLine(segment, nanos > 0 ? Place.TIMED_WAITING : Place.WAITING);
@@ -219,7 +191,7 @@ public final class Monitors {
                     });
                 }
             }
-            if (segment.place().isWaiting()) {
+            if (segment.monitors.place().isWaiting()) {
                 interrupted = segment.isInterrupted();
                 if (!interrupted && !timedOut) {
                     return false;
@@ -229,7 +201,7 @@ public final class Monitors {
             if (!take(segment, resident) || !causality.exchangeDeps(segment, resident)) {
                 return false;
             }
-            segment.setReleasedMonitor(null);
+            segment.monitors.setReleased(null);
             if (interrupted) {
                 segment.clearInterrupt();
             }
@@ -239,9 +211,9 @@ public final class Monitors {
 
     /** The segment's own thread or a {@link #reclaim} may be the first to find that it has died in {@code wait}. */
     private void endWaitOfDead(ThreadSegment segment) {
-        ResidentObject resident = segment.releasedMonitor();
+        ResidentObject resident = segment.monitors.released();
         if (resident != null) {
-            segment.setReleasedMonitor(null);
+            segment.monitors.setReleased(null);
             residents.use(resident);
             withdraw(segment, resident);
             resident.countDeadWaiters(1);
@@ -286,8 +258,8 @@ public final class Monitors {
      * Takes a segment that has failed out of line. It has run no code under this hold, so it may give that up at once.
      */
     private void withdraw(ThreadSegment segment, ResidentObject resident) {
-        boolean notified =
-                segment.place() == Place.NOTIFIED || (resident.holder() == segment && resident.wasHolderNotified());
+        boolean notified = segment.monitors.place() == Place.NOTIFIED
+                || (resident.holder() == segment && resident.wasHolderNotified());
         if (resident.holder() == segment) {
             free(segment, resident);
         }
@@ -328,7 +300,7 @@ public final class Monitors {
     public void free(ThreadSegment segment, ResidentObject resident) {
         ThreadSegment next = resident.endHold(segment);
         if (next != null) {
-            meters.dequeued(next);
+            meters.dequeued(next, resident);
             grant(next, resident);
         }
         residents.leave(resident);

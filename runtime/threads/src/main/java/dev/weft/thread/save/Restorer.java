@@ -62,15 +62,19 @@ public final class Restorer {
     }
 
     /**
-     * For a thread of the runtime's own. The fields are asked for once no other thread runs in the object.
-     * If the undoer has the monitor, they are those of that hold.
+     * For a thread of the runtime's own. The action runs first, under the lock, with no save under way. The fields are
+     * asked for once no other thread runs in the object. If the undoer has the monitor, they are those of that hold.
      */
-    public void rollBack(ThreadSegment undoer, ResidentObject resident, LongSupplier fields) {
+    public void rollBack(ThreadSegment undoer, ResidentObject resident, LongSupplier fields, Runnable first) {
         undoer.await(() -> {
             if (resident.holder() == undoer && resident.isDeletedInHold()) {
                 failUsersOfNewBody(undoer, resident); // a maker may be queueing for the monitor
             }
-            return resident.maker() != null ? resident.sleep(undoer) : Snapshots.claim(undoer, resident);
+            if (resident.maker() != null ? resident.sleep(undoer) : Snapshots.claim(undoer, resident)) {
+                first.run();
+                return true;
+            }
+            return false;
         });
         try {
             if (resident.holder() == undoer) {
@@ -89,7 +93,7 @@ public final class Restorer {
             resident.beginUndoingHold(saver);
             voiding(resident);
         }
-        boolean deleted = resident.isDeletedInHold() || (resident.kept() != null && resident.state() == null);
+        boolean deleted = resident.isDeletedInHold();
         if (!deleted) {
             restore(saver, resident, UnsavedChanges::toUndoWithHold);
         }
@@ -178,9 +182,7 @@ public final class Restorer {
                 && !resident.holdIsVoid()
                 && resident.holder() != null
                 && resident.holder().death() == null;
-        // A transaction may have committed, whatever has become of its thread.
-        boolean mayCommit = !holdGoes && resident.kept() != null;
-        long kept = holdStays || mayCommit ? changes.ofHolder() : 0;
+        long kept = holdStays ? changes.ofHolder() : 0;
         List<Frame> losers = new ArrayList<>();
         long lent = holdGoes ? changes.lentBy(frame -> FrameTasks.stemsFrom(frame, resident.tasks())) : 0;
         long undone = withLosers(saver, changes, (fields.applyAsLong(changes) | lent) & ~kept, kept, losers);
@@ -213,7 +215,7 @@ public final class Restorer {
         // Caches are looked for only now, since a part that has come back may have one.
         if ((differs || (holdGoes && mayHaveUsedCaches(saver, resident)))
                 && app.undoing().hasCaches(body)) {
-            restartTransients(resident, saver, holdGoes);
+            giveUp(resident, saver, "and its transient fields start again");
             return true;
         }
         try (var _ = local.loop.lock()) {
@@ -236,22 +238,6 @@ public final class Restorer {
             }
         }
         return true;
-    }
-
-    /** A transaction is undone without any fault, so only its body goes, and those who queue for its monitor load the next. */
-    private void restartTransients(ResidentObject resident, ThreadSegment saver, boolean holdGoes) {
-        try (var _ = local.loop.lock()) {
-            if (holdGoes
-                    && resident.kept() != null
-                    && resident.maker() == null
-                    && !resident.locks().isPinnedBeside(saver, Frame.ALL_FIELDS)
-                    && resident.frames.all().stream().noneMatch(FrameLocks::mayHoldPrivateLock)) {
-                failAll(saver, resident.frames.all());
-                resident.dropBody();
-                return;
-            }
-        }
-        giveUp(resident, saver, "and its transient fields start again");
     }
 
     /** They give up their private locks as they fail. The saver then goes on to fill a body that nobody will use. */

@@ -27,10 +27,6 @@ public abstract sealed class ResidentHold extends Monitor permits ResidentBody {
     @Nullable
     TaskGroup tasks;
 
-    /** Null unless the hold is a transaction's. */
-    @Nullable
-    KeptHold kept;
-
     private ResidentObject resident() {
         return (ResidentObject) this;
     }
@@ -77,7 +73,6 @@ public abstract sealed class ResidentHold extends Monitor permits ResidentBody {
 
     /** The segment has just freed the monitor. */
     final void holdEnded(ThreadSegment segment) {
-        kept = null;
         heldTouched = 0;
         token = 0;
         holdIsVoid = false;
@@ -213,9 +208,5 @@ public abstract sealed class ResidentHold extends Monitor permits ResidentBody {
 
     public final @Nullable TaskGroup tasks() {
         return tasks;
-    }
-
-    public final @Nullable KeptHold kept() {
-        return kept;
     }
 }

@@ -1,5 +1,6 @@
 package dev.weft.thread.state;
 
+import dev.weft.thread.change.History;
 import dev.weft.thread.jvm.WriteBarrier;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,8 +27,8 @@ public abstract sealed class ResidentSaver extends ResidentRecords permits Resid
     @Nullable
     List<Thread> stopping;
 
-    ResidentSaver(byte @Nullable [] state) {
-        super(state);
+    ResidentSaver(@Nullable History history) {
+        super(history);
     }
 
     private ResidentObject resident() {
@@ -41,11 +42,11 @@ public abstract sealed class ResidentSaver extends ResidentRecords permits Resid
     /** False while the object is under construction or deleted, and for a thread that was called back from its own save or load. */
     public final boolean maySave(ThreadSegment segment) {
         ThreadSegment busy = saver;
-        if (state() == null && busy != null && busy != segment) {
+        if (history() == null && busy != null && busy != segment) {
             // A constructor's task may be just too late for the constructor's save.
             segment.await(() -> saver == null || resident().sleep(segment));
         }
-        return state() != null
+        return history() != null
                 && body() != null
                 && busy != segment
                 && making() != Making.CONSTRUCTING

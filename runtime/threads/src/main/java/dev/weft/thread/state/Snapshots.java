@@ -192,13 +192,8 @@ public final class Snapshots {
     }
 
     public static void thaw(ResidentObject resident) {
-        // Both are volatile, and the tests spare a save three fences.
-        if (resident.frozenBy != null) {
-            resident.frozenBy = null;
-        }
-        if (resident.sparesInitialisers) {
-            resident.sparesInitialisers = false;
-        }
+        resident.frozenBy = null;
+        resident.sparesInitialisers = false;
         List<Thread> stopped = resident.stopping;
         if (stopped != null) {
             resident.stopping = null;

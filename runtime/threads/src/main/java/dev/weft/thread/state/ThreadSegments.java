@@ -5,7 +5,6 @@ import dev.weft.model.ThreadId;
 import dev.weft.thread.base.HashedTable;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.base.SlicedScan;
-import dev.weft.thread.jvm.FrameMemo;
 import dev.weft.thread.jvm.ThreadMap;
 import dev.weft.thread.message.CallChain;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -31,8 +30,6 @@ public final class ThreadSegments {
             return segment.id;
         }
     }
-
-    public final ActiveSegments active = new ActiveSegments();
 
     private final LocalMember local;
     private final Upcalls upcalls;
@@ -65,8 +62,8 @@ public final class ThreadSegments {
         ThreadSegment joiner = of(Thread.currentThread());
         if (joiner != null) {
             try (var _ = joiner.loop().lock()) {
-                joiner.joined = thread;
-                joiner.startWaitClock(joiner.loop().nanoTime());
+                joiner.monitors.joined = thread;
+                joiner.monitors.startClock(joiner.loop().nanoTime());
             }
         }
     }
@@ -75,20 +72,18 @@ public final class ThreadSegments {
     public static void entering(@Nullable Object plain) {
         ThreadSegment segment = of(Thread.currentThread());
         if (segment != null) {
-            segment.setPlainMonitor(plain);
+            segment.monitors.setPlain(plain);
         }
     }
 
     /** One of the application's own threads has become a logical thread. Needs no lock. */
     public static void attached(Thread thread, ThreadSegment segment) {
         ORDINARY.put(thread, segment);
-        FrameMemo.forget(thread);
     }
 
     public ThreadSegment create(ThreadId id, CallChain callChain) {
         ThreadSegment segment = new ThreadSegment(local, upcalls, id, callChain);
         tableOf(id).put(segment);
-        active.add(segment);
         upcalls.created(segment);
         return segment;
     }
@@ -123,7 +118,6 @@ public final class ThreadSegments {
     /** Forgets the segment, unless a newer one of the same thread has taken its place. */
     public void remove(ThreadSegment segment) {
         tableOf(segment.id).remove(segment);
-        active.remove(segment);
     }
 
     public int size() {

@@ -1,6 +1,5 @@
 package dev.weft.values.codec;
 
-import dev.weft.values.format.Text;
 import dev.weft.wire.Out;
 import org.jspecify.annotations.Nullable;
 
@@ -13,10 +12,7 @@ public interface WriteContext {
     boolean isState();
 
     /** Writes a string of any length, within the graph's limit. */
-    default void text(String text) {
-        need(text.length());
-        Text.write(out(), text);
-    }
+    void text(String text);
 
     /** Refuses the graph, before anything is copied, if that many more bytes would take it past its limit. */
     void need(long bytes);

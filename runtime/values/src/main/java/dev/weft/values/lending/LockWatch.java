@@ -35,22 +35,17 @@ public final class LockWatch implements AutoCloseable {
         var _ = System.identityHashCode(copy);
     }
 
-    /** Whether any call in this process has borrowed values. */
-    public static boolean any() {
-        return BORROWERS.get() > 0;
-    }
-
-    /** The calling thread takes the shared monitor of this name. */
-    public static void lockingShared(long name) {
-        LockWatch watch = any() ? INNERMOST.get() : null;
+    /** The calling thread locks the shared object whose ref has this hash. */
+    public static void lockingShared(long hash) {
+        LockWatch watch = BORROWERS.get() > 0 ? INNERMOST.get() : null;
         if (watch != null) {
-            watch.onSharedLock.accept(name);
+            watch.onSharedLock.accept(hash);
         }
     }
 
     /** Any thread is about to lock a plain object. */
     public static void locking(@Nullable Object lock) {
-        if (any() && lock != null && IdentityHashes.mayHaveOne(lock) && !includes(lock)) {
+        if (BORROWERS.get() > 0 && lock != null && IdentityHashes.mayHaveOne(lock) && !includes(lock)) {
             LOCKED.put(lock, true);
         }
     }

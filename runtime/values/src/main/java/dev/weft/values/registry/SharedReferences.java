@@ -37,10 +37,6 @@ public interface SharedReferences {
         return false;
     }
 
-    default CapturedCopies capturedCopies() {
-        return new CapturedCopies() {};
-    }
-
     /** A lambda or an inner object is being read, and holds this value, which may be a new handle. */
     default void captured(Object inner, Object value) {}
 }

@@ -8,6 +8,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Finding the head](interrupts.md)
 - [Fencing without a cluster-wide wait for each thread](fencing.md)
 - [Vouching for calls](vouching.md)
+- [Parked threads that cost nothing](rest.md)
 - [What a failed call leaves](failed-calls.md)
 - [Only a hold is undone](only-a-hold-is-undone.md)
 - [Whose permit it is](permits.md)
@@ -22,6 +23,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 - [Weaving](weaving.md)
 - [Serialisation: our own codec](serialisation.md)
+- [A generated codec for each class](direct-codec.md)
 - [Copies that answer as the original does](faithful-copies.md)
 - [Calls copy, and callbacks borrow](callbacks.md)
 - [A transient field restarts from its initialiser](transients.md)
@@ -30,6 +32,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Escaped state](escaped-state.md)
 - [Revising a large state](large-states.md)
 - [Large values, and too little memory](large-values.md)
+- [A budget for a node's memory](memory-budget.md)
 
 ## Saving
 
@@ -41,7 +44,11 @@ Each file records one design decision: the problem, the options with their numbe
 - [Loans that outlive their primary](loans.md)
 - [Backups and rolling restarts](backup.md)
 - [Unsaved records travel with the thread](keep.md)
+- [Fewer records and bytes for each save](cheap-saves.md)
 - [Building records that travel with the thread](keep-plan.md)
+- [Guests in the logs](guests.md)
+- [Clearing a shard without slowing its failover](clearing.md)
+- [Transactions](transactions.md)
 
 ## The cluster
 
@@ -55,7 +62,10 @@ Each file records one design decision: the problem, the options with their numbe
 - [The baseline](baseline.md)
 - [Timing `peak` without hiding half of each plan](bench.md)
 - [The cost of a hop](hot-path.md)
+- [The budget of a plan](cost.md)
 - [A flatter path for a call](call-path.md)
+- [What a call waits for, and frames without stacks](flat-calls.md)
+- [Exceptions without a walk of the stack](paths.md)
 - [Single operations: what was slow, and why](operations.md)
 - [One carrier, and helpers only when the application needs them](scheduler.md)
 - [Where a virtual thread showed through](virtual-threads.md)

@@ -41,7 +41,7 @@ Each has a program in the differential suite's `Borrowing`, or a case in `Callba
 | find | now |
 | --- | --- |
 | A whole refill overwrote 23 of another thread's 1,000 writes to another element. It also detached a map's entries, so the lender's `setValue` was lost. | `Patch` stores only what differs, fields and elements by compare-and-set. A collection whose size or keys change is still filled whole, as Java does not allow that beside other users either. |
-| A kept listener changed only its keeper's copy, where 0.4.0 had refused it. | An error. The copy's handle to its maker is marked, except while a call borrows it. |
+| A kept listener changed only its keeper's copy, where 0.4.0 had refused it. | An error. A mark on the copy's handle to its maker caught only the listeners that had one; see [kept listeners](#kept-listeners). |
 | A refill passed every refusal of the write barrier, which took it for the codec's own store. | Refused. |
 | A change to a list left its holder's transient total stale. | Refused. The copy's cache was null before and after, so no comparison could show it. |
 | A callback's lock was released before its change was stored. | Refused, if the lock is the value's own or its owner's monitor. Taking the locks again at the refill could deadlock a holder that waits for its stream. |
@@ -78,8 +78,58 @@ Patches and their checks raised a change to one booking from 4.7 to 5.8 µs, and
 A shadow first kept a copy of each array. With 48 callers that each lent 1 MB, a node of 256 MB then ran out of heap (`MemoryTest`). A large array of primitives is now noted by its SHA-256. That alone did not mend the test:
 a request that turns out to lend also had to be written again into the same buffer, not into a second one.
 
+## Kept listeners
+
+`dock.listen(() -> mine.number = 7)` changed only the dock's copy. Now each copy that a callback has captured gets a mark, and the write barrier refuses a change to it
+while the callback's code is on the stack. A state lists the marked objects, so the marks outlast a load.
+
+| option | why not |
+| --- | --- |
+| Compare the copies around each run. This was built first. | The copy is stale. `pending.remove(id)` or `mine.paid = false` can leave it as it was, and would have changed the original. Its prologues missed `log::add` and inherited methods, and each run read all the copies twice. |
+| Compare at the keeper's save | It has the same blind spot, and a client never saves. |
+| Guard only the maker's parts | Each loan would walk the maker's state. It also misses `dock.listen(seen::add)` for a list that the maker reads or attaches later. The price of guarding all is that a lambda may not count in an array of its own. |
+| Freeze the copies for everybody | `dock.book(booking, () -> show(booking.id))` gives the dock a booking that it must be able to change. So does `dock.book(() -> booking)`. |
+
+The barrier has the fault for which borrowing gave it up: it refuses a lazy getter, and a loop whose store is never reached. That is loud, and a comparison's fault is silent.
+A kept listener that runs on its maker's node was at first only compared there. Its request now names the copies, so that the barrier guards them there too.
+
+The stack shows a callback's class, not which object it is. Where a dropped callback may have left a copy behind, one walk of the keeper's state decides.
+A listener that is never saved, and attaches a new value to its copies during its loan, can change that value unnoticed.
+
+These are microseconds on one node, on three cores of a busy machine. Each range is of three runs in turn, and each run is the best of eight loops.
+
+| | before | now |
+| --- | --- | --- |
+| A call with a lambda that changes one captured object | 13–31 | 14–30 |
+| A call with a lambda that has captured 10,000 objects | 7,100–8,100 | 33,000–47,000 |
+| A call with an inner listener that has a counter, from an object of 10,000 parts | 11–27 | 2,100–2,700 |
+| A keeper's store into an object that its listener has captured | under 0.04 | 8–10 |
+
+The second pays for a weak reference to each copy. The third walks the sender, since claims miss transient fields and would slow its saves. The fourth walks the stack. They were then tuned, and timed by another
+program on cores that were busier still. Each figure is one run.
+
+| µs | untuned | tuned | change |
+| --- | --- | --- | --- |
+| 10,000 captured objects | 32,500; 11,900; 28,800 | 11,600; 28,400; 13,800; 21,600 | The marks use the claims' open table. The noise hides any gain. |
+| An inner listener from 10,000 parts | 1,590; 1,740; 3,250 | 360; 510; 570; 500 | A first search notes no paths, and no object that leads nowhere. |
+| A keeper's store | 6.8; 10.9 | 14.7; 27.0 | None was kept. A first walk that shows only classes gave 13.6. Why the store became slower is not known; the barrier has one more frame now. |
+
+A second reader found three lost writes, each now a program in `Listeners`. Of two listeners of one class over one copy, only the later had a mark, which ended
+when that one was collected. A store into a transient field that is saved passed unless something was claimed. And a task of a static class was not the callback's code.
+
+## A callback's own lock
+
+A callback released a shared monitor before its change was stored. The next holder read the old value, and overwrote the change: a count of 11 came out as 10.
+
+| option | why not |
+| --- | --- |
+| Store the changes at each release | It needs a comparison and a trip to the lender each time. A callback that is refused or dies later would leave half of its changes. |
+| Take the monitors again for the store | It hangs if the holder waits for the callback's thread. |
+| Refuse a change that is made under a monitor | `dock.each(this::sign)` is right, and `sign` is usually `synchronized`. |
+
+`LateStores` refuses the other thread's change instead, if its hold began before the store ended. Had that change come a little earlier, the callback would have failed.
+One correct program is refused with it: a holder that joins the callback's thread inside its hold, and only then reads and changes the value. No hook sees where the read was.
+
 ## What stays
 
-A callback reads its copy as it was sent. A static lock or a third object's monitor that only the callback takes does not guard the original: such a lock is far more often
-there for the callback's own data. Storing the changes before each release would be right for the locks that woven code takes, at a comparison for each release. That is not built.
-A [kept listener that never leaves its keeper](bugs/kept-listener.md) changes its copy.
+A callback reads its copy as it was sent, and its signals do not publish its changes. A kept listener's own data is not guarded. [The limits](../docs/limits.md#callbacks-and-copies) have the arguments.

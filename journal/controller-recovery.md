@@ -14,11 +14,22 @@ the old voter. If no leader is possible, all controllers compare their logs, and
 | a new port for each seat | a firewall needs a narrow range of free ports, which outgoing connections can fill |
 | a fixed port by default, derived from the first | it may be closed in an existing cluster's firewall, or be another local cluster's |
 | a checkpoint of our own at each epoch | a second flush before every view; Ratis's segments can be read offline instead |
-| start the new group from a majority | the one that is missing may have the only new disk |
+| start the new group from a majority, unasked | the one that is missing may have the only new disk |
 | keep members across a new era | the newest log may still be older than their views |
 
 The price: a restart of a majority fails every thread, and nothing is served until all controllers run. Three cold
 controllers on a busy machine had all caught up after 3.2 to 6.1 s, JVM start included (21 runs).
+
+## A machine that stays away
+
+After a power cut, a missing machine that had a controller could be left behind only by starting a controller at its address. With three machines that is every case.
+So `weft accept-data-loss` now lets a majority start the era. That takes the same risk as the empty controller did: one of the two disks may be old, and the nodes must then remind them.
+
+| option | why not |
+| --- | --- |
+| a group of only those that answer | three of five would commit on two. A voter that never runs keeps each place instead |
+| the next era's number | the absent one may have an uncommitted start of that era, which could later pass for the newest log. The number rises by 100 instead. Two such commands in a row, with the first one's start on only the disk that the second lacks, can still tie |
+| go on without the absent nodes in any case | with no leader, the status cannot know which nodes are absent. So the command stops if a quorum of some shard's copies is |
 
 ## What went wrong
 

@@ -86,7 +86,7 @@ array or collection that only a local variable leads to gets no hooks (`PrivateL
 | its classes claimed | 55 | 58 | 87 | 58 |
 
 What is left is the fence at stores into fields' arrays and collections, and about 0.4 µs for each new object that is attached to a claimed state.
-Moving that fence to the claimer, as for a class's first claim, would stop every thread at nearly every save.
+Moving that fence to the claimer, as for a class's first claim, would stop every thread at nearly every save. It [has since moved](weaving.md#real-libraries-on-a-node), by a cheaper means.
 
 A profile of attaching 640,000 parts puts two thirds of the time in the weak table itself: misses on its slots, sweeping it, and the collector's
 handling of the references. Leaving out the arrays inside the JDK's collections would spare about a fifth of the claims, and was not built. In the matrix

@@ -58,8 +58,20 @@ an error in its own step ends the stream for it while the workers run on. A step
 | Kill the workers, or refuse each step from the failure on | no | It would cut short a stream that a handler runs. And a lapsed voucher is no death yet. |
 | Suspect the steps with the call, and refuse those that come after it or its body has gone | chosen | `ObjectFailoverTest.norDoesAStep*` |
 
-By the code, this leaves three gaps. A step's calls to other objects are a living thread's. A function has no tie to the call if it was attached before the call came to
-a method that may go parallel, or by a step that has no frame. And the JDK's own stores on a worker, as in `Arrays.parallelSetAll`, are in no step.
+That left [three gaps](bugs/failed-calls-stream.md): calls to other objects, functions with no wrapper, and the JDK's own stores.
+
+| option | built | result |
+| --- | --- | --- |
+| Count the call as not ended while it is in the stream | no | It is out of the stream as soon as its own step throws. Made to wait, it would keep its locks and its caller's error for as long as a worker is stuck. Nor does failing one object over stop a call to another. |
+| Wrap every function of every stream | no | It costs each sequential stream, and misses collectors, spliterators and `compareTo`. |
+| Refuse a late step's calls | no | It misses a call that is under way, perhaps on another node. |
+| Patch `CountedCompleter` at the first parallel stream | no | That takes an agent, which slows every switch of a virtual thread. |
+| Patch it at the start, and bind a worker to the call's thread once it uses another object | chosen | Of 24 cases, 23 lost a write before, and none does now. An ordinary call pays a test of one static flag, and one of a lazy part. |
+
+A worker that stays in the call's object is still not killed, so a handler's stream runs to its end. The price is that a stream whose functions have no wrapper, such as
+those that only compute, can fail its object over though it only reads. That takes a failed call that has got at a part, and a write to that field or the call's leaving while a worker runs.
+
+My first patch changed nothing, and said nothing: `andThen` of two `transformingMethodBodies` with different filters transformed no method. The patch now checks that it has placed both hooks.
 
 ## What stays a limit
 
@@ -71,6 +83,18 @@ That leaves the last save, as a failover or a crash would. We first took it for 
 | Release at the exit, as Java does | It saves a failed hold. |
 | Undo the hold at the exit, or keep the fields that only the handler has changed | Local variables carry the hold's work out. If the block takes a job from `todo` and the handler adds it to `done`, the job ends in both. Neither Java nor a crash leaves that. A handler that only counts can depend on the hold too, by a flag. |
 | Fail the object over | It leaves the same state, and fails the other threads too. |
+
+A second reader found no way round that either. A counter that was raised before the block stays raised, but so it does after a crash.
+
+**A stage that runs on the holder's thread.** The first argument was that keeping its writes would save half of each hold that calls a listener. That is wrong: a stage has a wrapper, and a listener has none.
+The limit stands for the handler's reason. The future's value carries the hold's work into the stage, so even a write to a field of the stage's own cannot be kept by itself.
+
+| way | why not |
+| --- | --- |
+| Keep the fields that only the stage has changed | The job ends in both lists. |
+| Save the whole hold when the stage ends | A stage that takes the monitor would split a hold whose fields change only under the monitor. |
+| Run the stage on another thread | It hangs if it takes the monitor, which Java lets it do. |
+| Run it after the release, or hold back its waiters | It hangs a holder that waits for the stage or for one of them. |
 
 **A constructor whose thread fails (`threads/11`).** Its node can die just before or just after its call takes effect elsewhere. The new object has no record in either run, so it is constructed again in both.
 A record written before the call doesn't tell the two runs apart either. It only swaps the repeat for an object that can never be used.
@@ -105,3 +129,7 @@ Cancels had taught the compiler that a thread in that handler is alive. A parked
 frame took the trap by itself. `Invoker.run` had 80 of 1,071 samples, more than any other method. **A branch that only a fault takes must stay out of methods that are on a parked stack.**
 
 `LaterChanges` also makes its table of 512 bytes only at the first change. Those cores were saturated, so the runs say nothing about times: the slowest errors took 4.2, 1.9 and 4.5 s.
+
+On 12 cores of an otherwise idle machine, the remedies brought the slowest error back: 1.8, 1.7 and 1.4 s at 1abddf41, against 2.6, 1.7 and 1.1 s at 1dbe7fa0, in turn.
+**They did not bring back the p99.** It was 81, 104 and 383 ms at e491af32, against 46, 59 and 72; and 78, 126 and 83 ms at 1abddf41, against 369, 36 and 36. The host was busy in half of those runs, most of all in that of 369.
+That figure leaves out the 10 s after the kill, and the CPU of a plan is level. So look for a periodic stall, such as the renewal of 27,000 parked threads' vouchers. That guess is untested.

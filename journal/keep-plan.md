@@ -1,7 +1,7 @@
 # Building records that travel with the thread
 
-This is the plan for [the protocol](keep.md), whose words and rule numbers it uses. None of it is built, and its interfaces have not been compiled.
-Where it is silent, do what the model in `models/keep` does.
+This was the plan for [the protocol](keep.md), whose words and rule numbers it uses. It is kept for its reasons. The build [left it in places](keep.md#where-the-build-left-the-plan),
+and [the manual](../docs/formats.md) has the formats as they are.
 
 ## Formats
 
@@ -45,59 +45,6 @@ An upgrade stops the cluster, so every old term has ended, and every shard start
 That is the only code that still reads a version. It runs before any object is served, so the migration of states never meets one. Backups have no versions.
 Pin it with a fixture that the last release leaves after a power cut under load, and assert that the fixture has both a void version and an open one that is saved.
 
-## Interfaces
-
-All run under the loop lock.
-
-```java
-// dev.weft.model
-public final class Records {                       // a cursor over a set, and the one codec of records
-    public static byte[] encode(int shard, long stamp, long after, long round, Out changeHead, byte[] changeRest);
-    public Records over(byte[] set);
-    public boolean next();                         // then shard(), stamp(), after(), round(), offset(), length(), changeOffset()
-}
-public record Horizon(long round, IntSet excepted) { public boolean hasPassed(int shard, long round); }
-
-// dev.weft.replication.Shards gains these. serves(shard) now means open.
-boolean isRead(int shard);
-long keep(int shard, byte[] set, int length, long highestRound);   // appends GUESTS, and returns its stamp
-byte[] lastRecord(long after, long round);         // what write or patch has just made; not called for a private write
-long put(int shard, Ref ref, byte[] value);        // as write, but never a delta
-long saved(int shard);                             // of the present term; saved(shard, term) stays only for old data
-void trim(Horizon horizon);
-void mayOpen(int shard);                           // the shard has no old versions
-// Shards.Listener gains these. saved(shard) now comes from the reading on.
-void read(int shard, List<byte[]> guests);
-void ended(int shard);                             // the term is over here, for any reason; comes after handOver
-
-// dev.weft.membership.Membership, View and placement.ShardMap gain these.
-long round();                                      // never below the view's epoch
-Horizon horizon();
-void claimFrom(Supplier<long[]> shardsAndRounds);  // asked at each renewal
-void rescued(long nodeFence, IntList owed, IntList readShardsAndGenerations);
-long nodeFence();
-boolean isClosed(int shard);
-
-// dev.weft.thread.records, just above thread.base. It knows nothing of threads or objects.
-public final class RecordSet { public static final RecordSet NONE; }   // a link
-public interface RecordSets {
-    RecordSet union(RecordSet one, RecordSet other);
-    boolean isSaved(RecordSet set);                // a bounded walk; a set that is found saved is cleared
-    RecordSet ofKey(int shard, Ref ref);
-    byte @Nullable [] encode(RecordSet set, int bound);                // null if it is larger; over 1 KB it starts a save
-    RecordSet arrive(byte[] set);                  // remembers it
-    boolean follow(int shard, RecordSet set, int bound);               // rule 2; false, with nothing appended, if too much is lacking
-    RecordSet wrote(int shard, Ref ref, long stamp, RecordSet followed);
-    void save(RecordSet set, Runnable whenSaved);  // rule 3; it tries logs until one saves
-    void whenSavedAtHome(int shard, long stamp, BooleanConsumer saved);   // false if the term ends first
-}
-
-// dev.weft.thread.resident.ShardWriter: follow, write and wrote in one step. Null means that the set must be saved first.
-@Nullable RecordSet write(int shard, Ref ref, byte @Nullable [] state, RecordSet followed);
-@Nullable RecordSet patch(int shard, Ref ref, byte[] patch, RecordSet followed);
-void writePrivately(int shard, Ref ref, byte @Nullable [] state);
-```
-
 ## Decisions in detail
 
 | matter | decision |
@@ -117,68 +64,3 @@ void writePrivately(int shard, Ref ref, byte @Nullable [] state);
 | wake-ups, their flag, the tokens' mark, a migrated state | They are ordinary records. Whoever relies on one takes `ofKey`, also if it found the key there already |
 | vouchers | They are unchanged. A dead thread's released records are rescued like any others. Its wait for a save is no work for a heartbeat, as today |
 | `weft status` | For a closed shard it names the unread logs with their missing machines, or the nodes that have not reported. It gives `weft accept-data-loss`, and says that this loses nothing if the other disks are sound. It lists the shards with `namedAt` |
-
-## Five packages of work
-
-No file is in two. Each package writes a patch in `sim/mutants` for each flaw that it is given, named as in the model's `Flaw`. Package 4 keeps the lists of exports, and `ArchitectureTest`.
-
-### 1. Logs, and old data
-
-- **Files.** All of `runtime/storage`: chiefly `Change`, `Table`, `TableScan`, `TableBuilder`, `Store`, `LogStore`, `CopyState`, `Contents`, `FolderOwner`, `LogFrame`, `Cuts`, `Leader`, `Flusher`, `Replicator` and `Shards`,
-  with new `GuestBlocks` and `Opening`. New `model.Records`. `warmup.MemoryShard`, and the simulation's `WatchedShards`. New `thread.migration.OldVersions`, with its two messages and the reading half of `History`.
-  `FixturesTest` and its fixtures. The pages on storage, replication and formats.
-- **Invariants.** Two copies with one stamp have the same guests, also after a snapshot, a restart or a full copy. An opening is whole or absent. No delta meets a wrong base, whatever the disks do. No value is served with a version.
-- **Tests.** `RandomFaultsTest` checks guests as it does values. `andSoDoesWhatTwoOldDisksTook` gives way to package 5's scenario.
-- **Flaws.** `COPIES_WITHOUT_GUESTS`, `REPLAYS_BELOW_THE_CUT`, `REPLAYS_BELOW_THE_MARK`, `REPLAYS_ACROSS_A_GAP`, `SALVAGED_TERMS_COUNT_AS_WHOLE`, `EVERY_SUCCESSOR_SERVES`. Keeping a void version must fail the fixture.
-
-### 2. Clearing, and the operator
-
-- **Files.** All of `runtime/cluster` and `controller`: chiefly `Entry`, `Layout`, `Placer`, `Health`, `ShardMap`, `View`, `ClusterView`, `ViewDelta`, `ClusterStatus`, `ToController`, `FromController`, `Membership`, `InertMembership`,
-  `MembershipClient`, `ControllerSession`, `PendingRequests`, `ControllerCore`, `Grants`, `AdminDesk`, `Command`, `LogEntry` and `Step`, with new `lease.Horizons` and `lease.Clearing`. New `model.Horizon`. `warmup.MemoryCluster`.
-  `StatusCommand`, `AcceptDataLossCommand` and the console's `Overview`. The pages on membership and operations.
-- **Invariants.** A shard is cleared only under the node fence that all have reported. No grant has a claim from after its epoch. A shard that is merely closed is never salvaged. Stored logs give the placement that they gave.
-  An idle cluster sends no more messages, and a failover takes at most one more epoch.
-- **Flaws.** `TRUSTS_STALE_REPORTS`, `SKIPS_UNREAD_LOGS`, `SKIPS_ONE_EPOCH_MORE`, `SETTLED_COUNTS_AS_READ`, `HORIZON_WITHOUT_EXCEPTIONS`, `HORIZON_BEFORE_ITS_VIEW`, `NAMES_ONLY_THE_LOST_LOG`.
-
-### 3. Sets, and rescue
-
-- **Files.** Only the new package `thread.records`: `RecordSet`, `RecordSets` and its implementation, `CarriedRecord`, `SetWalk`, `RecordCache`, `TermLog` (a term's links, keys, waiters and claim), `Remembered`, `Keeper`, `KeepMessages` and `Rescue`.
-- **Invariants.** An encoded set has each open ancestor of its records. A record is forgotten only by the horizon or its home's save. A report is true of one moment. A visit makes no more steps with a backlog of 100,000 than with one of 1,000, which a test counts.
-  A node at rest remembers nothing.
-- **Flaws.** `LOGS_NO_GUESTS`, `KEPT_BEFORE_SAVED`, `CLAIMS_WHILE_CLOSED`, `FORGETS_SAVED_GUESTS`, `SUCCESSOR_IGNORES_GUESTS`, `RESCUES_ONLY_SAVED_RECORDS`, `RESCUES_WITHOUT_ANCESTORS`, `RESCUES_ONLY_AT_FENCES`.
-
-### 4. Threads
-
-- **Files,** under `dev.weft.thread`, with their unit tests and the page on saves:
-
-  | package | changed | deleted |
-  | --- | --- | --- |
-  | itself | `Wiring`, `ThreadRuntime`, `ShardEvents`, `MemberEvents`, `Ticks`, `CallParts`, `ThreadParts`, `CallingFacade`, `OtherThreads`, `ThreadPolls` | |
-  | `causality` | `Causality`; `SaveTracker`, which keeps only a thread's wait and its limit; `RecentWrites`, which keeps only the heat | `Fates`, `FateMessages`, `SaveMessages`, `SaveNotices`, `ExpectedNotices`, `LinkUse`, `LostRecords` |
-  | `message`, `change` | `Baggage`, `Interrupt` | `Deps`, `History` |
-  | `state` | `SegmentDeps`, `SegmentHead`, `ResidentRecords`, `ResidentObject`, `ResidentBody`, `ResidentSaver`, `FrameMarks`, `SaveWait` | |
-  | `call` | `HeadMoves`, `Arrivals`, `IncomingCalls`, `Calls`, `Entries`, `Frames`, `BodyMaker` | |
-  | `save` | `Saves`, `UnlockedWrites`, `KeptWrites` | |
-  | others | `LocalMember`, `Monitors`, `Interrupts`, `InterruptLog`, `Heartbeats`, `ResidentObjects` | `Repairs` |
-- **Invariants.** A segment's set has every open record that its thread has made, seen or followed. Exposed code runs only with a saved set. No call or return to a client has a record. No thread fails of a lost write.
-- **Flaws.** `INHERITS_NOTHING`, `HEARS_THE_EVICTED`, `CLIENT_TAKES_RECORDS`, `CLIENT_RELAYS_RECORDS`. The first replaces `no-inherit`; `no-undo` goes, and `no-wait-for-saves` is fitted.
-
-### 5. The other writers, and the judges
-
-- **Files.** In `thread.resident`: `ShardWriter`, `Loans`, `LoanMessages`, `BackupExports`, `FencingTokens` and `StoredKeys`; `VersionSweep` is deleted. `LoanedWrite`, `ResidentLoan`, `BackupOps`, `DirectoryOps`, `WakeUpOps`,
-  `SavedStates`, `FormatMark` and `OlderStates`. The rest of `sim`, all of `check`, and the rest of `tests`. The pages on threads, timers and the simulation, and the guarantees.
-- **Invariants,** as new classes in `sim.check`. No member holds a record that an open shard lacks. A saved guest's past is on two machines. No released write that a member has seen is undone. At rest no guest is left.
-- **Scenarios.** A power cut with one machine missing, and then the command: nothing is lost. Two old disks: no other shard undoes a write. A node that has reported gets a record from one that then dies.
-  A paused node wakes after its shard has opened elsewhere. The model meets the last two only once in 1,000 seeds, so script them.
-- **Flaws.** `LOGS_GUESTS_LAST`, `LEAVES_BEFORE_THE_STAMP`, `LOAN_WRITE_WITHOUT_SET`, `LOAN_ANSWER_WITHOUT_RECORD`, and a wake-up that is left out of its setter's set.
-
-Zones and transactions are built apart from this. They take rules 10 and 12, with their flaws.
-
-## Order
-
-1. In the first ten minutes each package lands its types above, with nothing calling them.
-2. Packages 1, 2 and 3 land as they go, with their unit tests. They change no behaviour while nothing writes a guest and opening does not wait for clearing.
-3. Packages 4 and 5 share a branch, since `Deps` and `History` go in one step. Its merge also makes opening wait. Aim for minute 70.
-4. Then 1 and 2 run seeds and mutants, 3 and 4 profile `peak`, `plan` and `hot` in turn with the commit before, and 5 runs `weft check --root`.
-
-Measure first what [the design](keep.md#the-cheapest-hot-path) is least sure of: the bytes logged for each plan, and the time for each record on `hot`'s busiest node.

@@ -1,6 +1,7 @@
 # Unsaved records travel with the thread
 
-This is a design. It has been modelled, and **has never run in the product**. [The plan](keep-plan.md) says how to build it.
+The protocol was modelled first, and then built by [a plan](keep-plan.md). "Today" below is the design that it replaced, which 0.4.0 has.
+[As built](#as-built) has the first figures from the product. All others are from models.
 
 ## The problem
 
@@ -235,6 +236,86 @@ The replay puts all that at 7.5 µs for `peak`, which is a lower bound on what a
 **The price that is not measured is bytes.** By calculation, a plan of `peak` logs 1.6 KB of guests beside 0.6 KB of its own, on each of three copies. That is 51 MB a second at 7,700 plans, and 350 MB for `plan` at 50,000.
 Compaction can more than double both. If that shows, number the classes in keys first, which takes a third off each record. Then halve the bound, which logs 15 guests in place of 23.
 
+## As built
+
+### Against the design before
+
+bdbeb7dc (without) and 5839f76b (with) ran three times each in turn, on a 32-vCPU AMD EPYC guest. `peak` through a kill had 8 cores, `plan` 12 and `hot` 11, side by side.
+The host was so busy during the first three runs that only the last three say much.
+
+| run | without | with | without | with | without | with |
+| --- | --- | --- | --- | --- | --- | --- |
+| CPUs waited for the host, s | 1,457 | 620 | 857 | 17 | 5 | 1 |
+| `peak`: CPU a plan, µs | 1,070 | 977 | 1,638 | 893 | 930 | 896 |
+| its p99, ms | 11,977 | 8,413 | 20,890 | 3,156 | 4,110 | 189 |
+| its violations, whose kinds were not kept | 22,144 | 5,730 | 28,811 | 3,472 | 4 | 3 |
+| `plan`: rate held | none | none | none | 16,000 | 20,000 | 20,000 |
+| most plans ended a second | 18,700 | 21,200 | 25,100 | 30,500 | 30,700 | 29,000 |
+| `hot`: rate held | none | none | none | none | 6,000 | 4,500 |
+| plans ended a second, of 9,000 | | 3,400 | 1,200 | 5,600 | 8,900 | 5,000 |
+| longest stall after three kills, ms | 391 | 286 | 248 | 244 | 174 | 208 |
+| restart with 2,000,000 objects, s | 6.9 | 8.2 | 8.3 | 6.1 | 6.4 | 6.0 |
+| change in a 10 MB array, ms | 10.8 | | 11.5 | 7.9 | 7.5 | 6.8 |
+
+So `peak` took 4% less CPU, and not the 15% that was hoped for. `plan`, a restart and large changes were level, and a failover was perhaps slower. **`hot` lost two fifths of its ceiling**, which [later changes](cheap-saves.md) went after.
+One of those tells other nodes of saves after all, but only as a hint that rides with a head.
+
+### On a cluster
+
+These are the [metrics](../docs/operations.md#metrics) of a local cluster of 8 nodes with 20,000 objects, divided by the plans that ended. Each is one run of 15 or 20 s.
+All processes shared two cores of a busy machine, so the rates are low and the times mean nothing. **Nothing has been counted at a full rate, or on many machines.**
+
+| load, plans a second | messages | waits for a save | own records, bytes | guests, bytes | carried, bytes |
+| --- | --- | --- | --- | --- | --- |
+| `peak`, 200 | 23.0 | 2.14 | 720 | 1,790 | 2,750 |
+| `peak` on c7d2b42a, the design before, which fell behind at 163 | 32 | | | | |
+| `plan`, 400 | 14.8 | 1.01 | 540 | 1,600 | 1,580 |
+| `hot`, which fell behind at 278, with the first rule for [large sets](#which-save-a-large-set-starts) | 19 | 1.2 | 540 | 3,100 | 4,500 |
+
+Messages include those of replication. The bytes of records and guests go to each of three copies, and are close to [the calculation](#the-cheapest-hot-path).
+
+**`peak` waits more than twice a plan, and the goal was less.** The count includes the second client's thread that answers the quote, in nine plans of ten. That thread writes and then returns to a
+client, so it must wait once too. The metric does not tell the two apart. By subtraction the plan's own thread waits at most 1.25 times.
+
+### The cost of the sets
+
+A throwaway driver ran the real sets of 8 nodes on one core, over logs that only count, with flushes of 3 ms and no queues for locks. The times are three rounds of 100,000 plans, on a busy machine.
+They include the driver and the making of each record, and leave out the collector and the logs' own copies.
+
+| load, plans a second | µs a plan | records written, carried or logged | ns for each | guests, bytes | waits on the way |
+| --- | --- | --- | --- | --- | --- |
+| `peak`, 7,700 | 16.0, 15.0, 18.1 | 83 | 190 | 2,480 | 0.56 |
+| `plan`, 50,000 | 7.9, 9.1, 8.0 | 43 | 180 | 1,350 | 0.01 |
+| `hot`, 8,000 | 20.3, 21.0, 21.0 | 167 | 120 | 5,320 | 0.01 |
+
+**That misses the 7.5 µs and the 50 ns that the replay promised.** No method has over a tenth of the profile. The largest are those that first touch a link, a record or a key again, so misses of the
+processor's cache are the likely cause. Whether `hot` keeps its ceiling is therefore open. A visit does take no more steps with a backlog of 100,000 than with one of 1,000, which `CarryingTest` counts.
+
+### Which save a large set starts
+
+The same driver counted these for one plan of `hot`. Each cell has bytes of guests, and flushes.
+
+| when a set of over 1 KB leaves a node | 1,000 a second | 8,000 | 16,000 |
+| --- | --- | --- | --- |
+| nothing is done | 5,140; 1.60 | 14,440; 1.15 | 17,880; 1.27 |
+| the node logs and flushes all of it, as designed | 2,270; 1.87 | 5,250; 2.65 | 13,990; 3.67 |
+| **it flushes only the log of its own nearest record in the set** | 2,240; 1.86 | 4,440; 2.41 | 11,600; 3.15 |
+| the same, if the set has two records of that log | 2,300; 1.77 | 6,500; 1.69 | 14,350; 1.97 |
+| the same, if it has four | 2,640; 1.68 | 11,160; 1.34 | 16,410; 1.52 |
+
+A node that only passes a set on helps nobody by saving it, since the hot object's node never hears of that save. If flushes turn out to cost more than bytes, the fourth row is the one to try.
+
+### Where the build left the plan
+
+- **A save empties every link behind the saved one, at once.** A record can be in several of a node's logs, and one pair of a log and a stamp would know of only the last.
+- **The horizon empties the links that no log saves,** such as those of a thread that only read. So a parked thread keeps at most one empty link on each node.
+- **A chain of 64 unions starts a save.** Else a loop that only reads would add links for as long as one record was open.
+- **A save turns to another log after a fixed 250 ms,** and not after the hedge's delay. By then the log has asked its own third copy.
+- **A `Keep` for a closed shard waits at the primary until the log is read.** Most rescues come before that, and refusing them would put a retry into each failover.
+- **The logs trim themselves and settle old versions themselves,** and the mark is no key. So none of that is in `thread`.
+
+Six of the eight mutants of keeping and rescue are caught within the simulation's first seven seeds. Two were not in 25 s of random seeds, so each has a scenario: `two_homes_lost` and `guest_is_handed_over`.
+
 ## Other designs
 
 These figures are from a queueing model of two-core machines that was fitted to `docs/scale.md`, with records of 60 bytes. They are for one plan of `peak` at 7,700 a second. Times are p50/p99 in ms.
@@ -268,4 +349,7 @@ A bare program with only the messages and syncs ran on 400 nodes and 100 real ma
 - **The first model stored guests as keys.** At 23 guests a plan on three copies, that is 138 insertions and deletions beside 28 real writes.
 - **Records were guessed at 60 bytes,** and the delta was thought to be the risk. The key is the larger part.
 - **`hot` was thought to be no slower.** That held at today's rates only; see [the bounds](#the-bounds).
-- **`two-old-disks` was to end with its test passing.** That test asks the damaged shard to call its lost record saved, which no protocol can know. What ends is the undoing in other shards, and the new test must assert that.
+- **A save had no time limit,** since its thread has one. But each failed call then left a save that was tried every 2 s, and each try left a waiter in the stalled log. So the heap grew with the square of an outage's length.
+  A record of a shard that could not save also stayed open wherever it was only read, and every set that carried it was remembered.
+  What is left is a link or two for each failed call, while no log of a node can save.
+- **`two-old-disks` was to end with its test passing unchanged.** That test asked the damaged shard to call its lost record saved. No shard can know that. It could say so of every record, now that nothing is undone, but then nobody needs the answer. So [the tests](bugs/two-old-disks.md) assert instead that no other shard undoes a write.

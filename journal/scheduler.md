@@ -61,3 +61,11 @@ A plan waits for the gap at each of about 16 hops, which is too dear for a tenth
   JDK's scheduler, or they would stop with the loop.
 - A yielding thread is submitted again before its carrier has returned from it. `Task` defers that, so that a gate's
   calls never overlap.
+
+## Interrupted threads share time by sender
+
+A turn ran at most 64 interrupted threads, from one queue. Cancelling 30,000 waiters therefore delayed another client's interrupts by up to 451 ms, while ordinary calls took 31 ms.
+
+Taking the count away was enough in one run, but a stranger would still wait behind a whole backlog. So each sending member has a line, and the one with the least time goes next.
+On 8 cores, none of 55 strangers' interrupts was then late, and the slowest took 106 ms. Of the 90,000 cancelled waiters 12,230 were, all in the first of three rounds, at up to 549 ms.
+On 3 cores, 5 of 361 strangers' were late, and ordinary calls were as slow. Threads of one process share a line, so a mass cancel still delays that process's other interrupts.

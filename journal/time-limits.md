@@ -84,6 +84,28 @@ packets are lost or a core is full, and only the members' own ticks can tell. We
 threads is busy, that origin's errors depend on evictions. In a large cluster near its limit that is most of the
 time. On idle members, a chain whose every hop takes over 100 ms, or a loop whose every save takes over 0.5 s, fails as held up.
 
+### Waits that added up
+
+With two nodes lost, an outside check saw errors after 6.9 s: 3 s to the eviction, a lock's queue, and a new search of 3 s for the shard.
+
+| option | verdict |
+| --- | --- |
+| Each thread carries one deadline from the fault | Not built. A thread in a lock's queue has met no fault, and no member knows when a silent node was lost. The rules below remove the waits instead. |
+| Halve the leases | Tried on 0.4.0. Six errors were still late, and a pause of 2 s evicted two nodes. |
+| A caller gives the error when its socket closes | Not built. The frames behind the lost node hear only from the view, so the error would still wait for their [voucher](vouching.md). |
+| **The controllers evict a member whose port is closed, and the barrier waits out its lease** | Built. It takes 0.3 s instead of 3. They leave it to a witness on that host if there is one, since a proof frees the locks at once too. |
+| Every call fails at once on a shard without a quorum | Not built. A call that holds nothing delays nobody, may be served by a node that comes back, and would make a retry loop spin. |
+| **Only a monitor's holder does** | Built. |
+| **A long queue fails once eight holders have died in a second** | Built. One dead holder says little of the others, and a short queue is soon through. |
+
+With those three, the check of two faults at once was **worse**: 19 errors were late, the slowest at 8.8 s. We had guessed that only the shards without a quorum stall.
+But every shard of the lost nodes stays closed until all their logs can be read. With those counted too, none of 10,612 cases was late, and the slowest behind a lock took 4.2 s. Each figure is one run on 8 cores.
+
+Two late seeds had other causes. In one, a link held a heartbeat back for 0.44 s, while its sender lost power. So a heartbeat now counts from when it left.
+That exposed the other: heartbeats that an origin read just after its own pause, before its first tick, were dated a whole pause ahead.
+
+Seeds 684 and 1212 were the check's. It timed an error from a pause of under 50 ms, though the node died seconds later.
+
 ## A complaint from the past
 
 Simulation seed 50850 evicted a healthy node 5 s after the last fault had healed, on complaints that had only just arrived.

@@ -17,7 +17,7 @@ from everything can tell nobody (`unheard-origin`). See `bugs/lone-head.md` and 
 | A lease for each pair of origin and node | Not built. First contact costs a round trip, and one doubtful call shortens the lease of all. |
 | **A deadline on a controller's clock, renewed behind the heartbeats** | Chosen. Grants supply the clock, so a short call needs no message, and a long one waits for none. No seed of those scenarios loses the write or is late. Of 3,000 random seeds, 1 has a late error, with a node that freezes again and again. Its origin never gave that call up, so it shows `faults-in-a-row` and no wait for a voucher. There are 2.0% more events. |
 
-A hop carries 8 bytes more, and a step makes one more comparison. An idle node sends no more messages than before. `peak` has not been timed with it.
+A hop carries 8 bytes more, and a step makes one more comparison. An idle node sends no more messages than before. `peak` has been timed only [with the other rules](failed-calls.md#the-cost-at-a-kill).
 
 ## What else it took
 

@@ -35,6 +35,37 @@ through the codec's lookup.
 into its subclass, which was then woven and got a second one. An interface without methods would satisfy Spring, but would put a
 table look-up on every `synchronized` and `==`. So woven reflection leaves both out, and a generated subclass is not woven.
 
+## Real libraries on a node
+
+**Problem.** jsprit took 1.8 times as long as unwoven on one thread, 3.8 on four, and 490 after a read of 10,000 strings. The aim was 1.25, and was missed:
+[the figures](../docs/performance.md#single-operations) are 1.3 to 1.5, and about 2 while any thread of the node is armed. Below are best times in ms, one run each on three busy cores.
+
+| | jsprit | on four threads, after a read | JGraphT | Choco |
+| --- | --- | --- | --- | --- |
+| unwoven, with a node's options | 76 | 134, with no read | 41 | 31 |
+| before | 159 to 268 | 444 to 571, with no read | 89 | 93 |
+| the changes below, with each thread's tests inlined | 124 | 220 | 59 | 49 to 64 |
+| one threshold for the process, and a generated reader of headers | 107 | 206 | 53 | 48 |
+| one hook for a store of an element, and one for an exposure | 100 | | 50 | 46 |
+
+The first changes were measured only together.
+
+- A call's 17th task entered a frame and saved, even if it was handed no part. Only tasks that are handed one count now, and a hand-over is no unseen change.
+- Each task's fields were read through new method handles, which took a fifth of the CPU on four threads.
+- The fence after a store has moved to the claimer, which uses Linux's `membarrier`. That can land between a read of the threshold and an earlier store, so the flags still use safepoints.
+- A thread notes that its frame is exposed, and that another thread's fault is not its own. The second was not timed.
+
+**Wrong guess.** That a per-thread test at each store would be nearly free. Inlined with a method handle for the header, it kept the optimising compiler busy for over
+40 s, and the best time in the first 5 s was 673 ms against 139. So an armed thread costs every other thread two calls a store.
+
+**Not tried.** A spare bit of the header as the claim, a constant for each class that the JIT folds, and the JDK's own limits on inlining. One run with its limits on traps did not finish.
+
+## The agent's start
+
+Weaving took 11.4 s of CPU in a Spring Boot start, and no part of it over a seventh. So the agent keeps its results. One checksum of the whole class path names them.
+Checking each class's own dependencies would survive an edit, but reading those took 1.4 s. A second start takes 4.6 s against 2.8 s unwoven, in three runs each; the aim was 1.5 times.
+Before two small mends, a second of that went to `Births`, since one of Tomcat's constructors reads a transient field that leads to the whole server.
+
 ## The packages of `objects`
 
 **Problem.** Its 42 classes were nearly all in one cycle. The lowest of them found the thread runtime through `ObjectSpace`, which holds

@@ -12,3 +12,5 @@ until the fate is known. Records inherited from an interrupt count too. One swee
 **Test.** `ParkedThreadsTest.aSleeperFailsWhenAWriteThatItHasSeenIsLost`.
 
 **Cost.** Ten sliced passes over a member's threads after a view. Not measured.
+
+**Since then.** [Records travel with the thread](../keep.md), so no release that a surviving node has seen is lost or undone. This fix and its test are gone.

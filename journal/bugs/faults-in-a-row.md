@@ -1,4 +1,4 @@
-# Brief faults in a row pass for progress (open)
+# Brief faults in a row pass for progress (partly open)
 
 The simulation found it, in 3 of about 15,000 random seeds (1138, 2611 and 9654 of commit 34212516). Its name is `faults-in-a-row`.
 
@@ -7,10 +7,14 @@ The simulation found it, in 3 of about 15,000 random seeds (1138, 2611 and 9654 
 **Cause.** Two fixes let a wait count as progress, after which the call has 4 s anew. `SlowSteps` takes three slow steps that have ended for a slow disk or link, and
 seed 1138 passes without it. A wait at a drain's gate counts as queueing, and seed 2611 passes without that. Seed 9654 also has a drain, but becomes another run without the rule.
 
-**Why it is open.** Taking either rule out fails threads that meet no fault (`slow-loop-fails-with-no-fault.md`, `drain-fails-threads-at-its-gate.md`), which is worse than a late error.
-A callee that has noticed its own pause now says so, but an idle member has no ticks and notices none. Three brief freezes of idle members are the same events as three slow hops. For the gate, the origin could stop its clock during the wait instead of starting it again. That was not tried.
+**Fix.** Taking either rule out fails threads that meet no fault (`slow-loop-fails-with-no-fault.md`, `drain-fails-threads-at-its-gate.md`). So both now report only a *pace*.
+The origin judges that when the call is 3.8 s old, and takes it only if it has seen no sign of a fault. An idle member has no ticks, and now notices its own pause by its lease's overdue renewal.
 
-**Test.** `SimulationTest.alsoIfOneMethodMeetsFourFreezesInARow`, expected to fail. The gate's part has no test.
+**Cost.** A slow loop fails if any member is evicted within 4 s of its start.
+
+**Open.** Faults that leave no sign, such as brief cuts or stalls of a disk, are still the same events as a slow link.
+
+**Tests.** `SimulationTest.alsoIfOneMethodMeetsFourFreezesInARow`, and `HeldUpTest.aSlowPaceSparesAYoungCallOnlyWhileNoFaultIsInSight`. The gate's part has only the random seeds.
 
 ## Two more seeds of that sweep
 

@@ -16,7 +16,10 @@ Holding the interrupt at the target's member needs a way to follow a head that m
 **Two promises meet here.** While the sender's save is stalled and the target's code can reach the outside, the interrupt is either late or shows the
 release. It is late: the 200 ms then run from the save.
 
-**Tests.** The three of `LostWritesTest` that name the find, and `PauseTest.anInterruptWaitsForItsSendersSaveOnlyIfTheOutsideCouldSeeIt`. That one replaces
+**Tests.** The three of `UnsavedWritesTest` that name the find, and `PauseTest.anInterruptWaitsForItsSendersSaveOnlyIfTheOutsideCouldSeeIt`. That one replaces
 `anInterruptDoesNotWaitForItsSendersSave`, whose target was a client's own code, and so required the bug.
 
 **Cost.** Such an interrupt takes one save longer, and is never raised if its sender fails first. A sender with nothing unsaved, such as a client, pays nothing. It was not timed.
+
+**Since [records travel with the thread](../keep.md).** Any log can save the sender's records. With two of five disks stalled, the simulation's script no longer showed a late interrupt
+in ten seeds, so half of its runs now stall every log. The two promises still meet there. A stalled first log also makes it late, since the next is tried only after 250 ms. A sooner try for interrupts was not built.

@@ -1,4 +1,4 @@
-# A waiter sees its interrupt only after the sender's stalled save (open)
+# A waiter sees its interrupt only after the sender's stalled save
 
 A model found it by tracing a long `weft check`. Its name is `late-waiter`.
 
@@ -9,6 +9,6 @@ A sleeper was in time, and so was a waiter that was interrupted as the stall beg
 **Cause,** by reading. The target inherits its sender's unsaved records. A waiter takes its monitor again through `Causality.exchangeDeps`, which waits for the records of each shard that is marked as slow.
 It probably came with the [fix of `leads/07`](interrupt-shows-a-lost-release.md), which makes those records the target's own at once. The commits between the two were not tried.
 
-**Why it is open.** No fix was tried.
+**Fix.** [Records travel with the thread](../keep.md), so a stalled record can no longer fail those who take it on. The marking of slow shards is gone, and with it that wait.
 
-**Test.** `LatenessTest.alsoForAWaiterWhoseCodeCannotReachTheOutside`, expected to fail. It is racy, since the shard must be marked before the interrupt, and the stall must outlast that.
+**Test.** `LatenessTest.alsoForAWaiterWhoseCodeCannotReachTheOutside`.

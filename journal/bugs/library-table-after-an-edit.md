@@ -31,3 +31,12 @@ But so did one whose key's own `hashCode` had been removed, and it missed a live
 
 Those two loads have the same classes, and each has a key that its table denies. The state has only one hash of the whole old application, which says neither what was edited nor whether the key was found then.
 A fix must store more, such as each key's hash code and how it compared with its neighbour. That changes the format, and cannot help the states that are stored already.
+
+**A wrapper of one of the JDK's maps stays a [limit](../../docs/limits.md#keys-that-your-code-works-out).** None of these was built:
+
+| way | why not |
+| --- | --- |
+| Record its misses, as for other tables | It lists the helper's results, which a helper that adds a prefix never finds under any code. |
+| Compare its lookups under both versions in `check-app` | A shorter expiry or a stricter filter denies more keys too. |
+| Add each key again, and see whether the map grows | That runs the application's `put`, which may write through to another system. |
+| Record a hash of the helper's code | It refuses the edit that empties a cache on purpose, and the one that converts the keys. |

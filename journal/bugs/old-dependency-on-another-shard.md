@@ -8,7 +8,7 @@ Find `storage/06`. A model's test found it.
 
 **Fix.** After a salvage, all records of earlier terms count as saved. `VersionSweep` writes values again without their versions once those are decided, also values that 0.2.0 stored.
 
-**Test.** `DisksTest.whatAnAcceptedLossTookStillCountsAsSaved`, `LostDisksTest.aWriteThatFollowedAnotherShardsIsServedWhileThatShardIsNot`.
+**Test.** `OldVersionsTest.whatAnAcceptedLossTookMakesNoVersionOfAnotherShardVoid`, `LostDisksTest.aWriteThatFollowedAnotherShardsIsServedWhileThatShardIsNot`.
 
 **Two promises that cannot both hold.** After an accepted loss nobody knows which of the lost records were saved. Calling them lost undoes acknowledged writes; calling them saved may keep a write
 whose cause is gone. The acknowledged write is kept.
@@ -17,3 +17,5 @@ whose cause is gone. The acknowledged write is kept.
 
 **Cost.** The sweep takes at most about 3% of a node's loop, and its writes reach the backups too. Until it has come round, which takes longer under load, an object that is opened on a node that has
 not heard the fate still waits for the other shard.
+
+**Since then.** [Records travel with the thread](../keep.md), so no value depends on another shard, and the sweep is gone. The rule for a salvage still decides the versions that earlier releases stored.

@@ -29,4 +29,4 @@ arguments. Now arguments do not count, turns go in order, and results of up to 2
 
 **Cost.** Such a call may wait with its monitor held, and others then queue for it. A result of over 4 KB takes the loop lock once more.
 
-**Not bounded.** Arguments that wait on a node, thrown exceptions, the results of `join`, and results that a method has made before it waits.
+**Not bounded.** Results that a method has made before it waits. For arguments, exceptions and joins, see `unbounded-bytes.md`.

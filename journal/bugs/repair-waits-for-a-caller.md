@@ -7,3 +7,5 @@ A model's test found it, and showed that the script of `history/03` passed only 
 - **Fix.** That sweep also looks at the object that each head waits or runs in, and has it repaired.
 - **Test.** `LostWritesTest.aRepairWakesAWaiterWhoseConditionItMakesTrue` with nobody calling, seen failing.
 - **Cost.** One more look for each parked thread in each of the ten sweeps after a new view.
+
+**Since then.** [Records travel with the thread](../keep.md), so no release that a surviving node has seen is lost or undone. This fix and its test are gone.

@@ -17,6 +17,9 @@ to a short call, so it was dropped, though 2,000 seeds had not caught it.
 
 **Cost.** A call that three faults have held up, and that has got on after each, has 4 s anew. A lost member's silence is timed as before.
 
+**It came back** when records began to travel. A record's home now flushes it while the thread awaits its next save, so a save can take two of a disk's jobs. Five of six seeds of `slow_disks` failed.
+Trying other logs only after 1.5 s still failed 67 of 100. So two saves in a row of over 500 ms count too, and 200 seeds pass.
+
 **Open.** Three steps must end within the 4 s, so saves or calls of over 1.3 s each still fail the thread. So does a chain that only goes deeper, over hops of
 more than 100 ms, since no member can time a single hop. Two saves of 2.5 s on a slow disk are the same events as two saves on a disk that stalls twice, and
 the second call is promised its end within 5 s. So some such limit must stay while that promise does.

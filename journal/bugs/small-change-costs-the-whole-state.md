@@ -8,6 +8,9 @@ back; see `large-state-misses-a-write.md`.
 **Why the write is kept and the speed is not.** A save that reads less than the whole state must be told of each change. Only woven code tells, and the JDK,
 method handles and native code change parts without it. Two states that differ in one such part look alike until that part is read, so a save must read
 them all or may lose an acknowledged write. Only the JVM or the kernel sees every store, by card marks or page protection. Neither is open to
-Java code, and the collector moves objects between pages. Nothing new was tried.
+Java code, and the collector moves objects between pages.
+
+**What has been gained.** A revision now compares an object that has no parts to look into with its saved bytes, in place. In `bin/bench-operations changes`, that took the median change to a map of 10 MB from 55 and 61 ms to 45, in one run.
+The goal is 15 ms. An array of that size takes 8 to 12 ms in good runs and up to 250 in others, perhaps because each save makes a new array. So the goal also needs patches in place of whole states. A body whose parts are claimed was not timed, and still pays for a walk of them all.
 
 **Test.** `LatenessTest.aSmallChangeToALargeStateCostsAboutWhatItDoesInASmallOne`, expected to fail.

@@ -10,9 +10,11 @@ Only `accept-data-loss` marked a shard's old terms as unknown.
 **Fix.** A primary that finds two empty voters, which could have saved without the third, reports that before it adopts. The map then marks the shard as it does for an accepted loss.
 Two empty voters on one machine are no such quorum if the third is on another, and its cuts stay exact.
 
-**Test.** `DisksTest.whatTwoEmptyDisksTookStillCountsAsSaved`.
+**Test.** `DisksTest.theLossOfTwoEmptyDisksIsNoted`.
 
 **Dropped.** Waiting for the operator is simpler, but the manual says that such a cluster goes on. Counting old copies as empty would take a copy that merely lags for a lost one,
 and keep writes whose cause one lost disk took. So two old disks still go unnoticed, unless the newest copy is older than the last term that was served.
 
 **Cost.** The controllers' log has format 4. Such a recovery takes one more term.
+
+**Since then.** [Records travel with the thread](../keep.md), so no shard undoes a write. The report now has the controllers name the shards that may lack their last writes.

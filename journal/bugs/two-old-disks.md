@@ -1,17 +1,17 @@
-# Two old disks can undo writes of other shards (open)
+# Two old disks undid writes of other shards
 
 What is left of `tools3/04`, a model's find; see `two-empty-disks-undo-other-shards.md`. Its name is `two-old-disks`. It is beyond what the promises assume.
 
-**How it shows.** Two of a shard's copies come back old, and the third lags. The shard goes on from the third, and calls records lost that it had called saved. Other shards
-undo what followed those. Only the shard's answer has been reproduced, on simulated nodes.
+**How it showed.** Two of a shard's copies came back old, and the third lagged. The shard went on from the third, and called records lost that it had called saved. Other shards
+undid what had followed those.
 
-**Why it is open.** The three disks then look as they do after a crash that came before the save. There the undoing is required, or a write would survive its cause.
+**Cause.** The three disks then look as they do after a crash that came before the save. There the undoing was required, since a log could store a write without its cause.
 
-**No rule for recovery can fix it, in any format.** Let record R be on its way to copies A and B, while C lags, and let another shard have stored W, which follows R.
+**No rule for recovery could fix that design.** Let record R be on its way to copies A and B, while C lags, and let another shard have stored W, which follows R.
 In one run the power fails now. R is lost with no disk harmed, so W must be undone. In another, A and B store R, both writes are acknowledged, the power fails, and
 A and B go back to their disks of the first run. Now W must stay. Every disk is the same in both runs, the controllers' too.
 
-So a fix must put each save on a third disk before it is acknowledged. That needs no new format, but changes what a save is.
+So it seemed that a fix must put each save on a third disk before it is acknowledged.
 
 **Tried, and undone.** Each is a few lines in `Leader`, and with each the shard no longer calls the saved record lost. Each ran 200 random seeds, which the product passes.
 
@@ -22,10 +22,15 @@ So a fix must put each save on a third disk before it is acknowledged. That need
 | Have the controllers hear of each save, as for a shard with one copy | The seeds pass. But every save waits for the controllers' log and for a new view, which goes to every member, and nothing is saved while they cannot write. After two old or empty disks the shard waits for an operator, so `whatTwoEmptyDisksTookStillCountsAsSaved` fails |
 | Wait for the third copy, and for the controllers only if it is slow or missing | Every flush goes to every copy, and the shard waits for an operator as above. Nine other cases of `FlushTest` and `DisksTest` fail. In seed 108 a thread failed that no fault had touched |
 
-The third is the one to build on. It puts the controllers on the path of every write, which is another design, for a case beyond the assumptions.
+The third puts the controllers on the path of every write, which is another design, for a case beyond the assumptions.
 In one short run of `weft bench hot` on 8 nodes, on an overloaded machine, it took 20.6 s of CPU for 1,000 plans instead of 11.9 s, and the controllers 0.81 cores instead of 0.18.
 No larger real cluster was tried. Seeds 108 and 170 were not traced.
 
-[A design](../keep.md#two-bad-disks) in which no release is ever undone would end the undoing, though not the loss. It is not built.
+**Fix.** [Records travel with the thread](../keep.md), and a log stores R before W. The first run above can then no longer happen, so nothing is ever undone, and nobody asks a shard what became of a record.
 
-**Test.** `DisksTest.andSoDoesWhatTwoOldDisksTook`, expected to fail.
+**What is left** is the [loss itself](../keep.md#two-bad-disks), which is among the limits.
+
+**Tests.** `SimulationTest.twoOldDisksUndoNoWriteOfAnotherShard` has whole clusters: the damaged shard loses R, and every other keeps its W.
+
+`DisksTest.andSoDoesWhatTwoOldDisksTook` asked the damaged shard to call R saved, since that answer kept W. The question has gone with the undoing. What remains is the log's true cut, by which a shard
+replays its guests, and that must not cover a record which the log lacks. So the test keeps its faults as `twoOldDisksTakeOnlyWhatTheThirdCopyLacks`, and requires service again with all that the third copy had.

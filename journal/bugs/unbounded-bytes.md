@@ -1,13 +1,12 @@
-# Waiting arguments, exceptions and joined results can end a node (open)
+# Waiting arguments, exceptions and joined results ended a node
 
-What is left of `recheck/02`, a model's find; see `readers-of-one-result-end-a-node.md`. Its name is `unbounded-bytes`.
+What was left of `recheck/02`, a model's find; see `readers-of-one-result-end-a-node.md`. Its name was `unbounded-bytes`.
 
-**How it shows.** 512 threads each have the runtime copy one value of 2 MB, and a node with a heap of 256 MB ends. No saved write is lost.
+**How it showed.** 512 threads each had the runtime copy one value of 2 MB, and a node with a heap of 256 MB ended. No saved write was lost.
 
-**Cause.** `ResultRoom` bounds only the results of calls. A call's arguments are taken in before it queues for the monitor, an exception is copied where it is
-thrown, and `Origin` starts a thread that copies the result for each joiner.
+**Cause.** `ResultRoom` bounded only the results of calls. A call's arguments were taken in before it queued for the monitor, an exception was copied where it was
+thrown, and `Origin` started a thread that copied the result for each joiner.
 
-**Why it is open.** No fix was tried today. An argument that is held back at its sender may belong to the holder that the others wait for, so a bound needs an order that cannot
-deadlock. Counting arguments with the results has been tried, and starved small results (`recheck4/05`).
+**Fix.** Exceptions wait as results do, and joined results wait for their lane. Arguments wait at their caller, and an owner refuses what it has no room for; see [the budget](../memory-budget.md#arguments).
 
-**Tests.** The three of `UnboundedBytesTest`, which are `long` and expected to fail.
+**Tests.** `UnboundedBytesTest` and `ArgumentRoomTest`.

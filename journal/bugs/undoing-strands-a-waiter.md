@@ -20,3 +20,5 @@ Failing only those that had read an undone field does not work: a method with a 
 
 **The simulation.** `NoWaitIsLost` catches the new mutant `no-notification-passed` (seed 194). It did not catch one that wakes nobody after a repair in 2,357 seeds,
 even once takers wrote to other objects under the gate's monitor. The scenario `permit_comes_back` aims at that, and catches `no-wake-after-undo` in its first seed.
+
+**Since then.** [Records travel with the thread](../keep.md), so no release is undone. The repair and its test are gone.

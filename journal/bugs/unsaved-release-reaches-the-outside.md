@@ -11,6 +11,6 @@ A transient field's initialiser reads its static in no frame of the object, so a
 **Fix.** A dead thread's handler in an exposed frame first waits for all that it could see to be saved (`Causality.mayRunHandler`). A load that reaches
 outside exposes its object. Exposing at every read of a part's transient field would have made each library collection with a cached view wait for saves.
 
-**Tests.** `LostWritesTest.aDeadWaitersHandlerSeesAReleaseOnlyIfItIsSaved` and `UndoingTest.aPartsTransientFieldShowsNoUnsavedRelease`.
+**Tests.** `UnsavedWritesTest.aDeadWaitersHandlerSeesAReleaseOnlyIfItIsSaved` and `UndoingTest.aPartsTransientFieldShowsNoUnsavedRelease`.
 
 **Cost.** Such a handler is skipped if the saves take over 100 ms or are lost. An object whose load reads a mutable static no longer overlaps its saves, as was so already on the node that constructed it.

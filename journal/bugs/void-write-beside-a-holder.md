@@ -11,3 +11,5 @@
 **Test.** `LostWritesTest.aVoidWriteDoesNotSurviveInAFieldThatTheHolderHasReached`.
 
 **Cost.** Such a holder fails even if it used other fields than the void write did. That takes a lost record that reached its object.
+
+**Since then.** [Records travel with the thread](../keep.md), so no release that a surviving node has seen is lost or undone. This fix and its test are gone.

@@ -14,3 +14,5 @@ version would count again at the next load. The sweep leaves an object alone whi
 A void version that nobody has looked at can still count after such a loss. Its thread failed, so its outcome was unknown, and [nothing is left](old-dependency-on-another-shard.md) to tell it from an acknowledged write.
 
 **Cost.** One more save for each object that is repaired after a failover.
+
+**Since then.** [Records travel with the thread](../keep.md), so no release that a surviving node has seen is lost or undone. This fix and its test are gone.

@@ -8,4 +8,10 @@ public final class ThreadFailedError extends Error {
     public ThreadFailedError(String message) {
         super(message);
     }
+
+    /** The runtime leaves out the trace of an error that no code of the application can see. */
+    @SuppressWarnings("unused")
+    private ThreadFailedError(String message, boolean hasTrace) {
+        super(message, null, true, hasTrace);
+    }
 }

@@ -4,7 +4,9 @@ import dev.weft.spi.Attempts;
 import dev.weft.spi.Backends;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 
 /** Finds shared objects and starts logical threads. Everything else is plain Java. */
 public final class Weft {
@@ -81,6 +83,26 @@ public final class Weft {
     /** As {@link #start(Retry, Callable)}, with a name that operators see. */
     public static <V> LogicalThread<V> start(String name, Retry retry, Callable<V> task) {
         return Attempts.start(Backends.current(), name, retry, task);
+    }
+
+    /**
+     * Runs the body as a transaction. It takes the monitor of each shared object that it uses, and keeps it to the end. If the body
+     * returns, all its writes are saved together. If it throws, all are undone. After {@link ThreadFailedError} it may be either.
+     *
+     * <p>The body runs again if that is needed to end a deadlock, so it should change nothing but shared objects. A transaction must begin outside
+     * all shared calls and monitors, or inside another, of which it is then a part.
+     */
+    public static <V extends @Nullable Object, X extends Exception> V atomically(Action<V, X> body) throws X {
+        return Backends.current().atomically(null, Objects.requireNonNull(body, "body"));
+    }
+
+    /**
+     * As {@link #atomically(Action)}, but it takes effect once. For 24 hours after it has committed, a call with the same ID from any process returns a copy of its
+     * result, and runs nothing.
+     */
+    public static <V extends @Nullable Object, X extends Exception> V atomically(String id, Action<V, X> body)
+            throws X {
+        return Backends.current().atomically(Objects.requireNonNull(id, "id"), Objects.requireNonNull(body, "body"));
     }
 
     /** The calling logical thread, which is the same on every node of a chain. */

@@ -4,6 +4,7 @@ import dev.weft.Session;
 import dev.weft.config.ClusterConfig;
 import dev.weft.inprocess.InProcessSession;
 import dev.weft.jdk.JdkInternals;
+import dev.weft.loop.CompleterPatch;
 import dev.weft.loop.SocketPatch;
 import dev.weft.member.Member;
 import dev.weft.member.MemberOptions;
@@ -40,6 +41,7 @@ public final class Agent {
         instrumentation.redefineModule(Object.class.getModule(), Set.of(), Map.of(), opens, Set.of(), Map.of());
         SocketPatch.agentmain(null, instrumentation);
         SocketPatch.install();
+        CompleterPatch.install();
         // The build renames this property with the library, so the user's own logging is untouched.
         System.getProperties().putIfAbsent("org.slf4j.simpleLogger.defaultLogLevel", "warn");
         URL jar = Agent.class.getProtectionDomain().getCodeSource().getLocation();

@@ -1,5 +1,6 @@
 package dev.weft.spi;
 
+import dev.weft.Action;
 import dev.weft.LogicalThread;
 import dev.weft.Timers;
 import java.util.List;
@@ -19,6 +20,8 @@ public interface Backend {
     List<String> keys(Class<?> type);
 
     <V> LogicalThread<V> start(@Nullable String name, Callable<V> task);
+
+    <V extends @Nullable Object, X extends Exception> V atomically(@Nullable String id, Action<V, X> body) throws X;
 
     LogicalThread<?> currentThread();
 

@@ -1,5 +1,6 @@
 package dev.weft.spi;
 
+import dev.weft.Atomic;
 import dev.weft.OnLoad;
 import dev.weft.OnTimer;
 import dev.weft.RefusedError;
@@ -28,17 +29,28 @@ public final class Callbacks {
     private final @Nullable Method onLoad;
     private final @Nullable Method onTimer;
     private final @Nullable Field timers;
+    private final boolean hasAtomicTimers;
 
     private Callbacks(Class<?> type) {
         this.type = type;
         this.onLoad = findMethod(OnLoad.class);
         this.onTimer = findMethod(OnTimer.class, String.class);
         this.timers = findTimers();
+        this.hasAtomicTimers = onTimer != null && overrideOf(onTimer).isAnnotationPresent(Atomic.class);
+        if (onLoad != null && overrideOf(onLoad).isAnnotationPresent(Atomic.class)) {
+            throw new RefusedError(nameOf(onLoad)
+                    + " has both @OnLoad and @Atomic, but a load is part of no transaction. Remove @Atomic.");
+        }
     }
 
     /** Throws {@link RefusedError} if the class declares them wrongly. */
     public static Callbacks of(Class<?> type) {
         return ALL.get(type);
+    }
+
+    /** Whether each firing of a timer is a transaction. */
+    public boolean hasAtomicTimers() {
+        return hasAtomicTimers;
     }
 
     public boolean hasOnLoad() {
@@ -106,13 +118,32 @@ public final class Callbacks {
         return Stream.iterate(type, Objects::nonNull, Class::getSuperclass);
     }
 
+    /** An override comes before what it overrides. */
+    private Stream<Method> methods() {
+        return Stream.concat(
+                        lineage().flatMap(owner -> Stream.of(owner.getDeclaredMethods())), Stream.of(type.getMethods()))
+                .filter(method -> !method.isBridge())
+                .distinct();
+    }
+
+    Stream<Method> methodsWith(Class<? extends Annotation> annotation) {
+        return methods().filter(method -> method.isAnnotationPresent(annotation));
+    }
+
+    /** The method that a call of this one runs. */
+    private Method overrideOf(Method declared) {
+        return Modifier.isPrivate(declared.getModifiers())
+                ? declared
+                : methods()
+                        .filter(method -> method.getName().equals(declared.getName())
+                                && Arrays.equals(method.getParameterTypes(), declared.getParameterTypes()))
+                        .findFirst()
+                        .orElseThrow();
+    }
+
     /** A method that overrides an annotated one may repeat the annotation. */
     private @Nullable Method findMethod(Class<? extends Annotation> annotation, Class<?>... parameters) {
-        List<Method> found = Stream.concat(
-                        lineage().flatMap(owner -> Stream.of(owner.getDeclaredMethods())), Stream.of(type.getMethods()))
-                .filter(method -> method.isAnnotationPresent(annotation) && !method.isBridge())
-                .distinct()
-                .toList();
+        List<Method> found = methodsWith(annotation).toList();
         if (found.isEmpty()) {
             return null;
         }

@@ -1,5 +1,7 @@
 package dev.weft.spi;
 
+import dev.weft.Action;
+import dev.weft.Atomic;
 import dev.weft.LogicalThread;
 import dev.weft.RefusedError;
 import dev.weft.TestSession;
@@ -198,6 +200,7 @@ final class InProcess implements Backend, TestSession {
 
     private static Object construct(Slot slot) {
         Class<?> type = slot.name.type;
+        refuseAtomicMethods(type);
         try {
             return ScopedValue.where(CONSTRUCTING, slot).call(SharedClasses.constructor(type)::newInstance);
         } catch (InvocationTargetException e) {
@@ -267,6 +270,24 @@ final class InProcess implements Backend, TestSession {
     @Override
     public <V> LogicalThread<V> start(@Nullable String name, Callable<V> task) {
         return threads.start(name, task);
+    }
+
+    @Override
+    public <V extends @Nullable Object, X extends Exception> V atomically(@Nullable String id, Action<V, X> body) {
+        throw cannotUndo("Weft.atomically");
+    }
+
+    /** A call on a plain object cannot be refused, so the object is. */
+    private static void refuseAtomicMethods(Class<?> type) {
+        Callbacks.of(type).methodsWith(Atomic.class).findFirst().ifPresent(method -> {
+            throw cannotUndo("The @Atomic method " + type.getName() + "." + method.getName());
+        });
+    }
+
+    private static RefusedError cannotUndo(String what) {
+        return new RefusedError(
+                what
+                        + " needs writes to be undone, and those of plain objects cannot be. Run the program on a cluster, such as that of `weft cluster up`, or start a unit test's JVM with -javaagent:PATH/weft-agent.jar.");
     }
 
     @Override

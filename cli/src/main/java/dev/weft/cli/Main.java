@@ -34,6 +34,7 @@ import dev.weft.config.ConfigException;
 import dev.weft.jdk.JdkInternals;
 import dev.weft.local.Undo;
 import dev.weft.local.UserError;
+import dev.weft.loop.CompleterPatch;
 import dev.weft.loop.SocketPatch;
 import dev.weft.member.HeapKeeper;
 import dev.weft.member.JvmPriorities;
@@ -121,6 +122,7 @@ public final class Main {
         try {
             JdkInternals.requireAll();
             SocketPatch.install();
+            CompleterPatch.install();
         } catch (IllegalStateException e) {
             Console.say(String.valueOf(e.getMessage()));
             System.exit(1);

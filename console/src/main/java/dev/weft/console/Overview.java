@@ -87,9 +87,11 @@ record Overview(
 
     /** Absent nodes are left out, since the coverage gives each with its reason. */
     private static List<String> warnings(ClusterStatus status, List<String> consoleTroubles) {
-        return Stream.concat(
+        return Stream.of(
                         status.unfitNodes().stream().filter(line -> !line.startsWith(Health.ABSENT)),
+                        status.lossWarning().stream(),
                         consoleTroubles.stream())
+                .flatMap(lines -> lines)
                 .toList();
     }
 

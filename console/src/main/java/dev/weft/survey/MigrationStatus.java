@@ -4,7 +4,6 @@ import dev.weft.inspect.MigrationProgress;
 import dev.weft.inspect.MigrationProgress.Skipped;
 import dev.weft.inspect.Query;
 import dev.weft.membership.protocol.ClusterStatus;
-import dev.weft.membership.protocol.ClusterStatus.MemberInfo;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,17 +20,11 @@ public record MigrationStatus(
         long skipped,
         List<Skipped> skippedObjects,
         @Nullable String refusal) {
-    private static final long SILENT_MILLIS = 1000;
-
     /** Asks the nodes that the controllers hear. See {@link Query.Migration} for {@code acceptsApp}. */
-    public static MigrationStatus of(Surveyor surveyor, ClusterStatus cluster, boolean acceptsApp)
-            throws InterruptedException {
-        List<Long> nodes = cluster.members().stream()
-                .filter(member -> member.profile().isNode() && member.silentMillis() <= SILENT_MILLIS)
-                .map(MemberInfo::incarnation)
-                .toList();
-        MigrationProgress sum = new Survey(surveyor, cluster)
-                .ask(nodes, new Query.Migration(acceptsApp), MigrationProgress::read).stream()
+    public static MigrationStatus of(Survey survey, boolean acceptsApp) throws InterruptedException {
+        ClusterStatus cluster = survey.status();
+        MigrationProgress sum =
+                survey.ask(survey.heardNodes(), new Query.Migration(acceptsApp), MigrationProgress::read).stream()
                         .map(Survey.From::row)
                         .reduce(MigrationProgress.NONE, MigrationProgress::plus);
         return new MigrationStatus(

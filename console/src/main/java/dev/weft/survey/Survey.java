@@ -20,6 +20,7 @@ import java.util.function.LongFunction;
 /** One look at the members that the controllers listed at its start. A member that fails to answer is not asked again. */
 public final class Survey {
     private static final Duration QUIET_LIMIT = Duration.ofSeconds(2);
+    private static final long SILENT_MILLIS = 1000;
 
     private final Surveyor surveyor;
     private final ClusterStatus status;
@@ -29,7 +30,7 @@ public final class Survey {
     /** One row of a member's answer. */
     public record From<T>(long member, T row) {}
 
-    Survey(Surveyor surveyor, ClusterStatus status) {
+    public Survey(Surveyor surveyor, ClusterStatus status) {
         this.surveyor = surveyor;
         this.status = status;
         status.members().forEach(member -> members.put(member.incarnation(), member));
@@ -70,6 +71,14 @@ public final class Survey {
             }
         });
         return rows;
+    }
+
+    /** The nodes that the controllers hear. */
+    List<Long> heardNodes() {
+        return members.values().stream()
+                .filter(member -> member.profile().isNode() && member.silentMillis() <= SILENT_MILLIS)
+                .map(MemberInfo::incarnation)
+                .toList();
     }
 
     Set<Long> members() {

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param holder of the monitor that it awaits
  * @param stateMillis how long it has been blocked or waiting
  * @param holds its monitors, on all members
+ * @param transactionRuns how often its present transaction has begun, or 0 if it is in none
  * @param death why it is dead
  */
 public record ThreadSummary(
@@ -38,6 +39,7 @@ public record ThreadSummary(
         @Nullable String holder,
         @Nullable Long stateMillis,
         List<Hold> holds,
+        int transactionRuns,
         @Nullable String death) {
 
     /** A monitor, and the node that it is on. */
@@ -93,6 +95,10 @@ public record ThreadSummary(
                 awaited == null ? null : Objects.toString(awaited.holder(), null),
                 awaited == null ? null : awaited.millis(),
                 holds,
+                parts.stream()
+                        .mapToInt(part -> part.row().transactionRuns())
+                        .max()
+                        .orElse(0),
                 unlessEmpty(death));
     }
 

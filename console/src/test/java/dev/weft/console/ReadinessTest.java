@@ -6,6 +6,7 @@ import dev.weft.membership.Restoration;
 import dev.weft.membership.client.AdminException;
 import dev.weft.membership.protocol.ClusterStatus;
 import dev.weft.membership.protocol.ClusterView;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -35,6 +36,7 @@ class ReadinessTest {
                 4,
                 4,
                 4,
+                IntList.of(),
                 none.stuck(),
                 none.departures());
         return new Readiness(() -> status).isServing();

@@ -33,8 +33,8 @@ class ArchitectureTest {
 
     /** The same for the packages in {@code thread}. That package itself wires them together, and comes last. */
     private static final List<String> THREAD_LAYERS = words("""
-            message base jvm head change state api causality resident metrics save monitor lifecycle migration deadline
-            interrupt fencing call tools
+            message base records jvm head change state api causality resident metrics save monitor lifecycle migration deadline
+            interrupt transaction fencing call tools
             """);
 
     private static final JavaClasses RUNTIME = new ClassFileImporter()
@@ -68,7 +68,7 @@ class ArchitectureTest {
         assertThat(open).containsExactlyInAnyOrderElementsOf(words("""
                 Frame.running FrameMarks.written FrameMarks.reached FrameMarks.filled FrameMarks.readOnly
                 FrameMarks.read FrameMarks.hasRead FrameMarks.hasReadAField FrameMarks.keepsPart FrameMarks.walked
-                WriteBarrier.armed
+                WriteBarrier.armed WriteBarrier.threshold WriteBarrier.thresholdNow
                 """));
     }
 

@@ -5,10 +5,12 @@ import dev.weft.sim.fault.Scripts;
 import dev.weft.sim.world.Timeline;
 import java.util.function.Consumer;
 
-/** What a run does to its cluster. In all but the first, the seed varies only the load and the timing. */
+/** What a run does to its cluster. In all but the first three, the seed varies only the load and the timing. */
 @SuppressWarnings("ImmutableEnumChecker") // a script is a method reference
 enum Scenario {
     RANDOM(0, Scripts::random),
+    LARGE_RECORDS(0, Scripts::largeRecords),
+    TRANSFERS(0, Scripts::random),
     MACHINE_LOSS(100, Scripts::machineLoss),
     CHAIN_LOST_IN_TURN(5, Scripts::chainLostInTurn),
     MIDDLE_LOST_BEHIND_BLIPS(5, Scripts::middleLostBehindBlips),
@@ -47,6 +49,13 @@ enum Scenario {
     HEAD_CUT_OFF(100, scripts -> scripts.interrupts().headCutOff()),
     TRACKERS_AND_CALLERS_LOST(100, scripts -> scripts.interrupts().trackersAndCallersLost()),
     TRACKERS_LOST(100, scripts -> scripts.interrupts().trackersLost()),
+    MACHINE_STAYS_OFF(6, scripts -> scripts.rescues().machineStaysOff()),
+    TWO_OLD_DISKS(6, scripts -> scripts.rescues().twoOldDisks()),
+    RECORD_PASSES_A_REPORT(6, scripts -> scripts.rescues().recordPassesAReport()),
+    PAUSED_WITH_RECORDS(6, scripts -> scripts.rescues().pausedWithRecords()),
+    TWO_HOMES_LOST(8, scripts -> scripts.rescues().twoHomesLost()),
+    GUEST_IS_HANDED_OVER(8, scripts -> scripts.rescues().guestIsHandedOver()),
+    TIMER_OUTLIVES_ITS_NODE(6, scripts -> scripts.rescues().timerOutlivesItsNode()),
     SHORT_LAPSE(40, Scripts::shortLapse),
     COLD_RETURN(40, Scripts::coldReturn);
 
@@ -56,6 +65,11 @@ enum Scenario {
     Scenario(int usualNodes, Consumer<Scripts> script) {
         this.usualNodes = usualNodes;
         this.script = script;
+    }
+
+    /** Whether it harms more disks than the promises assume. Its script then says which writes must survive. */
+    boolean losesSavedWrites() {
+        return this == TWO_OLD_DISKS;
     }
 
     /** With 0 nodes, the scenario picks the size. */

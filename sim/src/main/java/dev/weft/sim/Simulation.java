@@ -1,5 +1,6 @@
 package dev.weft.sim;
 
+import dev.weft.sim.bank.Bank;
 import dev.weft.sim.check.CalmHarmsNobody;
 import dev.weft.sim.check.CaughtUpBeforeServing;
 import dev.weft.sim.check.FailedThreadsOverwriteNothing;
@@ -7,11 +8,16 @@ import dev.weft.sim.check.FailuresAreReportedInTime;
 import dev.weft.sim.check.HandlersRunAlone;
 import dev.weft.sim.check.InterruptsArePrompt;
 import dev.weft.sim.check.InterruptsRaisedOnce;
+import dev.weft.sim.check.Ledger;
 import dev.weft.sim.check.MutualExclusion;
+import dev.weft.sim.check.NoGuestIsLeft;
 import dev.weft.sim.check.NoWaitIsLost;
+import dev.weft.sim.check.OpenShardsLackNoRecord;
 import dev.weft.sim.check.ProbesEndInTime;
 import dev.weft.sim.check.ReentryNeverBlocks;
 import dev.weft.sim.check.SavedWritesSurvive;
+import dev.weft.sim.check.SavesHaveTheirPast;
+import dev.weft.sim.check.SeenReleasesStand;
 import dev.weft.sim.check.SlowCallsAreSpared;
 import dev.weft.sim.check.SurvivorsHaveTheirCauses;
 import dev.weft.sim.check.TheDeadStayDead;
@@ -52,6 +58,7 @@ final class Simulation {
     private final Scenario scenario;
     private final Timeline timeline;
     private final Workload workload;
+    private final Bank bank;
     private final Cluster cluster;
     private final Weather weather;
     private final Faults faults;
@@ -62,7 +69,10 @@ final class Simulation {
         this.scenario = scenario;
         this.timeline = timeline;
         workload = new Workload(timeline);
-        cluster = new Cluster(timeline, scenario.shape(nodes, timeline), workload::application);
+        bank = new Bank(timeline);
+        cluster = new Cluster(
+                timeline, scenario.shape(nodes, timeline), stack -> bank.beside(workload.application(stack), stack));
+        cluster.onBoot(stack -> stack.threads.timeTransactionsBy(bank::nowMillis));
         weather = new Weather(cluster);
         faults = new Faults(cluster, weather, workload);
         causality = new SurvivorsHaveTheirCauses(timeline);
@@ -74,18 +84,28 @@ final class Simulation {
                         new ReentryNeverBlocks(timeline, weather),
                         new InterruptsRaisedOnce(timeline),
                         new InterruptsArePrompt(timeline, weather),
-                        new SavedWritesSurvive(timeline),
                         new UnreleasedWritesAreUndone(timeline),
                         new NoWaitIsLost(timeline, weather),
                         new TokensRise(timeline),
                         new FailuresAreReportedInTime(timeline, weather),
                         new ProbesEndInTime(timeline, weather),
                         new SlowCallsAreSpared(timeline, weather),
-                        new CalmHarmsNobody(cluster, weather),
-                        causality)
+                        new CalmHarmsNobody(cluster, weather))
                 .forEach(workload::observe);
-        CaughtUpBeforeServing.watch(cluster);
+        if (!scenario.losesSavedWrites()) {
+            watchForLostWrites();
+        }
         timeline.afterEveryEvent(workload::afterEvent);
+    }
+
+    private void watchForLostWrites() {
+        workload.observe(new SavedWritesSurvive(timeline));
+        workload.observe(new SeenReleasesStand(timeline));
+        workload.observe(causality);
+        CaughtUpBeforeServing.watch(cluster);
+        Ledger ledger = new Ledger(cluster);
+        OpenShardsLackNoRecord.watch(timeline, ledger);
+        SavesHaveTheirPast.watch(timeline, ledger, workload);
     }
 
     static Result run(long seed, Scenario scenario, int nodes, @Nullable Consumer<String> tracer) {
@@ -123,8 +143,12 @@ final class Simulation {
 
     private void strikeAndAudit() {
         workload.begin(cluster);
+        if (scenario == Scenario.TRANSFERS) {
+            bank.begin(cluster, weather);
+            workload.burstWith(bank::burst);
+        }
         if (timeline.chance(0.7)) {
-            // Making an object waits for its saves, which would hide the races after it.
+            // In the other runs, the faults meet objects that are being made.
             workload.audit();
         }
         scenario.script.accept(new Scripts(cluster, faults, workload));
@@ -137,8 +161,12 @@ final class Simulation {
         finishPlans();
         workload.audit();
         finishPlans();
+        if (scenario == Scenario.TRANSFERS && timeline.violation() == null) {
+            bank.close(cluster, DRAIN_LIMIT_NANOS);
+        }
         if (timeline.violation() == null) {
             causality.afterAudit();
+            NoGuestIsLeft.await(cluster);
         }
     }
 

@@ -31,6 +31,16 @@ class SimulationTest {
     }
 
     @Test
+    void alsoWithRecordsThatAreTooLargeToTravel() throws InterruptedException {
+        assertPasses(60, Scenario.LARGE_RECORDS);
+    }
+
+    @Test
+    void transfersAreAllOrNothingThroughRandomFaults() throws InterruptedException {
+        assertPasses(60, Scenario.TRANSFERS);
+    }
+
+    @Test
     void aLargerClusterSurvivesTheLossOfAMachine() {
         assertThat(Simulation.run(0, Scenario.MACHINE_LOSS, 100, null).violation())
                 .isNull();
@@ -167,13 +177,9 @@ class SimulationTest {
         Assumptions.abort("the known bug busy-errors shows");
     }
 
-    /** The open bug {@code faults-in-a-row}. It is reported as skipped while it shows, and fails once it does not. */
     @Test
     void alsoIfOneMethodMeetsFourFreezesInARow() throws InterruptedException {
-        assertThat(sweep(5, Scenario.FAULTS_IN_A_ROW))
-                .as("if faults-in-a-row is fixed, require these seeds to pass, and take its line from the known issues")
-                .allMatch(result -> String.valueOf(result.violation()).endsWith("has no error after 5 s"));
-        Assumptions.abort("the known bug faults-in-a-row shows");
+        assertPasses(5, Scenario.FAULTS_IN_A_ROW);
     }
 
     @Test
@@ -235,6 +241,42 @@ class SimulationTest {
     @Test
     void anInterruptTakesTwoHopsAlsoAfterItsTrackerIsLost() throws InterruptedException {
         assertPasses(1, Scenario.TRACKERS_LOST);
+    }
+
+    @Test
+    void goingOnWithoutOneMachineAfterAPowerCutLosesNothing() throws InterruptedException {
+        assertPasses(20, Scenario.MACHINE_STAYS_OFF);
+    }
+
+    /** two-old-disks */
+    @Test
+    void twoOldDisksUndoNoWriteOfAnotherShard() throws InterruptedException {
+        assertPasses(20, Scenario.TWO_OLD_DISKS);
+    }
+
+    @Test
+    void aRecordIsRescuedByANodeThatGotItAfterItsReport() throws InterruptedException {
+        assertPasses(20, Scenario.RECORD_PASSES_A_REPORT);
+    }
+
+    @Test
+    void aNodeThatWakesWithLostRecordsNeitherShowsNorSpreadsThem() throws InterruptedException {
+        assertPasses(10, Scenario.PAUSED_WITH_RECORDS);
+    }
+
+    @Test
+    void aRescuedRecordBringsItsAncestors() throws InterruptedException {
+        assertPasses(5, Scenario.TWO_HOMES_LOST);
+    }
+
+    @Test
+    void aLogsSuccessorRescuesItsGuests() throws InterruptedException {
+        assertPasses(5, Scenario.GUEST_IS_HANDED_OVER);
+    }
+
+    @Test
+    void aRescuedTimerHasItsWakeUp() throws InterruptedException {
+        assertPasses(5, Scenario.TIMER_OUTLIVES_ITS_NODE);
     }
 
     private static void assertPasses(int seeds, Scenario scenario) throws InterruptedException {

@@ -51,6 +51,7 @@ class CallbacksTest {
     @Shared
     static class Dock {
         private final List<Integer> items = new ArrayList<>();
+        private final int[] count = {0};
         private Object unsaveable;
 
         static Dock on(String node) {
@@ -101,6 +102,17 @@ class CallbacksTest {
             unsaveable = new Socket();
         }
 
+        void offerCount(Consumer<int[]> action) {
+            action.accept(count);
+        }
+
+        int addTenAround(Box.Code<?> between) throws Exception {
+            int seen = count[0];
+            between.run();
+            count[0] = seen + 10;
+            return count[0];
+        }
+
         Consumer<Object> adder() {
             return counts -> Counts.add(counts, 0, items.size() + 1);
         }
@@ -109,6 +121,8 @@ class CallbacksTest {
             return counts -> {
                 synchronized (lock) {
                     counts[0] += items.size() + 1;
+                    lock.addAll(List.of(0));
+                    lock.notifyAll();
                 }
                 counter(next).accept(new ArrayList<>());
             };
@@ -212,22 +226,86 @@ class CallbacksTest {
         }
     }
 
-    /** In one process the count would be 11. */
-    @Test
-    void aThirdObjectsMonitorThatOnlyTheCallbackTakesDoesNotGuardTheOriginal() throws Exception {
-        Scene scene = Scene.create();
-        int[] count = {0};
-        LogicalThread<?> callback = Weft.start(() -> {
+    private static LogicalThread<?> startAdding(Scene scene, int[] count) {
+        return Weft.start(() -> {
             scene.borrower.adderUnder(scene.lender, scene.pause()).accept(count);
             return null;
         });
+    }
+
+    @Test
+    void theNextHolderOfACallbacksMonitorMayNotOverwriteItsChange() throws Exception {
+        Scene scene = Scene.create();
+        int[] count = {0};
+        LogicalThread<?> callback = startAdding(scene, count);
         scene.signals.awaitCount(1);
         synchronized (scene.lender) {
             int seen = count[0];
             scene.signals.add(1);
             callback.join();
-            count[0] = seen + 10;
+            assertThatThrownBy(() -> count[0] = seen + 10)
+                    .isInstanceOf(RefusedError.class)
+                    .hasMessageContainingAll("int[]", "Hold the monitor around the whole call");
+            scene.lender.wait(1);
+            count[0] += 10;
         }
+        synchronized (scene.lender) {
+            count[0] += 100;
+        }
+        assertThat(count).containsExactly(111);
+    }
+
+    @Test
+    void norMayOneThatTheCallbackHasNotified() throws Exception {
+        Scene scene = Scene.create();
+        int[] count = {0};
+        Consumer<int[]> adder = scene.borrower.adderUnder(scene.lender, scene.pause());
+        FutureTask<Void> callback = new FutureTask<>(() -> adder.accept(count), null);
+        synchronized (scene.lender) {
+            Thread.ofPlatform().start(callback);
+            while (scene.lender.items().isEmpty()) {
+                scene.lender.wait();
+            }
+            int seen = count[0];
+            scene.signals.awaitCount(1);
+            scene.signals.add(1);
+            callback.get();
+            assertThatThrownBy(() -> count[0] = seen + 10).isInstanceOf(RefusedError.class);
+        }
+        assertThat(++count[0]).isEqualTo(2);
+    }
+
+    @Test
+    void norOneThatHasBroughtTheMonitorIntoTheLender() throws Exception {
+        Scene scene = Scene.create();
+        LogicalThread<?> callback = Weft.start(() -> {
+            scene.lender.offerCount(scene.borrower.adderUnder(scene.borrower, scene.pause()));
+            return scene.signals.add(1);
+        });
+        scene.signals.awaitCount(1);
+        synchronized (scene.borrower) {
+            assertThatThrownBy(() -> scene.lender.addTenAround(() -> {
+                        scene.signals.add(1);
+                        return scene.signals.awaitCount(3);
+                    }))
+                    .isInstanceOf(RefusedError.class)
+                    .hasMessageContaining("Hold the monitor around the whole call");
+            callback.join();
+            assertThat(scene.lender.addTenAround(() -> null)).isEqualTo(11);
+        }
+    }
+
+    /** In one process the count would be 11. */
+    @Test
+    void aSignalFromACallbackDoesNotPublishItsChange() throws Exception {
+        Scene scene = Scene.create();
+        int[] count = {0};
+        LogicalThread<?> callback = startAdding(scene, count);
+        scene.signals.awaitCount(1);
+        int seen = count[0];
+        scene.signals.add(1);
+        callback.join();
+        count[0] = seen + 10;
         assertThat(count).containsExactly(10);
     }
 

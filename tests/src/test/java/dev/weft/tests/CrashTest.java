@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.LogicalThread;
 import dev.weft.Shared;
+import dev.weft.ThreadFailedError;
 import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Faults;
@@ -18,8 +19,11 @@ import dev.weft.tests.harness.OnCluster;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
@@ -34,6 +38,7 @@ class CrashTest {
 
     private static final Semaphore LIBRARY = new Semaphore(0);
     private static final Semaphore HANDLER = new Semaphore(0);
+    private static final BlockingQueue<List<String>> TRACES = new LinkedBlockingQueue<>();
 
     @Shared
     static class Safe {
@@ -48,6 +53,24 @@ class CrashTest {
 
         String node() {
             return Weft.nodeName();
+        }
+
+        void await(Box box) throws Exception {
+            try {
+                awaitSecond(box);
+            } catch (ThreadFailedError e) {
+                TRACES.add(Stream.of(e.getStackTrace())
+                        .map(StackTraceElement::getMethodName)
+                        .toList());
+            }
+        }
+
+        private static void awaitSecond(Box box) throws Exception {
+            box.call(() -> box.awaitCount(box.add(1) + 1));
+        }
+
+        List<String> caughtTrace() throws InterruptedException {
+            return TRACES.poll(EVENTUALLY.toSeconds(), TimeUnit.SECONDS);
         }
 
         boolean isLocked() {
@@ -352,5 +375,19 @@ class CrashTest {
         over.set(true);
         long plans = joinAll(workers).stream().reduce(0L, Long::sum);
         assertThat(boxes.stream().mapToLong(Box::count).sum()).isEqualTo(2 * plans);
+    }
+
+    @Test
+    void aHandlerOnANodeGetsTheTraceOfItsFailure() throws Exception {
+        List<Box> boxes = Box.apart(2);
+        Safe safe = Safe.on(boxes.getFirst().node());
+        Box far = boxes.getLast();
+        var _ = Weft.start(() -> {
+            safe.await(far);
+            return 0;
+        });
+        far.awaitCount(1);
+        Faults.kill(far.node());
+        assertThat(retrying(safe::caughtTrace)).containsSequence("awaitSecond", "await");
     }
 }

@@ -35,10 +35,6 @@ import org.junit.jupiter.api.Test;
 @Timed
 class LatenessTest {
     @Test
-    @KnownBug(
-            value = "queued-errors-late",
-            failsWith = "failed the check:.*TimeoutException: thread .* has not ended",
-            racy = true)
     void aLongQueueForALockFailsInTimeWhenWhatItsHoldersNeedIsLost() throws Exception {
         List<Box> boxes = Box.apart(3);
         Box gate = boxes.get(0);
@@ -78,7 +74,6 @@ class LatenessTest {
     }
 
     @Test
-    @KnownBug(value = "late-waiter", failsWith = "to be less than:\\s+0.2S", racy = true)
     void alsoForAWaiterWhoseCodeCannotReachTheOutside() throws Exception {
         List<Box> boxes = Box.apart(3);
         Box log = boxes.getFirst();

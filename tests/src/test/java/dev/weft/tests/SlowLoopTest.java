@@ -27,23 +27,42 @@ class SlowLoopTest {
     /** recheck9/01. The pause slows one call, and the next still comes back marked. */
     @Test
     void onePauseOfItsCalleeFailsNoLoopOfSlowCalls() {
-        Progress progress = new Progress(0);
+        Progress progress = new Progress();
+        progress.beginProgress(0);
         long now = 0;
-        for (int call = 0; !progress.change(Activity.RUNTIME, now, NEVER_PAUSED); call++) {
+        for (int call = 0; !progress.endStretch(Activity.RUNTIME, now, NEVER_PAUSED); call++) {
             now += (call == 4 ? 830 : 430) * Limits.MILLI;
-            progress.returned(now, NEVER_PAUSED, call == 4 || call == 5);
-            progress.arrive(0, Activity.APPLICATION, now);
+            progress.callReturned(now, NEVER_PAUSED, call == 4 || call == 5);
+            progress.progressArrives(0, Activity.APPLICATION, now);
             assertThat(now).isLessThan(Limits.FAULT_TIMEOUT_NANOS);
         }
     }
 
+    @Test
+    void aSlowSaveAndThenAWaitForOthersAreNoLoop() {
+        Progress progress = new Progress();
+        long second = 1_000 * Limits.MILLI;
+        progress.beginProgress(0);
+        progress.noteWrite();
+        progress.countSaveWait(0);
+        progress.endStretch(Activity.RUNTIME, 0, NEVER_PAUSED);
+        progress.endStretch(Activity.APPLICATION, second, NEVER_PAUSED);
+        assertThat(progress.mayHaveWritten()).isFalse();
+
+        progress.countWaitForOthers(second);
+        progress.endStretch(Activity.RUNTIME, second, NEVER_PAUSED);
+        assertThat(progress.endStretch(Activity.APPLICATION, 2 * second, NEVER_PAUSED))
+                .isFalse();
+    }
+
     private static boolean savesAreReported(long eachMillis) {
-        Progress progress = new Progress(0);
+        Progress progress = new Progress();
+        progress.beginProgress(0);
         long each = eachMillis * Limits.MILLI;
         for (long now = 0; now + each < Limits.FAULT_TIMEOUT_NANOS; now += each) {
-            progress.awaitSave(now);
-            progress.change(Activity.RUNTIME, now, NEVER_PAUSED);
-            if (progress.change(Activity.APPLICATION, now + each, NEVER_PAUSED)) {
+            progress.countSaveWait(now);
+            progress.endStretch(Activity.RUNTIME, now, NEVER_PAUSED);
+            if (progress.endStretch(Activity.APPLICATION, now + each, NEVER_PAUSED)) {
                 return true;
             }
         }

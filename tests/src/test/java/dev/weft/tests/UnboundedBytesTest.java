@@ -5,10 +5,10 @@ import static dev.weft.tests.harness.Promises.startMany;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.LogicalThread;
+import dev.weft.RefusedError;
 import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Faults;
-import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,7 +24,6 @@ class UnboundedBytesTest {
     private static final int COPIES = 512;
 
     @Test
-    @KnownBug(value = "unbounded-bytes", failsWith = "its process died|OutOfMemoryError")
     void manyLargeArgumentsThatWaitForAMonitorEndNoNode() throws Exception {
         String evictions = Faults.evictions();
         List<Box> boxes = Box.apart(2);
@@ -49,10 +48,6 @@ class UnboundedBytesTest {
     }
 
     @Test
-    @KnownBug(
-            value = "unbounded-bytes",
-            failsWith = "its process died|OutOfMemoryError",
-            racy = true) // the copies may leave as fast as they are made
     void manyLargeExceptionsEndNoNode() throws Exception {
         String evictions = Faults.evictions();
         Box box = Box.fresh();
@@ -72,10 +67,6 @@ class UnboundedBytesTest {
     }
 
     @Test
-    @KnownBug(
-            value = "unbounded-bytes",
-            failsWith = "its process died|OutOfMemoryError",
-            racy = true) // the copies may leave as fast as they are made
     void manyJoinersOfOneLargeResultEndNoNode() throws Exception {
         String evictions = Faults.evictions();
         Box box = Box.fresh();
@@ -88,6 +79,34 @@ class UnboundedBytesTest {
             return writer.join().length();
         });
         assertThat(joinAll(joiners)).containsOnly(SIZE);
+        assertThat(Faults.evictions()).isEqualTo(evictions);
+    }
+
+    /** Each sender keeps to its own bound, and together they are past the node's. */
+    @Test
+    void argumentsFromManySendersAreRefusedOnceTheNodeIsFull() throws Exception {
+        String evictions = Faults.evictions();
+        List<Box> boxes = Box.apart(3);
+        Box gate = boxes.getFirst();
+        Box refusals = boxes.getLast();
+        List<LogicalThread<String>> calls = new ArrayList<>();
+        synchronized (gate) {
+            while (refusals.count() == 0) {
+                Box sender = boxes.get(1 + calls.size() % 2);
+                calls.add(Weft.start(() -> sender.call(() -> {
+                    String page = Report.TEXT;
+                    try {
+                        return gate.locked(() -> page.length() + " in call " + gate.add(1));
+                    } catch (RefusedError e) {
+                        refusals.add(1);
+                        return e.getMessage();
+                    }
+                })));
+                Thread.sleep(10);
+            }
+        }
+        assertThat(joinAll(calls)).anyMatch(answer -> answer.contains("was not run, because the memory of"));
+        assertThat(gate.count() + refusals.count()).isEqualTo(calls.size());
         assertThat(Faults.evictions()).isEqualTo(evictions);
     }
 

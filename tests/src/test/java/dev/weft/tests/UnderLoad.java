@@ -21,8 +21,7 @@ final class UnderLoad {
     /** Any run tries these. */
     private static final List<String> ALWAYS = List.of("P1", "P2", "P3", "P4", "P5", "P8", "TOLD", "CAUSE", "PROGRESS");
     /** The rules that open bugs break now and then, with those bugs' names. */
-    private static final Map<String, String> KNOWN_BUGS =
-            Map.of("RESUMED", "late-interrupts", "QUEUED", "queued-errors-late");
+    private static final Map<String, String> KNOWN_BUGS = Map.of("RESUMED", "late-interrupts", "QUEUED", "busy-errors");
 
     private static final Pattern BROKEN = Pattern.compile("(?m)^(\\w+) +BROKEN ");
 

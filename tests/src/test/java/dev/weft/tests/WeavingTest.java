@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Stream;
@@ -110,6 +111,88 @@ class WeavingTest {
                         .takeWhile(element -> element.getMethodName().equals("descend"))
                         .count())
                 .isEqualTo(9L);
+    }
+
+    /** Calls the next relay in the way that the route's first letter names. The last one throws. */
+    @Shared
+    static class Relay {
+        static Relay of(String route) {
+            return Weft.get(Relay.class, "relay " + route.length());
+        }
+
+        void pass(String route) {
+            String rest = route.substring(1);
+            switch (route.charAt(0)) {
+                case 'd' -> of(rest).pass(rest);
+                case 'e' -> of(rest).pass(rest);
+                case 'h' -> helper(rest);
+                case 'o' -> overridable(rest);
+                case 'w' -> outside(rest);
+                case 's' -> of(route).pass("w" + rest);
+                case 'b' -> List.of(this).getFirst().pass("o" + rest);
+                default -> throw new IllegalStateException("the end");
+            }
+        }
+
+        /** It calls no shared object by itself, so it takes no path. */
+        void detour(boolean staysInClass) {
+            if (staysInClass) {
+                overridable(".");
+            } else {
+                outside(".");
+            }
+        }
+
+        void overridable(String rest) {
+            helper(rest);
+        }
+
+        static void helper(String rest) {
+            of(rest).pass(rest);
+        }
+    }
+
+    private static void outside(String rest) {
+        Relay.helper(rest);
+    }
+
+    private static List<StackTraceElement> traceOf(String route) {
+        try {
+            Relay.of(route).pass(route);
+            return List.of();
+        } catch (IllegalStateException e) {
+            return Stream.of(e.getStackTrace())
+                    .takeWhile(element -> !element.getMethodName().equals("traceOf"))
+                    .toList()
+                    .reversed();
+        }
+    }
+
+    @Test
+    void tracesTellApartTheWaysToOneCall() {
+        Map<String, String> methods = Map.of(
+                "d", "pass",
+                "e", "pass",
+                "h", "pass helper",
+                "o", "pass overridable helper",
+                "w", "pass outside helper",
+                "s", "pass pass pass outside helper", // a call that runs in place also shows its handle
+                "b", "pass pass overridable helper");
+        for (String first : methods.keySet()) {
+            for (String second : methods.keySet()) {
+                assertThat(traceOf(first + second + "."))
+                        .extracting(StackTraceElement::getMethodName)
+                        .containsExactly((methods.get(first) + " " + methods.get(second) + " pass").split(" "));
+            }
+        }
+        assertThat(traceOf("e.").getFirst().getLineNumber())
+                .isEqualTo(traceOf("d.").getFirst().getLineNumber() + 1);
+    }
+
+    @Test
+    void aHelperDoesNotTakeThePathToAnotherMethod() {
+        assertThatThrownBy(() -> Relay.of("").detour(true)).hasStackTraceContaining(".overridable(");
+        assertThatThrownBy(() -> Relay.of("").detour(false)).hasStackTraceContaining(".outside(");
     }
 
     @Test

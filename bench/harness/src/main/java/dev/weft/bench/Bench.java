@@ -27,7 +27,7 @@ public record Bench(Testbed testbed, LoadOptions options, int regionNumber, Part
         Path file = scratch.resolve("counters");
         Drivers drivers = new Drivers();
         try (Undo _ = new Undo(drivers::close)) {
-            drivers.start(testbed, options.profile, region, options.drivers, part);
+            drivers.start(testbed, options, region, part);
             long[] before = makeObjects(drivers, region, file);
             List<Report.Rate> steps = new ArrayList<>();
             for (int i = 0; i < options.rates.size(); i++) {

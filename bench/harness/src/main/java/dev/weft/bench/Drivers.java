@@ -26,7 +26,9 @@ final class Drivers implements AutoCloseable {
     private final List<Running> drivers = new CopyOnWriteArrayList<>();
 
     /** Returns once all have joined the cluster. */
-    void start(Testbed testbed, Profile profile, Region region, int count, Part part) {
+    void start(Testbed testbed, LoadOptions options, Region region, Part part) {
+        Profile profile = options.profile;
+        int count = options.drivers;
         for (int i = 0; i < count; i++) {
             int number = part.index() * count + i;
             String suffix = region.number() + "." + number;
@@ -35,7 +37,7 @@ final class Drivers implements AutoCloseable {
             Channel channel = new Channel(process.getInputStream(), process.getOutputStream());
             drivers.add(new Running("driver-" + suffix, process, channel));
             List<String> dispatcher = profile == Profile.PEAK ? testbed.dispatcher("dispatcher-" + suffix) : List.of();
-            channel.send(new Setup(profile, region, number, part.count() * count, dispatcher));
+            channel.send(new Setup(profile, region, number, part.count() * count, dispatcher, options.atomic));
         }
         drivers.forEach(driver -> receive(driver, Boolean.class));
     }

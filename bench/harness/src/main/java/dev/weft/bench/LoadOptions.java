@@ -43,6 +43,9 @@ public final class LoadOptions {
             description = "Client processes that share the rate, if one cannot keep up. Default: ${DEFAULT-VALUE}.")
     int drivers = 1;
 
+    @Option(names = "--atomic", description = "Runs each plan as one transaction. Not for peak, whose plans wait.")
+    boolean atomic;
+
     /** Throws a {@link UserError} for a load that cannot be run. */
     public void check() {
         rates.forEach(rate -> requireRange("--rate", rate, 1, 10_000_000));
@@ -52,6 +55,10 @@ public final class LoadOptions {
         requireRange("--drivers", drivers, 1, 64);
         if (rates.isEmpty()) {
             throw new UserError("--rate takes at least one rate");
+        }
+        if (atomic && profile == Profile.PEAK) {
+            throw new UserError(
+                    "a plan of peak waits for its quote, which a transaction cannot do; use --atomic with plan or hot");
         }
         long needed = (long) (4 * (Collections.max(rates) * Profile.MEAN_QUOTE_SECONDS + 10 * drivers));
         if (profile == Profile.PEAK && objects < needed) {

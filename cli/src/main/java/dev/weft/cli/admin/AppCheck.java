@@ -9,7 +9,7 @@ import dev.weft.model.SavedState;
 import dev.weft.objects.ObjectSpace;
 import dev.weft.thread.api.Application;
 import dev.weft.thread.api.Threads;
-import dev.weft.timers.WakeUpKey;
+import dev.weft.thread.resident.StoredKeys;
 import dev.weft.weave.AppCode;
 import dev.weft.weave.AppLoader;
 import java.util.Arrays;
@@ -50,7 +50,7 @@ final class AppCheck {
                     .toList();
             before.forEach(old -> old.requireSameEquality((AppLoader) next.loader()));
             tool.states().export(object -> {
-                if (!WakeUpKey.isOne(object.ref())) {
+                if (StoredKeys.isObject(object.ref())) {
                     count(object, after.application(), before);
                 }
             });

@@ -6,6 +6,7 @@ import dev.weft.inspect.MigrationProgress.Skipped;
 import dev.weft.local.UserError;
 import dev.weft.membership.protocol.ClusterStatus;
 import dev.weft.survey.MigrationStatus;
+import dev.weft.survey.Survey;
 import dev.weft.survey.Surveyor;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -56,12 +57,16 @@ public final class MigrationWatch implements AutoCloseable {
         return surveyor.begin().status();
     }
 
+    Survey survey(ClusterStatus cluster) {
+        return new Survey(surveyor, cluster);
+    }
+
     MigrationStatus look(ClusterStatus cluster) throws InterruptedException {
-        return MigrationStatus.of(surveyor, cluster, false);
+        return MigrationStatus.of(survey(cluster), false);
     }
 
     void acceptApp() throws InterruptedException {
-        var _ = MigrationStatus.of(surveyor, cluster(), true);
+        var _ = MigrationStatus.of(surveyor.begin(), true);
     }
 
     /** Returns early once it has finished, or cannot go on. */

@@ -9,7 +9,7 @@ import dev.weft.membership.Restoration;
 import dev.weft.membership.Restoration.Stage;
 import dev.weft.membership.client.Admin;
 import dev.weft.thread.SavedStates;
-import dev.weft.timers.WakeUpKey;
+import dev.weft.thread.resident.StoredKeys;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -101,8 +101,11 @@ final class Restoring {
     private static void requireClasses(BackupFile backup, SavedStates cluster)
             throws IOException, InterruptedException {
         Set<String> names = new TreeSet<>();
-        backup.forEach(object -> names.add(object.ref().type()));
-        names.remove(WakeUpKey.FLAG.type());
+        backup.forEach(stored -> {
+            if (StoredKeys.isObject(stored.ref())) {
+                names.add(stored.ref().type());
+            }
+        });
         List<String> missing = Tool.retrying(
                 () -> names.stream().filter(name -> !cluster.hasClass(name)).toList());
         if (!missing.isEmpty()) {

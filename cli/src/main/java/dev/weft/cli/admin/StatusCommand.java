@@ -7,7 +7,9 @@ import dev.weft.local.Role;
 import dev.weft.membership.client.Admin;
 import dev.weft.membership.protocol.ClusterStatus;
 import dev.weft.membership.protocol.Profile;
+import dev.weft.survey.MemoryUse;
 import dev.weft.survey.MigrationStatus;
+import dev.weft.survey.Survey;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -38,32 +40,37 @@ public final class StatusCommand implements Callable<Integer> {
             int shards,
             int shardsServed,
             int shardsFullyCopied,
+            List<Integer> shardsThatMayLackWrites,
             List<Row> members,
             List<String> evictions,
-            MigrationStatus migration) {}
+            MigrationStatus migration,
+            List<MemoryUse> memory,
+            List<String> warnings) {}
 
     private record Row(
             String name, String role, String machine, String address, long pid, String state, int serves, int copies) {}
 
     @Override
     public Integer call() throws InterruptedException {
+        ClusterStatus status;
         Report report;
         try (Admin admin = Admin.connect(dir.config());
                 MigrationWatch migration = new MigrationWatch(dir.config())) {
-            ClusterStatus status = waitSeconds > 0
+            status = waitSeconds > 0
                     ? admin.awaitReady(Duration.ofSeconds(waitSeconds))
                     : admin.status(Tool.ANSWER_LIMIT);
-            report = report(status, migration.look(status));
+            Survey survey = migration.survey(status);
+            report = report(status, MigrationStatus.of(survey, false), MemoryUse.of(survey));
         }
         if (json) {
             Console.printJson(report);
         } else {
-            print(report);
+            print(report, status);
         }
         return report.ready() ? 0 : 1;
     }
 
-    private static Report report(ClusterStatus status, MigrationStatus migration) {
+    private static Report report(ClusterStatus status, MigrationStatus migration, List<MemoryUse> memory) {
         List<Row> rows = Stream.concat(
                         status.controllers().stream().map(controller -> row(controller, status.leader())),
                         status.members().stream()
@@ -82,12 +89,15 @@ public final class StatusCommand implements Callable<Integer> {
                 status.shards(),
                 status.shardsServed(),
                 status.shardsFullyCopied(),
+                List.copyOf(status.shardsThatMayLackWrites()),
                 rows,
                 status.evictions().stream()
                         .map(gone ->
                                 gone.title() + " was evicted in epoch " + gone.epoch() + " because " + gone.reason())
                         .toList(),
-                migration);
+                migration,
+                memory,
+                MemoryUse.warning(memory).stream().toList());
     }
 
     private static Row row(ClusterStatus.ControllerInfo controller, int leader) {
@@ -127,7 +137,7 @@ public final class StatusCommand implements Callable<Integer> {
                 member.copies());
     }
 
-    private static void print(Report report) {
+    private static void print(Report report, ClusterStatus status) {
         List<List<Object>> rows = new ArrayList<>();
         rows.add(List.of("NAME", "ROLE", "MACHINE", "ADDRESS", "STATE", "SERVES", "COPIES"));
         for (Row row : report.members()) {
@@ -141,7 +151,11 @@ public final class StatusCommand implements Callable<Integer> {
         if (report.ready() && !report.unfitNodes().isEmpty()) {
             System.out.println("It does without these " + String.join("; ", report.unfitNodes()) + ".");
         }
+        // On a cluster that is not ready, the command would do more than dismiss the warning.
+        String dismissal = status.ready() ? " `weft accept-data-loss --yes` dismisses this warning." : "";
+        status.lossWarning().ifPresent(warning -> System.out.println("There are " + warning + "." + dismissal));
         MigrationWatch.lines(report.migration(), MigrationWatch.FEW).forEach(System.out::println);
+        report.warnings().forEach(System.out::println);
         System.out.println(report.ready() ? "Ready." : "Not ready: " + String.join("; ", report.whyNotReady()));
     }
 }

@@ -66,7 +66,8 @@ public final class LocksCommand extends SurveyCommand<LockList> {
             rows.add(List.of(
                     lock.object(),
                     lock.member(),
-                    orDash(lock.holder()) + (lock.holderDead() ? " (dead)" : ""),
+                    orDash(lock.holder())
+                            + (lock.holderDead() ? " (dead)" : lock.inTransaction() ? " (transaction)" : ""),
                     some(lock.queue(), lock.queued()),
                     lock.queued() == 0 ? "-" : time(lock.queuedMillis()),
                     some(lock.waiters(), lock.waiting())));

@@ -35,6 +35,13 @@ public final class StackCommand extends SurveyCommand<StitchedStack> {
         if (thread.death() != null) {
             line("It was declared dead: " + thread.death());
         }
+        if (thread.transactionRuns() > 0) {
+            line("It is in a transaction"
+                    + (thread.transactionRuns() == 1
+                            ? "."
+                            : ". This is run " + thread.transactionRuns()
+                                    + "; the earlier ones were undone to end deadlocks."));
+        }
         if (thread.stateMillis() != null) {
             boolean queues = thread.state().equals(ThreadState.BLOCKED.toString());
             line((queues ? "It has queued for " : "It has waited on ") + thread.object() + " for "

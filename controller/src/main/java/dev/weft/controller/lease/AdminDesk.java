@@ -17,6 +17,7 @@ import dev.weft.membership.protocol.FromController;
 import dev.weft.membership.protocol.ToController;
 import dev.weft.model.Address;
 import dev.weft.model.ThreadId;
+import dev.weft.placement.Entry;
 import dev.weft.placement.Health;
 import dev.weft.placement.Layout;
 import dev.weft.placement.Node;
@@ -58,7 +59,7 @@ final class AdminDesk {
 
     void ask(ClusterState state, Session session, ToController.Ask ask) {
         Command command = switch (ask.verb()) {
-            case STATUS, VIEW -> null;
+            case STATUS, VIEW, GO_ON_WITH_MAJORITY -> null;
             case DRAIN -> new Command.Drain(ask.subject(), true);
             case UNDRAIN -> new Command.Drain(ask.subject(), false);
             case EVICT -> new Command.Evict(Long.parseLong(ask.subject()), ask.reason());
@@ -97,7 +98,7 @@ final class AdminDesk {
     }
 
     /** Works before this controller has caught up too, to say what it is waiting for. */
-    ClusterStatus status(@Nullable ClusterState state, Beat own) {
+    ClusterStatus status(@Nullable ClusterState state, Beat own, List<String> whyClosed) {
         List<String> reasons = new ArrayList<>();
         List<ControllerInfo> controllers = IntStream.range(0, peers.size())
                 .mapToObj(index -> controller(index, own, reasons))
@@ -106,6 +107,7 @@ final class AdminDesk {
         if (leader == null) {
             reasons.add(
                     "the controllers have no leader; if most of them have restarted, all must run before they go on");
+            ClusterStatus.adviceOnAbsent(controllers).ifPresent(reasons::add);
         }
         ClusterView view = state == null ? ClusterView.EMPTY : state.view();
         if (view.restoration().isUnderWay()) {
@@ -117,6 +119,7 @@ final class AdminDesk {
         String placement = state == null ? null : state.placer().whyNotReady();
         if (placement != null) {
             reasons.add(placement);
+            reasons.addAll(whyClosed);
         }
         List<MemberInfo> members = state == null ? List.of() : members(state, reasons);
         Health health = Health.of(view.shards());
@@ -133,6 +136,7 @@ final class AdminDesk {
                 view.shards().count(),
                 health.served(),
                 health.fullyCopied(),
+                view.shards().shards(Entry::mayLackWrites),
                 view.stuck(),
                 view.departures());
     }

@@ -15,6 +15,7 @@ import dev.weft.loop.Loop;
 import dev.weft.membership.process.ProcessId;
 import dev.weft.membership.process.Processes;
 import dev.weft.membership.protocol.ClusterStatus;
+import dev.weft.membership.protocol.ClusterView;
 import dev.weft.membership.protocol.Departure;
 import dev.weft.membership.protocol.Encodings;
 import dev.weft.membership.protocol.FromController;
@@ -51,8 +52,10 @@ public final class ControllerCore {
     private final Peers peers;
     private final InstanceLifecycle lifecycle;
     private final Watch watch;
+    private final Horizons horizons = new Horizons();
     private final Grants grants;
     private final CrashProofs proofs;
+    private final ClosedPorts closedPorts;
     private final Admission admission;
     private final AdminDesk desk;
 
@@ -84,8 +87,10 @@ public final class ControllerCore {
                 random.nextInt(1, Integer.MAX_VALUE),
                 lifecycle,
                 watch,
-                new NoticedFences(watch, this::suspicions));
+                new NoticedFences(watch, this::suspicions),
+                horizons);
         proofs = new CrashProofs(loop, settings.process(), processes, lifecycle, watch, this::submit);
+        closedPorts = new ClosedPorts(loop, network, watch, proofs);
         admission = new Admission(watch, proofs, this::submit);
         desk = new AdminDesk(peers, watch, grants, proofs, random, this::submit);
     }
@@ -97,12 +102,13 @@ public final class ControllerCore {
     }
 
     public ClusterStatus status() {
-        return desk.status(lifecycle.state(), beat());
+        return desk.status(lifecycle.state(), beat(), leadership == null ? List.of() : leadership.whyClosed());
     }
 
     private void tick() {
         loop.schedule(Ticks.NANOS, this::tick);
         watch.tick();
+        horizons.tick();
         peers.tick();
         lifecycle.tick();
         ClusterState state = lifecycle.state();
@@ -183,6 +189,7 @@ public final class ControllerCore {
                 }
             }
             case PeerMessage.Found found -> lifecycle.pledge(found);
+            case PeerMessage.GoOnWithMajority _ -> lifecycle.goOnWithMajority();
             case PeerMessage.Request request -> {
                 // Incarnation numbers mean something only within one era.
                 if (leadership != null
@@ -202,6 +209,12 @@ public final class ControllerCore {
         ClusterState state = lifecycle.state();
         if (message instanceof ToController.Ask ask && ask.verb() == ToController.Ask.Verb.STATUS) {
             session.send(new FromController.Answer(Encodings.bytes(status())));
+            return;
+        }
+        if (message instanceof ToController.Ask ask && ask.verb() == ToController.Ask.Verb.GO_ON_WITH_MAJORITY) {
+            lifecycle.goOnWithMajority();
+            peers.sendToAll(new PeerMessage.GoOnWithMajority());
+            session.send(new FromController.Answer(new byte[0]));
             return;
         }
         if (state == null) {
@@ -236,6 +249,7 @@ public final class ControllerCore {
         switch (message) {
             case ToController.Fetch fetch -> grants.fetch(state, session, fetch);
             case ToController.Report report -> toLeader(new PeerMessage.Reported(from, report));
+            case ToController.Rescued rescued -> toLeader(new PeerMessage.Rescued(from, rescued));
             case ToController.Complain complain -> toLeader(new PeerMessage.Complained(from, complain.peer()));
             case ToController.Place place -> submit(new Command.Place(from, place.before(), place.reports()));
             case ToController.Leave leave ->
@@ -270,6 +284,7 @@ public final class ControllerCore {
                     stableEpoch = delta.stableEpoch();
                     log.info("Epoch {}: every member has fenced the dead up to epoch {}", delta.to(), stableEpoch);
                 }
+                horizons.applied(state.view());
                 grants.applied(state, delta);
             }
             admission.applied(state, change);
@@ -285,7 +300,9 @@ public final class ControllerCore {
         @Override
         public void replaced() {
             endLeadership();
-            watch.reset(lifecycle.state());
+            ClusterState state = lifecycle.state();
+            watch.reset(state);
+            horizons.reset(state == null ? ClusterView.EMPTY : state.view());
             grants.reset();
         }
 
@@ -295,7 +312,7 @@ public final class ControllerCore {
             if (state == null || !lifecycle.leads()) {
                 endLeadership();
             } else if (leadership == null) {
-                leadership = new Leadership(loop, consensus, state, watch, ControllerCore.this::suspicions);
+                leadership = new Leadership(loop, consensus, state, watch, horizons, ControllerCore.this::suspicions);
             }
             sendBeat(false);
         }
@@ -336,6 +353,7 @@ public final class ControllerCore {
             proofs.removeWitness(session);
             if (session.member != null) {
                 proofs.suspect(session.member);
+                closedPorts.connectionClosed(session.member);
             }
         }
     }

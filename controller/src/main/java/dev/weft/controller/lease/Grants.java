@@ -10,6 +10,7 @@ import dev.weft.membership.protocol.Encodings;
 import dev.weft.membership.protocol.FromController;
 import dev.weft.membership.protocol.ToController;
 import dev.weft.membership.protocol.ViewDelta;
+import dev.weft.model.Horizon;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,7 @@ final class Grants {
     private final NoticedFences noticed;
     private final InstanceLifecycle lifecycle;
     private final Watch watch;
+    private final Horizons horizons;
     private final Map<Long, Session> sessions = new LinkedHashMap<>();
 
     /** Renewals by incarnations whose joins have not been applied here yet. */
@@ -38,7 +40,14 @@ final class Grants {
     private byte @Nullable [] whole;
 
     /** @param clockName see {@link ClusterTime} */
-    Grants(Loop loop, int clockName, InstanceLifecycle lifecycle, Watch watch, NoticedFences noticed) {
+    Grants(
+            Loop loop,
+            int clockName,
+            InstanceLifecycle lifecycle,
+            Watch watch,
+            NoticedFences noticed,
+            Horizons horizons) {
+        this.horizons = horizons;
         this.noticed = noticed;
         this.loop = loop;
         this.clockName = clockName;
@@ -75,6 +84,7 @@ final class Grants {
             sessions.put(incarnation, session);
             push(state, session);
             boolean counted = watch.grant(member, renew.grantTick());
+            horizons.claimed(renew.epoch(), renew.claims());
             session.send(new FromController.Grant(
                     renew.sentAt(),
                     ClusterTime.of(clockName, Math.floorDiv(loop.nanoTime(), Timing.MILLI)),
@@ -83,7 +93,9 @@ final class Grants {
                     member.placed(),
                     lifecycle.leads(),
                     counted,
-                    watch.isEvictionOverdue()));
+                    watch.isEvictionOverdue(),
+                    horizons.count(),
+                    member.profile().isNode() ? horizons.horizon() : Horizon.NONE));
             if (noticed.heard(incarnation, renew.noticed())) {
                 advanceNoticed(state);
             }

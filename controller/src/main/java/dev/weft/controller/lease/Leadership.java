@@ -9,6 +9,7 @@ import dev.weft.controller.state.LogEntry;
 import dev.weft.loop.Loop;
 import dev.weft.membership.Timing;
 import dev.weft.membership.protocol.Encodings;
+import dev.weft.model.Round;
 import dev.weft.placement.Report;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -34,6 +35,12 @@ final class Leadership {
 
     private static final long LONGEST_PLACING_GAP_NANOS = 300 * Timing.MILLI;
 
+    /**
+     * After a node fence, what can wait does so for up to this long, until the closed shards can be cleared. Then the barrier's
+     * end and the clearing share one entry, and no other entry is in flight ahead of it.
+     */
+    private static final int GATHERING_TICKS = Ticks.ofMillis(100);
+
     private final Loop loop;
     private final Consensus consensus;
     private final ClusterState state;
@@ -41,6 +48,8 @@ final class Leadership {
     private final Supplier<SuspicionQuorum> suspicions;
     private final Barrier barrier = new Barrier();
     private final Complaints complaints;
+    private final Horizons horizons;
+    private final Clearing clearing;
 
     private final SequencedSet<Command> queued = new LinkedHashSet<>();
 
@@ -49,24 +58,36 @@ final class Leadership {
 
     private long nextProposalAt;
     private long nextPlacingAt;
+    private long nodeFence;
+    private long gatherUntil;
     private boolean awake;
     private boolean over;
 
-    Leadership(Loop loop, Consensus consensus, ClusterState state, Watch watch, Supplier<SuspicionQuorum> suspicions) {
+    Leadership(
+            Loop loop,
+            Consensus consensus,
+            ClusterState state,
+            Watch watch,
+            Horizons horizons,
+            Supplier<SuspicionQuorum> suspicions) {
         this.loop = loop;
         this.consensus = consensus;
         this.state = state;
         this.watch = watch;
         this.suspicions = suspicions;
+        this.horizons = horizons;
         complaints = new Complaints(watch);
+        clearing = new Clearing(state, horizons);
         nextProposalAt = loop.nanoTime();
         nextPlacingAt = nextProposalAt;
+        nodeFence = state.view().nodeFence();
     }
 
     void take(PeerMessage.Request request) {
         switch (request) {
             case PeerMessage.Submit(Command command) -> queued.add(command);
             case PeerMessage.Reported reported -> barrier.reported(reported.incarnation(), reported.report());
+            case PeerMessage.Rescued rescued -> clearing.reported(rescued.incarnation(), rescued.report());
             case PeerMessage.Complained complaint -> complaints.add(complaint);
         }
         wake();
@@ -74,7 +95,15 @@ final class Leadership {
 
     void applied() {
         inFlightSince = 0;
+        if (nodeFence != state.view().nodeFence()) {
+            nodeFence = state.view().nodeFence();
+            gatherUntil = watch.now() + GATHERING_TICKS;
+        }
         wake();
+    }
+
+    List<String> whyClosed() {
+        return clearing.whyClosed();
     }
 
     void end() {
@@ -102,6 +131,12 @@ final class Leadership {
         }
         SuspicionQuorum now = suspicions.get();
         List<Command> batch = new ArrayList<>(barrier.verdicts(state, now));
+        batch.addAll(clearing.verdicts());
+        if (horizons.count() > Round.MAX_COUNT / 2) {
+            batch.add(new Command.EndEpoch(state.view().epoch()));
+        }
+        // Each controller reports a crash. An entry of mere repeats would hold up the failover.
+        queued.removeIf(command -> command instanceof Command.Evict evict && isGone(evict.incarnation()));
         int bytes = 0;
         for (Iterator<Command> next = queued.iterator(); next.hasNext() && bytes < ENTRY_BYTES; next.remove()) {
             batch.add(next.next());
@@ -109,15 +144,33 @@ final class Leadership {
         }
         for (long member : now.silent()) {
             if (state.member(member) != null) {
-                batch.add(new Command.Evict(member, "the controllers heard nothing from it for a whole lease"));
+                batch.add(new Command.Evict(member, watch.whySilent(member)));
             }
         }
         batch.addAll(complaints.verdicts(state, now));
-        if (loop.nanoTime() - nextPlacingAt < 0 && batch.stream().allMatch(Leadership::canWait)) {
-            batch.reversed().forEach(queued::addFirst);
+        if (isBetterLater(batch)) {
+            // The verdicts are made afresh each time.
+            batch.reversed().stream().filter(Leadership::canWait).forEach(queued::addFirst);
         } else if (!batch.isEmpty()) {
             propose(batch);
         }
+    }
+
+    private boolean isGone(long incarnation) {
+        return incarnation <= state.view().epoch() && state.member(incarnation) == null;
+    }
+
+    private boolean isBetterLater(List<Command> batch) {
+        if (watch.now() < gatherUntil && clearing.isUnderWay()) {
+            return batch.stream().allMatch(command -> canWait(command) || endsFailover(command));
+        }
+        return loop.nanoTime() - nextPlacingAt < 0 && batch.stream().allMatch(Leadership::canWait);
+    }
+
+    private static boolean endsFailover(Command command) {
+        return command instanceof Command.StabilizeUpTo
+                || command instanceof Command.SetStuck
+                || command instanceof Command.Clear;
     }
 
     private static boolean canWait(Command command) {

@@ -111,6 +111,11 @@ final class Watch {
                         new Granted(last.incarnation, noticedAt - last.overAt < 0 ? noticedAt : last.overAt, true));
     }
 
+    /** The process is provably gone. */
+    void endLease(Ticket ticket) {
+        granted.remove(ticket);
+    }
+
     /** The recent incarnations whose processes are joining again, and so have declared their threads dead. */
     Set<Long> givenUp() {
         return granted.values().stream()
@@ -133,6 +138,23 @@ final class Watch {
                 members.values().stream().anyMatch(member -> member.silence >= SILENT_TICKS + VERDICT_TICKS);
         long now = loop.nanoTime();
         granted.values().removeIf(last -> now - last.overAt >= 0);
+    }
+
+    /** Counts the member as silent for long enough to be evicted, until it is heard again. */
+    void callSilent(long incarnation) {
+        Heard member = members.get(incarnation);
+        if (member != null) {
+            member.silence = Math.max(member.silence, SILENT_TICKS);
+            member.portClosedAt = tick;
+        }
+    }
+
+    /** For a member that a majority calls silent. */
+    String whySilent(long incarnation) {
+        Heard member = members.get(incarnation);
+        return member != null && member.portClosedAt != 0 && tick - member.portClosedAt <= member.silence - SILENT_TICKS
+                ? "its connections closed, and nothing listens at its address"
+                : "the controllers heard nothing from it for a whole lease";
     }
 
     long silenceTicks(long incarnation) {
@@ -206,6 +228,7 @@ final class Watch {
     private static final class Heard {
         long silence;
         long returnedAt;
+        long portClosedAt;
 
         /** It has had no grant from this controller yet. */
         boolean isJoiner;

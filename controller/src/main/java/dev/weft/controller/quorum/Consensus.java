@@ -38,7 +38,7 @@ public interface Consensus {
         }
     }
 
-    /** One log. The era is one more than that of the log which its first state came from. */
+    /** One log. The era is higher than that of the log which its first state came from. */
     record Group(long era, long nonce) implements Writable {
         static Group read(In in) {
             return new Group(in.varint(), in.i64());

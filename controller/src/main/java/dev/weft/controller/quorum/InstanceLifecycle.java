@@ -35,6 +35,9 @@ import org.slf4j.LoggerFactory;
  *
  * An instance enters one group at most, and a group starts only once every controller's present instance is pledged to it. So
  * by then no earlier group has an instance left, and the logs that were compared can no longer grow.
+ *
+ * <p>An operator may let a majority stand for all. No earlier group can then commit, and the newest of that majority's logs has
+ * every committed entry unless one of their disks is old.
  */
 public final class InstanceLifecycle {
     private static final Logger log = LoggerFactory.getLogger(InstanceLifecycle.class);
@@ -46,6 +49,15 @@ public final class InstanceLifecycle {
 
     /** The last resort, for a group that should work and does not. It is long, since a new era evicts every member. */
     private static final int HOPELESS_TICKS = Ticks.ofMillis(90_000);
+
+    /** The operator's tool repeats its word until there is a leader. */
+    private static final int WAIVER_TICKS = Ticks.ofMillis(3_000);
+
+    /** An absent controller may have the uncommitted start of a later era, which must never pass for the newest log. */
+    private static final int ERA_MARGIN = 100;
+
+    /** A voter with this ID keeps an absent controller's place, so that commits need a majority of all. It never runs. */
+    private static final long ABSENT = 0;
 
     private static final RaftInstance NO_INSTANCE = new RaftInstance(0, 0, 0);
     private static final Group NO_GROUP = new Group(0, 0);
@@ -92,6 +104,9 @@ public final class InstanceLifecycle {
     /** Ticks spent behind a leader with no entry applied. */
     private int stalledTicks;
 
+    /** While it is positive, a majority stands for all the controllers. */
+    private int waiverTicks;
+
     private boolean failed;
 
     public InstanceLifecycle(
@@ -133,9 +148,19 @@ public final class InstanceLifecycle {
                 .toList();
     }
 
+    /** For a few seconds, a new era may start without the controllers that do not answer. */
+    public void goOnWithMajority() {
+        waiverTicks = WAIVER_TICKS;
+    }
+
+    private boolean enoughInTouch() {
+        return peers.allInTouch() || (waiverTicks > 0 && peers.majorityInTouch());
+    }
+
     public void tick() {
         ticksInStage++;
-        boolean leaderless = !leads() && peers.leader() == null && peers.allInTouch();
+        waiverTicks = Math.max(0, waiverTicks - 1);
+        boolean leaderless = !leads() && peers.leader() == null && enoughInTouch();
         leaderlessTicks = leaderless ? leaderlessTicks + 1 : 0;
         stalledTicks = isBehind(peers.leader()) ? stalledTicks + 1 : 0;
         if (failed && ticksInStage >= REOPEN_TICKS) {
@@ -162,9 +187,9 @@ public final class InstanceLifecycle {
         Beat leader = peers.leader();
         if (stage == Stage.FREE && leader != null) {
             join(leader.post());
-        } else if (stage == Stage.FREE && peers.allInTouch()) {
+        } else if (stage == Stage.FREE && enoughInTouch()) {
             foundIfNewest();
-        } else if (stage == Stage.PLEDGED && founding != null && allPledged()) {
+        } else if (stage == Stage.PLEDGED && founding != null && allPledged(founding)) {
             consensus.start(group, founding.instances());
             enter(Stage.VOTING);
         } else if (group != NO_GROUP && leader != null && leader.post().group().era() > group.era()) {
@@ -195,10 +220,15 @@ public final class InstanceLifecycle {
             }
             instances.add(beat.post().instance());
         }
+        long era = saved.position().era() + (instances.size() == peers.size() ? 1 : ERA_MARGIN);
+        for (int index = 0; index < peers.size(); index++) {
+            if (index != peers.self() && !peers.hears(index)) {
+                instances.add(new RaftInstance(index, ABSENT, 0));
+            }
+        }
         ClusterState first = replay(saved);
         first.beginEra();
-        Found found =
-                new Found(new Group(saved.position().era() + 1, random.nextLong()), instances, Encodings.bytes(first));
+        Found found = new Found(new Group(era, random.nextLong()), instances, Encodings.bytes(first));
         log.info(
                 "Starting era {} of the controllers at epoch {}",
                 found.group().era(),
@@ -221,9 +251,12 @@ public final class InstanceLifecycle {
     }
 
     /** A founder that votes has seen all the pledges. */
-    private boolean allPledged() {
+    private boolean allPledged(Found found) {
         List<Post> pledged = inGroup();
-        return pledged.size() == peers.size() - 1 || pledged.stream().anyMatch(post -> post.stage() == Stage.VOTING);
+        long founders = found.instances().stream()
+                .filter(founder -> founder.id() != ABSENT)
+                .count();
+        return pledged.size() == founders - 1 || pledged.stream().anyMatch(post -> post.stage() == Stage.VOTING);
     }
 
     private List<Post> inGroup() {

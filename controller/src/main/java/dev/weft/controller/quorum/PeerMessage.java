@@ -29,6 +29,8 @@ public sealed interface PeerMessage extends Writable {
             case 2 -> new Submit(Command.read(in));
             case 3 -> new Reported(in.varint(), ToController.Report.read(in));
             case 4 -> new Complained(in.varint(), in.varint());
+            case 5 -> new Rescued(in.varint(), ToController.Rescued.read(in));
+            case 6 -> new GoOnWithMajority();
             default -> throw new IllegalArgumentException("malformed input: message type " + tag);
         };
     }
@@ -117,6 +119,14 @@ public sealed interface PeerMessage extends Writable {
         }
     }
 
+    /** Passes on an operator's word; see {@link InstanceLifecycle#goOnWithMajority}. */
+    record GoOnWithMajority() implements PeerMessage {
+        @Override
+        public void write(Out out) {
+            Encodings.tag(out, FIRST_TAG + 6);
+        }
+    }
+
     /** For the leader. A follower passes it on once; whoever it came from repeats it if it is lost. */
     sealed interface Request extends PeerMessage {}
 
@@ -131,6 +141,13 @@ public sealed interface PeerMessage extends Writable {
         @Override
         public void write(Out out) {
             report.writeFields(Encodings.tag(out, FIRST_TAG + 3).varint(incarnation));
+        }
+    }
+
+    record Rescued(long incarnation, ToController.Rescued report) implements Request {
+        @Override
+        public void write(Out out) {
+            report.writeFields(Encodings.tag(out, FIRST_TAG + 5).varint(incarnation));
         }
     }
 

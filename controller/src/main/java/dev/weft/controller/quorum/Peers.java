@@ -75,6 +75,12 @@ public final class Peers {
         return fresh().stream().filter(this::hearsMe).count() == size() - 1;
     }
 
+    /** Whether this controller hears enough others for a majority, and each of those hears it. */
+    boolean majorityInTouch() {
+        List<Beat> heard = fresh();
+        return heard.size() + 1 >= majority() && heard.stream().allMatch(this::hearsMe);
+    }
+
     /** {@code arrival} numbers the incoming connections, so that a dead process's last beats cannot follow its successor's. */
     public void heard(Beat beat, long arrival) {
         if (beat.index() >= size() || beat.index() == self) {

@@ -54,7 +54,7 @@ public final class ClusterState implements Writable {
     public static ClusterState read(byte[] bytes) {
         In in = new In(bytes);
         int format = LogEntry.checkFormat(in);
-        ClusterView view = ClusterView.EMPTY.apply(ViewDelta.read(in, format >= 3));
+        ClusterView view = ClusterView.EMPTY.apply(ViewDelta.read(in, format >= 3, format >= 5));
         ClusterState state = new ClusterState(view, Placer.read(in));
         Encodings.list(in, Registration::read).forEach(state::add);
         for (int left = in.count(); left > 0; left--) {

@@ -7,6 +7,7 @@ import dev.weft.model.ThreadId;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import dev.weft.wire.Writable;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 
 /** A change to the state. One that is late or repeated must be harmless, so each is checked again when applied. */
@@ -32,6 +33,9 @@ public sealed interface Command extends Writable {
             case 12 -> new StabilizeUpTo(in.varint(), in.varint());
             case 13 -> Restore.read(in);
             case 14 -> new ReplayFormat2();
+            case 15 -> new Clear(in.varint(), Encodings.counts(in), in.bool());
+            case 16 -> new ForgetLosses(in.varint());
+            case 17 -> new EndEpoch(in.varint());
             default -> throw new IllegalArgumentException("malformed input: command type " + tag);
         };
     }
@@ -93,6 +97,35 @@ public sealed interface Command extends Writable {
         @Override
         public void write(Out out) {
             out.u8(12).varint(epoch).varint(fenceEpoch);
+        }
+    }
+
+    /**
+     * Lets closed shards open. Takes effect only if there has been no node fence since, which every node must report first.
+     *
+     * @param afterLoss whether a lost log may have had their last writes
+     */
+    record Clear(long nodeFence, IntList shards, boolean afterLoss) implements Command {
+        @Override
+        public void write(Out out) {
+            Encodings.counts(out.u8(15).varint(nodeFence), shards);
+            out.bool(afterLoss);
+        }
+    }
+
+    /** Every shard has saved its records from before that epoch, so none needs a log that was lost up to it. */
+    record ForgetLosses(long epoch) implements Command {
+        @Override
+        public void write(Out out) {
+            out.u8(16).varint(epoch);
+        }
+    }
+
+    /** Ends that epoch though nothing has changed, before its rounds run out. */
+    record EndEpoch(long epoch) implements Command {
+        @Override
+        public void write(Out out) {
+            out.u8(17).varint(epoch);
         }
     }
 

@@ -9,8 +9,11 @@ import java.util.List;
 
 /** One entry of the replicated log. An era's log starts with a {@link Start}. */
 public sealed interface LogEntry extends Writable {
-    /** Of log entries and of {@link ClusterState#write}. Formats 1 and 2 differ in some {@link Command}s and lack the restoration. Format 3 lacks one kind of report. All are read. */
-    int FORMAT = 4;
+    /**
+     * Of log entries and of {@link ClusterState#write}. Formats 1 and 2 differ in some {@link Command}s and lack the restoration.
+     * Format 3 lacks one kind of report, and 4 the node fence and the clearing of shards. All are read.
+     */
+    int FORMAT = 5;
 
     static LogEntry read(byte[] bytes) {
         In in = new In(bytes);
@@ -21,6 +24,10 @@ public sealed interface LogEntry extends Writable {
         List<Command> commands = new ArrayList<>(Encodings.list(in, Command::read));
         if (format < 3) {
             commands.addFirst(new Command.ReplayFormat2());
+        }
+        if (format < 5) {
+            // No log had other shards' records then, so its loss harmed no other shard.
+            commands.add(new Command.ForgetLosses(Long.MAX_VALUE));
         }
         return new Batch(commands);
     }

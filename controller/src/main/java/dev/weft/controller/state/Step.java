@@ -43,6 +43,8 @@ final class Step {
 
     private long stableEpoch;
     private boolean fenced;
+    private boolean nodeEvicted;
+    private boolean epochEnded;
     private Restoration restoration;
 
     Step(ClusterState state) {
@@ -76,6 +78,9 @@ final class Step {
                     state.leaseWaits.values().removeIf(evictedAt -> evictedAt <= stabilize.epoch());
                 }
             }
+            case Command.Clear clear -> clear(clear);
+            case Command.ForgetLosses forget -> state.placer.forgetLosses(forget.epoch());
+            case Command.EndEpoch end -> epochEnded |= end.epoch() == before.epoch();
             case Command.Place place -> place(place);
             case Command.Drain drain -> {
                 if (!state.placer.drain(drain.node(), drain.on())) {
@@ -110,6 +115,7 @@ final class Step {
         used = highestEpoch == 0 ? 0 : highestEpoch + EPOCH_MARGIN;
         mayStillRun.add(ClusterState.EARLIER_ERAS);
         fenced = true;
+        nodeEvicted = true;
     }
 
     /** Nobody stays a member who has not seen that the restore began, so nobody serves an object beside it. */
@@ -170,6 +176,7 @@ final class Step {
         state.remove(member);
         evicted.put(member, evict.reason());
         fenced = true;
+        nodeEvicted |= member.profile().isNode();
         if (!evict.stopped()) {
             mayStillRun.add(member.incarnation());
         }
@@ -198,6 +205,12 @@ final class Step {
         }
     }
 
+    private void clear(Command.Clear clear) {
+        if (clear.nodeFence() == before.nodeFence() && !nodeEvicted && !state.placer.hasBrokenOff()) {
+            clear.shards().forEach((int shard) -> state.placer.clear(shard, clear.afterLoss()));
+        }
+    }
+
     private void place(Command.Place place) {
         Registration member = state.members.get(place.incarnation());
         long number = place.before();
@@ -214,6 +227,7 @@ final class Step {
         Placer.Outcome outcome = state.placer.commit(epoch);
         fenced |= outcome == Placer.Outcome.FENCED;
         boolean changed = fenced
+                || epochEnded
                 || outcome != Placer.Outcome.UNCHANGED
                 || stableEpoch != before.stableEpoch()
                 || !restoration.equals(before.restoration())
@@ -234,6 +248,7 @@ final class Step {
                 before.epoch(),
                 epoch,
                 fenced ? epoch : before.fenceEpoch(),
+                nodeEvicted || outcome == Placer.Outcome.FENCED ? epoch : before.nodeFence(),
                 stableEpoch,
                 joined,
                 left,

@@ -79,6 +79,10 @@ final class FakeCluster {
                 .orElseThrow();
     }
 
+    ClusterStatus leadersStatus() {
+        return cores.get(status().leader()).status();
+    }
+
     World.Host leader() {
         return controllers.get(status().leader());
     }

@@ -188,7 +188,38 @@ class LeaseTest {
     }
 
     @Test
-    void brokenAndRefusedConnectionsProveNothing() {
+    void aClosedPortEvictsAtOnceButTheBarrierWaitsOutTheLease() {
+        long old = a.client.self();
+        a.host.refuses = true;
+        a.host.kill();
+        long evictedAfter = world.await(500, () -> b.view().member(old) == null);
+        assertThat(b.view().describeGone(old)).contains("nothing listens");
+        assertThat(evictedAfter + world.await(3_000, b::isStable)).isGreaterThan(2_250);
+    }
+
+    @Test
+    void itsNextProcessEndsThatWait() {
+        world.run(3_000); // until then the controllers allow for grants that they have forgotten
+        long old = a.client.self();
+        a.host.refuses = true;
+        a.host.kill();
+        world.await(500, () -> b.view().member(old) == null);
+        Member again = cluster.node("a", "ma");
+        world.await(300, () -> again.client.leased() && again.isStable());
+    }
+
+    @Test
+    void aFirewallThatRefusesTheControllersEvictsNobody() {
+        c.host.refuses = true;
+        for (int i = 0; i < 20; i++) {
+            c.host.resetConnections();
+            world.run(1_130);
+        }
+        assertThat(cluster.status().evictions()).isEmpty();
+    }
+
+    @Test
+    void brokenConnectionsProveNothing() {
         long old = a.client.self();
         a.host.kill();
         b.client.suspect(old);
@@ -436,7 +467,7 @@ class LeaseTest {
                         Encodings.bytes(new Report(shard, layout.entry(shard).revision(), Report.Kind.WHOLE, 0)));
             }
         }
-        world.await(3_000, () -> cluster.status().shardsServed() == layout.count());
+        world.await(3_000, this::haveAllTermsBegun);
     }
 
     @Test
@@ -452,8 +483,12 @@ class LeaseTest {
             List.of(a, b, c).forEach(node -> node.client.place(Encodings.bytes(report)));
             world.run(20);
         }
-        world.await(1_000, () -> cluster.status().shardsServed() == layout.count());
+        world.await(1_000, this::haveAllTermsBegun);
         assertThat(a.view().epoch() - before).isLessThanOrEqualTo(layout.count() / 4);
+    }
+
+    private boolean haveAllTermsBegun() {
+        return ((Layout) a.view().shards()).shards(entry -> !entry.serving()).isEmpty();
     }
 
     private void assertStableSoonAfterKilling(Member victim, long millis) {

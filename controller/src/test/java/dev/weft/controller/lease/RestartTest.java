@@ -3,16 +3,20 @@ package dev.weft.controller.lease;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.controller.lease.FakeCluster.Member;
+import dev.weft.controller.quorum.Consensus.Position;
 import dev.weft.controller.quorum.Consensus.Saved;
 import dev.weft.membership.protocol.Departure;
+import dev.weft.membership.protocol.ToController.Ask.Verb;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Controllers that restart on old or empty disks. {@link FakeCluster} checks leases and incarnations throughout. */
@@ -67,6 +71,38 @@ class RestartTest {
         cluster.log.disks.put(1, Saved.NONE);
         cluster.settle();
         assertThat(cluster.status().evictions()).extracting(Departure::title).containsExactly("node a", "node b");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, true", "3, false", "5, true", "5, false"})
+    void aMajorityGoesOnOnlyAtAnOperatorsWordAndTheOthersJoinLater(int size, boolean firstRestarts) {
+        FakeCluster cluster = new FakeCluster(1, size, 1);
+        Member node = cluster.node("a", "ma");
+        cluster.settle();
+        long epoch = node.view().epoch();
+        int majority = size / 2 + 1;
+        cluster.controllers.subList(majority, size).forEach(World.Host::kill);
+        IntStream.range(firstRestarts ? 0 : 1, majority).forEach(cluster::restartController);
+        cluster.world.run(30_000);
+        assertThat(cluster.status().awaitsAbsentControllers()).isTrue();
+
+        node.ask(Verb.GO_ON_WITH_MAJORITY, "");
+        cluster.world.await(10_000, node.client::leased);
+        assertThat(node.client.self()).isGreaterThan(epoch + 10_000);
+
+        // The word does not hold for the next era.
+        cluster.world.run(3_000);
+        cluster.restartController(1);
+        cluster.world.run(30_000);
+        assertThat(cluster.status().awaitsAbsentControllers()).isTrue();
+
+        epoch = node.view().epoch();
+        IntStream.range(majority, size).forEach(cluster::restartController);
+        Saved stale = cluster.log.disks.get(majority);
+        cluster.log.disks.put(
+                majority, new Saved(new Position(stale.position().era() + 1, 9, 1), stale.snapshot(), stale.entries()));
+        cluster.settle();
+        assertThat(node.client.self()).isGreaterThan(epoch + 10_000);
     }
 
     @Test

@@ -102,6 +102,7 @@ final class World {
         final Address address;
         final ProcessId id;
         boolean dead;
+        boolean refuses;
         long framesSent;
 
         /** A cold process on a busy machine is slow to shake hands, and to get round to what it receives. */
@@ -213,6 +214,10 @@ final class World {
             End far = new End(target, new Deaf());
             near.other = far;
             far.other = near;
+            if (target.refuses) {
+                execute(() -> receiver.closed(REFUSED));
+                return near;
+            }
             if (handshakeMillis > 0 && passes(address, to) && !target.dead) {
                 near.opensAt = now + handshakeMillis * MILLI;
                 execute(receiver::reached);

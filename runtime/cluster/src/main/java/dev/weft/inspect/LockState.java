@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A monitor that is held, queued for or waited on.
  *
+ * @param inTransaction whether the holder keeps it until its transaction ends
  * @param queue the first of the {@code queued} threads, in order
  * @param waiters the first of the {@code waiting} threads
  * @param queuedMillis how long the head of the queue has been there
@@ -20,6 +21,7 @@ public record LockState(
         String object,
         @Nullable ThreadId holder,
         boolean holderDead,
+        boolean inTransaction,
         int queued,
         long queuedMillis,
         List<ThreadId> queue,
@@ -47,6 +49,7 @@ public record LockState(
                 in.string(),
                 readOptional(in),
                 in.bool(),
+                in.bool(),
                 in.count(),
                 in.varint(),
                 Encodings.list(in, ThreadId::read),
@@ -57,7 +60,7 @@ public record LockState(
     @Override
     public void write(Out out) {
         writeOptional(out.string(object), holder);
-        Encodings.list(out.bool(holderDead).varint(queued).varint(queuedMillis), queue);
+        Encodings.list(out.bool(holderDead).bool(inTransaction).varint(queued).varint(queuedMillis), queue);
         Encodings.list(out.varint(waiting), waiters);
     }
 

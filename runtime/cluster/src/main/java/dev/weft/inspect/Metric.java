@@ -18,7 +18,19 @@ public enum Metric {
             "unreleased_saves_total", "Times that a call without the monitor saved a holder's unreleased writes."),
     TIMERS_FIRED("timers_fired_total", "Timers whose method has returned, and been saved."),
     TIMER_FAILURES("timer_failures_total", "Times that a timer threw or was undone, and was put off."),
-    TIMER_WAKE_UPS("timer_wake_ups", "Visits to objects with timers that await a time or a thread's end.");
+    TIMER_WAKE_UPS("timer_wake_ups", "Visits to objects with timers that await a time or a thread's end."),
+    MESSAGES_SENT("messages_sent_total", "Messages to other members, for threads and for replication."),
+    SAVE_WAITS("save_waits_total", "Times that a thread or a message waited here for records to be saved."),
+    RECORD_BYTES("record_bytes_total", "Bytes of the records that the node's shards have written."),
+    GUEST_BYTES("guest_bytes_total", "Bytes of other shards' unsaved records that they have logged too."),
+    CARRIED_BYTES("carried_bytes_total", "Bytes of unsaved records that have arrived in messages."),
+    KEEP_REQUESTS("keep_requests_total", "Times that the node sent records to a failed shard, or past a slow log."),
+    MEMORY_USED("memory_used_percent", "How much of a node's memory budget is used. At 90, states may not grow."),
+    TRANSACTIONS_COMMITTED(
+            "transactions_committed_total", "Transactions of this member's threads that have committed."),
+    TRANSACTIONS_UNDONE("transactions_undone_total", "Those that were undone, because they threw or were refused."),
+    TRANSACTION_REPEATS(
+            "transaction_repeats_total", "Times that one was undone and ran again, to end a cycle of waits.");
 
     private final String key;
     private final String help;

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param death why it is dead, or empty
  * @param object the one that it awaits, or else runs in, or empty
  * @param awaited set while it queues or waits
+ * @param transactionRuns how often its transaction has begun, or 0 if it is in none
  * @param holds the monitors that it holds on this member
  * @param others the members that this one knows to have other parts
  * @param visits its stack on this member, outermost first; empty unless asked for
@@ -28,6 +29,7 @@ public record Presence(
         String death,
         String object,
         @Nullable Awaited awaited,
+        int transactionRuns,
         List<String> holds,
         List<Long> others,
         List<Visit> visits)
@@ -66,6 +68,7 @@ public record Presence(
                 in.string(),
                 in.string(),
                 in.bool() ? new Awaited(LockState.readOptional(in), in.varint()) : null,
+                in.count(),
                 Encodings.list(in, In::string),
                 Encodings.numbers(in),
                 Encodings.list(in, Visit::read));
@@ -85,7 +88,7 @@ public record Presence(
             LockState.writeOptional(out, awaited.holder());
             out.varint(awaited.millis());
         }
-        Encodings.list(out, holds, (hold, to) -> to.string(hold));
+        Encodings.list(out.varint(transactionRuns), holds, (hold, to) -> to.string(hold));
         Encodings.numbers(out, others);
         Encodings.list(out, visits);
     }

@@ -40,6 +40,11 @@ public interface Links {
 
     void handle(Lane lane, Handler handler);
 
+    /** The messages that this incarnation has sent to others. */
+    default long messagesSent() {
+        return 0;
+    }
+
     /** Bytes sent to the peer on that lane and not yet acknowledged. */
     long backlog(long peer, Lane lane);
 

@@ -40,6 +40,7 @@ public final class ReliableLinks implements Links {
 
     private Out toSelfSpare = new Out();
     private boolean batchEndAsked;
+    private long messagesSent;
 
     /** Becomes the network's acceptor and a listener of the membership. */
     public ReliableLinks(Network network, Loop loop, Membership membership) {
@@ -59,6 +60,7 @@ public final class ReliableLinks implements Links {
         if (peer == null) {
             Links.super.sendHuge(to, lane, start, rest);
         } else {
+            messagesSent++;
             peer.send(lane, membership.view().epoch(), start, rest);
         }
     }
@@ -73,8 +75,14 @@ public final class ReliableLinks implements Links {
         }
         PeerLink peer = peerIfMember(to);
         if (peer != null) {
+            messagesSent++;
             peer.send(lane, membership.view().epoch(), message);
         }
+    }
+
+    @Override
+    public long messagesSent() {
+        return messagesSent;
     }
 
     @Override
@@ -215,6 +223,7 @@ public final class ReliableLinks implements Links {
         peers.values().forEach(PeerLink::drop);
         peers.clear();
         toSelf.truncate(0);
+        messagesSent = 0;
     }
 
     private final class Changes implements Membership.Listener {

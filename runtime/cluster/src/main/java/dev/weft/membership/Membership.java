@@ -1,6 +1,10 @@
 package dev.weft.membership;
 
+import dev.weft.model.Horizon;
+import dev.weft.model.Round;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** This process's place in the cluster. Every method and callback runs under the loop lock. */
 public interface Membership {
@@ -67,6 +71,32 @@ public interface Membership {
     /** Gives the shard map a node's report. Each is applied once and in order, unless the incarnation ends first. */
     void place(byte[] report);
 
+    /** The present {@link Round}. It never falls, and its epoch is the view's. */
+    default long round() {
+        return Round.of(view().epoch(), 0);
+    }
+
+    /** The newest horizon. It rests on no claim from an epoch after the view's. */
+    default Horizon horizon() {
+        return Horizon.NONE;
+    }
+
+    /**
+     * The supplier is asked at each renewal. It gives pairs of a shard that is open here and its claim: the round below
+     * which all the shard's records are saved in its own log.
+     */
+    default void claimFrom(Supplier<long[]> shardsAndRounds) {}
+
+    /**
+     * Says, as of one moment, what the controllers need in order to clear closed shards. A node calls this at each
+     * {@link View#nodeFence}, on joining, and whenever a list changes. It is sent at once, and repeated while it may matter.
+     *
+     * @param nodeFence the newest one at which this node has looked for the records of closed shards
+     * @param owed the closed shards whose logs have not yet saved the records of them that this node remembers
+     * @param read pairs of a shard whose log this node leads and has read, and the generation in which it did so
+     */
+    default void rescued(long nodeFence, IntList owed, IntList read) {}
+
     /** Hears of changes. */
     interface Listener {
         /** This member has a new incarnation, and its first view. */
@@ -77,6 +107,9 @@ public interface Membership {
 
         /** {@link #noticedEpoch} has risen. */
         default void noticed() {}
+
+        /** {@link #horizon} has changed. */
+        default void horizonMoved() {}
 
         /** The lease had run out, and runs again under the same incarnation. */
         default void leaseRegained() {}

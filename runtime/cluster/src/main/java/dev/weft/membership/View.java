@@ -17,6 +17,11 @@ public interface View {
     /** The newest epoch that evicted a member, condemned a thread or raised a shard's generation. All must report it. */
     long fenceEpoch();
 
+    /** The newest {@link #fenceEpoch} that evicted a node or raised a shard's generation. */
+    default long nodeFence() {
+        return fenceEpoch();
+    }
+
     /** Members evicted up to this epoch have no lease, and the threads that needed them have stopped or are {@link #stuck}. */
     long stableEpoch();
 

@@ -17,6 +17,9 @@ import java.util.Arrays;
  * handing over --the primary reports service--&gt;     serving
  * any          --either primary is lost--&gt;          recovering (term + 1, generation + 1)
  * </pre>
+ *
+ * <p>A rise of the generation also {@linkplain #closed closes} the shard. Placement takes no notice of that: to it, a shard
+ * is serving as soon as its log is.
  */
 public final class Entry {
     static final Entry UNPLACED = new Entry();
@@ -42,6 +45,9 @@ public final class Entry {
     private int salvagedBefore;
     private int spare = Node.NONE;
     private long spareStamp;
+    private boolean closed = true;
+    private long lostAt;
+    private boolean mayLackWrites;
 
     private Entry() {}
 
@@ -50,7 +56,7 @@ public final class Entry {
         return Math.min(2, voters);
     }
 
-    /** The epoch of the last change but for {@link #withReached}. A report counts only if it was made for the present revision. */
+    /** The epoch of the last change to the placement. A report counts only if it was made for the present revision. */
     public long revision() {
         return revision;
     }
@@ -138,6 +144,22 @@ public final class Entry {
         return spareStamp;
     }
 
+    /** See {@link ShardMap#isClosed}. */
+    public boolean closed() {
+        return closed;
+    }
+
+    /** The epoch in which the log may have lost other shards' records, or 0 once no shard can need those. */
+    public long lostAt() {
+        return lostAt;
+    }
+
+    /** Whether the shard was cleared without a lost log that may have had its last writes. An operator dismisses this. */
+    public boolean mayLackWrites() {
+        return mayLackWrites;
+    }
+
+    /** Whether the primary has reported that its term has begun. The shard may still be closed. */
     public boolean serving() {
         return primary != Node.NONE && settled == term;
     }
@@ -215,11 +237,35 @@ public final class Entry {
         return next;
     }
 
-    /** It keeps the revision, so a move that is under way goes on. */
     Entry withReached(long stamp) {
+        Entry next = unrevised();
+        next.reached = Math.max(reached, stamp);
+        return next;
+    }
+
+    Entry cleared(boolean afterLoss) {
+        Entry next = unrevised();
+        next.closed = false;
+        next.mayLackWrites |= afterLoss;
+        return next;
+    }
+
+    Entry withLossForgotten() {
+        Entry next = unrevised();
+        next.lostAt = 0;
+        return next;
+    }
+
+    Entry withWarningDismissed() {
+        Entry next = unrevised();
+        next.mayLackWrites = false;
+        return next;
+    }
+
+    /** The copy keeps the revision, so a move or a report that is under way still counts. */
+    private Entry unrevised() {
         Entry next = copy();
         next.revision = revision;
-        next.reached = Math.max(reached, stamp);
         return next;
     }
 
@@ -231,6 +277,7 @@ public final class Entry {
         Entry next = ledBy(Node.NONE);
         next.generation++;
         next.fence = COMING;
+        next.closed = true;
         next.whole = false;
         return next;
     }
@@ -267,6 +314,7 @@ public final class Entry {
     Entry afterLoss() {
         Entry next = brokenOff();
         next.salvagedBefore = next.term;
+        next.lostAt = COMING;
         next.doubted = true;
         return next;
     }
@@ -280,6 +328,7 @@ public final class Entry {
         next.revision = Math.min(revision, epoch);
         next.changed = epoch;
         next.fence = Math.min(fence, epoch);
+        next.lostAt = Math.min(lostAt, epoch);
         return next;
     }
 
@@ -303,6 +352,9 @@ public final class Entry {
         next.salvagedBefore = salvagedBefore;
         next.spare = spare;
         next.spareStamp = spareStamp;
+        next.closed = closed;
+        next.lostAt = lostAt;
+        next.mayLackWrites = mayLackWrites;
         return next;
     }
 
@@ -329,6 +381,11 @@ public final class Entry {
             entry.spare = in.count() - 1;
             entry.spareStamp = in.varint();
         }
+        if (version >= 4) {
+            entry.closed = in.bool();
+            entry.lostAt = in.varint();
+            entry.mayLackWrites = in.bool();
+        }
         return entry;
     }
 
@@ -350,7 +407,10 @@ public final class Entry {
                 .varint(changed - revision)
                 .varint(salvagedBefore)
                 .varint(spare + 1L)
-                .varint(spareStamp);
+                .varint(spareStamp)
+                .bool(closed)
+                .varint(lostAt)
+                .bool(mayLackWrites);
     }
 
     private static IntList readNodes(In in) {
@@ -367,6 +427,7 @@ public final class Entry {
     @Override
     public String toString() {
         return "term " + term + (serving() ? " served by " : " led by ") + primary + ", voters " + voters
+                + (closed ? ", closed" : "")
                 + (still()
                         ? ""
                         : ", target " + target + ", successor " + successor + ", outgoing primary " + outgoingPrimary);

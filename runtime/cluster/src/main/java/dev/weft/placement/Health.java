@@ -53,6 +53,7 @@ public record Health(int served, int fullyCopied, List<String> troubles, List<St
         name(nodes, node -> node.is(Node.Condition.NO_ROOM), "nodes with no memory for more copies", unfit);
         if (!troubles.isEmpty()) {
             troubles.addAll(unfit);
+            AwaitedNodes.advice(layout).ifPresent(troubles::add);
         }
         int served = layout.count() - unserved;
         return new Health(served, served - lacking - crowded, troubles, unfit);
@@ -65,6 +66,12 @@ public record Health(int served, int fullyCopied, List<String> troubles, List<St
             shown.add("and " + (items.size() - SHOWN) + " more");
         }
         return shown;
+    }
+
+    /** The first few of the shards' numbers. */
+    public static String listed(IntList shards) {
+        return String.join(
+                ", ", abridged(shards.intStream().mapToObj(Integer::toString).toList()));
     }
 
     private static void name(List<Node> nodes, Predicate<Node> which, String title, List<String> lines) {

@@ -2,26 +2,36 @@ package dev.weft.placement;
 
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntImmutableList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 
 /** The whole shard map as of one epoch. Immutable; successive layouts share the lines that did not change. */
 public final class Layout implements ShardMap {
     public static final Layout EMPTY = new Layout(new Node[0], new Entry[0]);
 
-    private static final int VERSION = 3;
+    private static final int VERSION = 4;
 
     private final Node[] nodes;
     private final Entry[] entries;
+    private final int closed;
 
     Layout(Node[] nodes, Entry[] entries) {
+        this(nodes, entries, (int) Arrays.stream(entries).filter(Entry::closed).count());
+    }
+
+    private Layout(Node[] nodes, Entry[] entries, int closed) {
         this.nodes = nodes;
         this.entries = entries;
+        this.closed = closed;
     }
 
     /** How many shards a node keeps a copy of, and how many of those it leads. */
@@ -53,8 +63,23 @@ public final class Layout implements ShardMap {
     }
 
     @Override
+    public boolean isClosed(int shard) {
+        return entries[shard].closed();
+    }
+
+    public boolean isAnyClosed() {
+        return closed > 0;
+    }
+
+    /** The shards whose entries pass the test, ascending. */
+    public IntList shards(Predicate<Entry> which) {
+        return IntImmutableList.toList(IntStream.range(0, entries.length).filter(shard -> which.test(entries[shard])));
+    }
+
+    @Override
     public boolean isRecovering(int shard) {
-        return !entries[shard].serving() && entries[shard].outgoingPrimary() == Node.NONE;
+        Entry entry = entries[shard];
+        return entry.closed() || (!entry.serving() && entry.outgoingPrimary() == Node.NONE);
     }
 
     @Override
@@ -140,7 +165,17 @@ public final class Layout implements ShardMap {
                 ? entries
                 : Collections.nCopies(shards, Entry.UNPLACED).toArray(Entry[]::new);
         Node[] newNodes = readChanged(nodes, nodeCount, id -> Node.read(id, in, version), in);
-        return new Layout(newNodes, readChanged(known, shards, shard -> Entry.read(in, version), in));
+        IntList changed = new IntArrayList();
+        IntFunction<Entry> reader = shard -> {
+            changed.add(shard);
+            return Entry.read(in, version);
+        };
+        Entry[] newEntries = readChanged(known, shards, reader, in);
+        int nowClosed = entries.length == shards ? closed : shards;
+        for (int shard : changed) {
+            nowClosed += (newEntries[shard].closed() ? 1 : 0) - (known[shard].closed() ? 1 : 0);
+        }
+        return new Layout(newNodes, newEntries, nowClosed);
     }
 
     private static <T> void writeChanged(

@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -242,6 +243,28 @@ public final class Placer {
         }
     }
 
+    /** Lets a closed shard open. With {@code afterLoss}, it is marked as one that {@link Entry#mayLackWrites}. */
+    public void clear(int shard, boolean afterLoss) {
+        if (entries[shard].closed()) {
+            set(shard, entries[shard].cleared(afterLoss));
+        }
+    }
+
+    /** Forgets each {@link Entry#lostAt} up to that epoch. */
+    public void forgetLosses(long epoch) {
+        for (int shard = 0; shard < entries.length; shard++) {
+            if (entries[shard].lostAt() != 0 && entries[shard].lostAt() <= epoch) {
+                set(shard, entries[shard].withLossForgotten());
+            }
+        }
+    }
+
+    /** Whether a shard's service has been broken off since the last commit. */
+    public boolean hasBrokenOff() {
+        return IntStream.range(0, entries.length)
+                .anyMatch(shard -> entries[shard].fence() != layout.entry(shard).fence());
+    }
+
     /** Starts or ends the moving of all copies off a node. It lasts across the node's restarts. False if it is unknown. */
     public boolean drain(String name, boolean on) {
         Integer id = byName.get(name);
@@ -253,9 +276,12 @@ public final class Placer {
 
     /**
      * Lets each shard that is not served go on from the newest copy on a live node, or empty if there is none. Saved
-     * writes may be lost. Returns how many shards that is.
+     * writes may be lost. Returns how many shards that is. The warnings of earlier losses are dismissed.
      */
     public int acceptDataLoss() {
+        for (int shard : layout.shards(Entry::mayLackWrites)) {
+            set(shard, entries[shard].withWarningDismissed());
+        }
         int salvaged = placed() ? new Planner(nodes, draft, rules).salvage() : 0;
         changed |= salvaged > 0;
         LOG.warn("By an operator's command, {} shards go on from whatever copies are left", salvaged);

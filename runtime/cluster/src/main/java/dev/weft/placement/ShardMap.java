@@ -17,6 +17,14 @@ public interface ShardMap {
      */
     int generation(int shard);
 
+    /**
+     * Whether service was broken off, and the controllers have not <em>cleared</em> the shard since. Until they do, other nodes
+     * and logs may have records of it that its own log lacks.
+     */
+    default boolean isClosed(int shard) {
+        return false;
+    }
+
     /** Whether service was broken off, and has not begun again. */
     default boolean isRecovering(int shard) {
         return false;

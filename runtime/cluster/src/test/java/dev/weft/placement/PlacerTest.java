@@ -50,6 +50,7 @@ class PlacerTest {
             assertThat(rounds).isLessThan(1000);
             Layout layout = placer.layout();
             for (int shard = 0; shard < layout.count(); shard++) {
+                placer.clear(shard, false);
                 Entry entry = layout.entry(shard);
                 if (entry.serving() && !entry.still()) {
                     copiesMade += (int) entry.target()

@@ -50,6 +50,9 @@ import org.jspecify.annotations.Nullable;
 public enum JdkField {
     // Threads, throwables and handles
     TRUSTED_LOOKUP(MethodHandles.Lookup.class, "IMPL_LOOKUP", MethodHandles.Lookup.class),
+    THREAD_LOCALS(Thread.class, "threadLocals", Object.class),
+    THREAD_INHERITABLE_LOCALS(Thread.class, "inheritableThreadLocals", Object.class),
+    THREAD_RANDOM_SEED(Thread.class, "threadLocalRandomSeed", long.class),
     VIRTUAL_THREAD_SCHEDULER(JdkClass.VIRTUAL_THREAD, "scheduler", Executor.class),
     THROWABLE_BACKTRACE(Throwable.class, "backtrace", Object.class),
     THROWABLE_DEPTH(Throwable.class, "depth", int.class),

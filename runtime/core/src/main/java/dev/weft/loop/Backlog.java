@@ -1,7 +1,7 @@
 package dev.weft.loop;
 
-import java.util.List;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /** Tells from the age of the queues for a carrier whether the process is overloaded. It only steers, so races do no harm. */
 final class Backlog {
@@ -10,10 +10,12 @@ final class Backlog {
 
     private static final long STANDING_NANOS = 40_000_000;
 
-    private final Queue<Task> ready;
+    private final Queue<Ready> ready;
 
     /** The queues that go ahead of the ready one. After a mass cancel they have all the work. */
-    private final List<Queue<Task>> ahead;
+    private final Queue<Task> urgent;
+
+    private final InterruptedQueue interrupted;
 
     /** The loop's last look at the clock, and its last look that found no long wait in the queue. */
     private long coarseNanos = System.nanoTime();
@@ -25,8 +27,9 @@ final class Backlog {
 
     private boolean drainedAhead;
 
-    Backlog(Queue<Task> ready, List<Queue<Task>> ahead) {
-        this.ahead = ahead;
+    Backlog(Queue<Ready> ready, Queue<Task> urgent, InterruptedQueue interrupted) {
+        this.urgent = urgent;
+        this.interrupted = interrupted;
         this.ready = ready;
     }
 
@@ -34,28 +37,26 @@ final class Backlog {
         task.queuedNanos = coarseNanos;
     }
 
+    long coarseNanos() {
+        return coarseNanos;
+    }
+
     void batchBegins(long now) {
         coarseNanos = now;
-        boolean lags = !drained && lags(ready, now);
-        for (int i = 0; i < ahead.size() && !drainedAhead; i++) {
-            lags |= lags(ahead.get(i), now);
-        }
+        boolean lags = !drained && lags(ready.peek(), now);
+        lags |= !drainedAhead && (lags(urgent.peek(), now) || lags(interrupted.peek(), now));
         if (!lags) {
             promptNanos = now;
         }
     }
 
-    private static boolean lags(Queue<Task> queue, long now) {
-        Task first = queue.peek();
-        return first != null && now - first.queuedNanos >= LAG_NANOS;
+    private static boolean lags(@Nullable Ready first, long now) {
+        return first != null && now - first.queuedNanos() >= LAG_NANOS;
     }
 
     void batchEnds() {
         drained = ready.isEmpty();
-        drainedAhead = true;
-        for (int i = 0; i < ahead.size(); i++) {
-            drainedAhead &= ahead.get(i).isEmpty();
-        }
+        drainedAhead = urgent.isEmpty() && interrupted.isEmpty();
     }
 
     boolean isDrained() {

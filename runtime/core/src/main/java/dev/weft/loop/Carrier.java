@@ -49,6 +49,7 @@ final class Carrier {
     long cpuNanosWhenOverdue;
 
     private final AtomicLong stretch = new AtomicLong();
+    private long sinceNanos;
 
     Carrier(String name, Consumer<Carrier> life) {
         thread = Thread.ofPlatform()
@@ -60,7 +61,20 @@ final class Carrier {
     }
 
     void begin(long now) {
+        sinceNanos = now;
         stretch.set((now & ~FLAGS) | RUNNING);
+    }
+
+    /** The mounted thread begins a new stretch without leaving. False if the watchdog has flagged the present one. */
+    boolean beginAgain(long now) {
+        long seen = stretch.get();
+        sinceNanos = now;
+        return (seen & FLAGS) == RUNNING && stretch.compareAndSet(seen, (now & ~FLAGS) | RUNNING);
+    }
+
+    /** When the latest stretch began. */
+    long sinceNanos() {
+        return sinceNanos;
     }
 
     /** Returns the flags that the watchdog had set. */

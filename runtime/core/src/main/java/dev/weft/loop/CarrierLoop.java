@@ -8,6 +8,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -165,6 +166,11 @@ public final class CarrierLoop implements Loop, AutoCloseable {
     @Override
     public Thread newThread(Runnable body, Gate gate) {
         return new Task(scheduler, body, gate).thread;
+    }
+
+    @Override
+    public void submit(BooleanSupplier body, Gate gate) {
+        scheduler.submit(body, gate);
     }
 
     @Override

@@ -1,5 +1,7 @@
 package dev.weft.loop;
 
+import java.util.function.BooleanSupplier;
+
 /**
  * A process's clock, timers and scheduler, real or simulated.
  *
@@ -44,6 +46,24 @@ public interface Loop {
 
     /** An unstarted virtual thread on this loop's first-in-first-out scheduler. Any thread may call this. */
     Thread newThread(Runnable body, Gate gate);
+
+    /**
+     * Queues a <em>job</em>, which gets a virtual thread only when its turn comes, if its gate still {@linkplain Gate#adopt wants one}. The
+     * body gives its gate up, and returns whether it has left the thread as good as new. That thread may then go on with the next job, which
+     * costs far less than ending it and starting another. The caller holds the lock.
+     */
+    default void submit(BooleanSupplier body, Gate gate) {
+        execute(() -> {
+            Thread thread = newThread(
+                    () -> {
+                        var _ = body.getAsBoolean();
+                    },
+                    gate);
+            if (gate.adopt(thread)) {
+                thread.start();
+            }
+        });
+    }
 
     /** The caller, who holds the lock, has sent off a thread that others queue behind. The loop stays alert for it. */
     default void expectUrgent() {}
@@ -90,9 +110,24 @@ public interface Loop {
 
         void unmounted();
 
+        /** This thread is about to run the gate's {@linkplain #submit job}. False if that is no longer needed. */
+        default boolean adopt(Thread thread) {
+            return true;
+        }
+
+        /** False once the thread has given the gate up, which another may have by now. Its stretches are then no longer bracketed. */
+        default boolean isRunBy(Thread thread) {
+            return true;
+        }
+
         /** Whether others are held up until the thread has run, so that it should not queue behind them. */
         default boolean isUrgent() {
             return false;
+        }
+
+        /** The member that has last interrupted the thread, or 0. */
+        default long interrupter() {
+            return 0;
         }
 
         /** Whether the thread is being woken to act on an interrupt, though its status may be clear. It says so once. */

@@ -1,11 +1,18 @@
 package dev.weft.loop;
 
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.ReentrantLock;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * The loop lock. Its holder and its waiters keep their carriers. If waiters left them, as with a monitor, each would get
  * the lock only after a trip through the ready queue, and the loop's turn would wait in line behind thousands.
+ *
+ * <p>A hold costs one compare-and-set. The release has no fence, which would wait for every store of the hold that has missed the
+ * cache. So a release may overlook a thread that has only just joined the waiters. That thread spins for longer than a store takes
+ * to show, and in any case it never sleeps for long.
  */
 final class LoopLock implements Loop.Held {
     /** The lock is held for well under a microsecond at a time, unless its holder has lost its core. */
@@ -17,37 +24,72 @@ final class LoopLock implements Loop.Held {
      */
     private static final long LOOK_NANOS = 2_000_000;
 
-    private final ReentrantLock lock = new ReentrantLock();
+    private static final VarHandle HOLDER;
+
+    static {
+        try {
+            HOLDER = MethodHandles.lookup().findVarHandle(LoopLock.class, "holder", long.class);
+        } catch (ReflectiveOperationException e) {
+            throw new ExceptionInInitializerError(e);
+        }
+    }
+
+    private static final class Waiter {
+        final Thread thread = Thread.currentThread();
+
+        /** It has been woken, and has not tried again since. */
+        volatile boolean woken;
+    }
+
+    private final Queue<Waiter> waiters = new ConcurrentLinkedQueue<>();
+
+    /** The ID of the thread that has the lock, or 0. */
+    private volatile long holder;
+
+    private int reentries;
 
     /** The holder's reading of the clock, or 0 if it has made none. */
     private long heldNanos;
 
     Loop.Held acquire() {
-        VirtualThreads.pin();
-        if (!lock.tryLock()) {
-            contend();
+        long self = Thread.currentThread().threadId();
+        if (holder == self) {
+            reentries++;
+        } else {
+            VirtualThreads.pin();
+            if (!HOLDER.compareAndSet(this, 0L, self)) {
+                contend(self);
+            }
         }
         return this;
     }
 
-    private void contend() {
-        for (int i = 0; i < SPINS; i++) {
-            Thread.onSpinWait();
-            if (!lock.isLocked() && lock.tryLock()) {
-                return;
-            }
+    private void contend(long self) {
+        if (spin(self)) {
+            return;
         }
+        Waiter waiter = new Waiter();
+        waiters.add(waiter);
         boolean interrupted = false;
-        for (boolean held = false; !held; ) {
-            try {
-                held = lock.tryLock(LOOK_NANOS, TimeUnit.NANOSECONDS);
-            } catch (InterruptedException e) {
-                interrupted = true;
-            }
+        while (!spin(self)) {
+            interrupted |= Thread.interrupted();
+            LockSupport.parkNanos(this, LOOK_NANOS);
+            waiter.woken = false;
         }
+        waiters.remove(waiter);
         if (interrupted) {
             Thread.currentThread().interrupt();
         }
+    }
+
+    private boolean spin(long self) {
+        for (int i = 0; i < SPINS; i++) {
+            if (holder == 0 && HOLDER.compareAndSet(this, 0L, self)) {
+                return true;
+            }
+            Thread.onSpinWait();
+        }
+        return false;
     }
 
     long heldNanos() {
@@ -60,15 +102,24 @@ final class LoopLock implements Loop.Held {
     @Override
     public void close() {
         heldNanos = 0;
-        lock.unlock();
+        if (reentries > 0) {
+            reentries--;
+            return;
+        }
+        HOLDER.setRelease(this, 0L);
+        Waiter first = waiters.peek();
+        if (first != null && !first.woken) {
+            first.woken = true;
+            LockSupport.unpark(first.thread);
+        }
         VirtualThreads.unpin();
     }
 
     boolean isAwaitedBy(Thread thread) {
-        return lock.hasQueuedThread(thread);
+        return waiters.stream().anyMatch(waiter -> waiter.thread == thread);
     }
 
     boolean isHeldByCurrentThread() {
-        return lock.isHeldByCurrentThread();
+        return holder == Thread.currentThread().threadId();
     }
 }

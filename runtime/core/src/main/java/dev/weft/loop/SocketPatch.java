@@ -88,7 +88,7 @@ public final class SocketPatch {
         });
     }
 
-    private static void define(MethodHandles.Lookup jdk, String name, byte[] patched)
+    static void define(MethodHandles.Lookup jdk, String name, byte[] patched)
             throws ReflectiveOperationException, URISyntaxException, UnmodifiableClassException {
         try {
             jdk.defineClass(patched);

@@ -2,6 +2,7 @@ package dev.weft.loop;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A virtual thread as the scheduler sees it.
@@ -19,7 +20,7 @@ import java.lang.invoke.VarHandle;
  * Only the carrier requeues a thread that is still mounted, and a queued one is not queued again, so the calls to
  * its gate never overlap. The JDK does submit a queued thread again, after anyone has taken its stack trace.
  */
-final class Task extends VirtualThreads.Scheduled {
+final class Task extends VirtualThreads.Scheduled implements Ready {
     private static final int OFF = 0;
     private static final int MOUNTED = 1;
     private static final int AGAIN = 2;
@@ -41,8 +42,11 @@ final class Task extends VirtualThreads.Scheduled {
     /** In the scheduler's map of pre-empted threads. Belongs to the carrier that has the task. */
     boolean listed;
 
-    /** About when it was last queued. */
     long queuedNanos;
+
+    /** The leader, while that runs the task in its turn in the queue. Only then may the thread take over a job. */
+    @Nullable
+    Carrier leader;
 
     private final Scheduler scheduler;
     private volatile int state;
@@ -50,6 +54,11 @@ final class Task extends VirtualThreads.Scheduled {
     Task(Scheduler scheduler, Runnable body, Loop.Gate gate) {
         super(body, gate);
         this.scheduler = scheduler;
+    }
+
+    @Override
+    public long queuedNanos() {
+        return queuedNanos;
     }
 
     @Override
@@ -64,11 +73,20 @@ final class Task extends VirtualThreads.Scheduled {
         }
     }
 
+    /** Starts the thread for a carrier that is about to run it, so it joins no queue. */
+    void startInHand() {
+        state = QUEUED;
+        thread.start();
+    }
+
     /** Runs the thread until it lets go. True if it can run again already, and the caller must queue it. */
     boolean run() {
         state = MOUNTED;
         resume();
-        gate.unmounted();
+        leader = null;
+        if (gate.isRunBy(thread)) {
+            gate.unmounted();
+        }
         if (STATE.compareAndSet(this, MOUNTED, OFF)) {
             return false;
         }

@@ -66,9 +66,9 @@ public final class VirtualThreads {
     private static void setPinned(boolean pinned) {
         try {
             if (pinned) {
-                Internals.PIN.invoke();
+                Internals.PIN.invokeExact();
             } else {
-                Internals.UNPIN.invoke();
+                Internals.UNPIN.invokeExact();
             }
         } catch (RuntimeException | Error e) {
             throw e;
@@ -89,7 +89,10 @@ public final class VirtualThreads {
     /** One virtual thread, which its subclass schedules. */
     public abstract static class Scheduled {
         public final Thread thread;
-        final Loop.Gate gate;
+
+        /** Only the thread itself changes it, between two jobs. */
+        Loop.Gate gate;
+
         private final Relay relay;
 
         /** Set by the thread's start, which happens before every other call. */

@@ -18,6 +18,9 @@ public final class Ref implements Writable {
     private final byte[] bytes;
     private final long hash;
 
+    /** The key is known to have no tag. Any thread may set this, and one that misses it only looks again. */
+    private boolean untagged;
+
     public Ref(byte[] bytes) {
         this.bytes = bytes;
         this.hash = hash(bytes, 0, bytes.length);
@@ -80,8 +83,12 @@ public final class Ref implements Writable {
 
     /** Keys with the same first non-empty {@code {tag}} share a shard, whatever their classes. */
     public int shard(int shards) {
-        int open = Bytes.indexOf(bytes, '{', 0);
-        int close = open < 0 ? -1 : Bytes.indexOf(bytes, '}', open);
+        int open = untagged ? -1 : Bytes.indexOf(bytes, '{', 0);
+        if (open < 0) {
+            untagged = true;
+            return shard(hash, shards);
+        }
+        int close = Bytes.indexOf(bytes, '}', open);
         return shard(close > open + 1 ? hash(bytes, open + 1, close) : hash, shards);
     }
 

@@ -200,6 +200,44 @@ class CarrierLoopTest {
         assertThat(bug).isNotDone();
     }
 
+    /** A thread that a member has just interrupted. */
+    private record InterruptedBy(long interrupter) implements Loop.Gate {
+        @Override
+        public boolean tryMount() {
+            return true;
+        }
+
+        @Override
+        public void unmounted() {}
+
+        @Override
+        public boolean takeHurry() {
+            return true;
+        }
+    }
+
+    @Test
+    void anInterruptedThreadPassesThoseOfAnotherSendersMassCancel() throws Exception {
+        int crowd = 5_000;
+        CountDownLatch left = new CountDownLatch(crowd);
+        CompletableFuture<Long> leftBefore = new CompletableFuture<>();
+        CompletableFuture<Long> leftAfter = new CompletableFuture<>();
+        Thread stranger = loop.newThread(() -> leftAfter.complete(left.getCount()), new InterruptedBy(2));
+        Runnable cancelled = () -> {
+            left.countDown();
+            if (left.getCount() < crowd - 100 && leftBefore.complete(left.getCount())) {
+                stranger.start();
+            }
+        };
+        loop.execute(() -> {
+            for (int i = 0; i < crowd; i++) {
+                loop.newThread(cancelled, new InterruptedBy(1)).start();
+            }
+        });
+        assertThat(leftBefore.get() - leftAfter.get()).isLessThan(crowd / 2);
+        left.await();
+    }
+
     @Test
     void codeThatNeverYieldsStopsNeitherTimersNorThreads() throws Exception {
         CountDownLatch spinning = new CountDownLatch(3);

@@ -10,6 +10,7 @@ import dev.weft.membership.protocol.Profile;
 import dev.weft.model.Address;
 import dev.weft.net.NettyNetwork;
 import dev.weft.net.Network;
+import dev.weft.objects.ArgumentRoom;
 import dev.weft.objects.KnownClasses;
 import dev.weft.objects.ObjectSpace;
 import dev.weft.spi.ContextCarrier;
@@ -18,6 +19,7 @@ import dev.weft.thread.Closing;
 import dev.weft.thread.GuardedThreads;
 import dev.weft.thread.ThreadRuntime;
 import dev.weft.thread.base.MonitorNames;
+import dev.weft.thread.jvm.HeapUse;
 import dev.weft.warmup.WarmUp;
 import dev.weft.weave.AppCode;
 import dev.weft.weave.AppLoader;
@@ -86,6 +88,8 @@ public final class Member implements AutoCloseable {
             return space.application();
         });
         if (store != null) {
+            store.budget().watchHeap(HeapUse::leftIfHalfFull, loop.nanoTime());
+            store.budget().count("outgoing arguments", ArgumentRoom.OF_PROCESS::bytes);
             threads.migrateWith(Objects.requireNonNull(space).upgrader(app.digest(), storedNames));
         }
         layers.desk().consult(threads.witness());

@@ -1,9 +1,11 @@
 package dev.weft.warmup;
 
 import dev.weft.loop.Loop;
+import dev.weft.model.Records;
 import dev.weft.model.Ref;
 import dev.weft.model.Stamp;
 import dev.weft.replication.Shards;
+import dev.weft.wire.Out;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -19,6 +21,7 @@ final class MemoryShard implements Shards {
     private final Loop loop;
     private final Map<Ref, byte[]> values = new HashMap<>();
     private final List<Listener> listeners = new ArrayList<>();
+    private final Out change = new Out();
     private long written = Stamp.of(TERM, 0);
     private long saved = written;
 
@@ -28,6 +31,11 @@ final class MemoryShard implements Shards {
 
     @Override
     public boolean serves(int shard) {
+        return true;
+    }
+
+    @Override
+    public boolean isRead(int shard) {
         return true;
     }
 
@@ -44,6 +52,23 @@ final class MemoryShard implements Shards {
     @Override
     public long write(int shard, Ref ref, byte @Nullable [] value) {
         values.compute(ref, (_, _) -> value);
+        change.truncate(0);
+        change.bytes(ref.bytes());
+        return append(shard);
+    }
+
+    /** Nothing is ever replayed here, so the change is only a key. */
+    @Override
+    public byte[] lastRecord(long after, long round) {
+        return Records.encode(0, written, after, round, change, 0);
+    }
+
+    @Override
+    public long keep(int shard, byte[] set, int length, long highestRound) {
+        return append(shard);
+    }
+
+    private long append(int shard) {
         loop.schedule(SAVE_NANOS, () -> {
             saved = written;
             listeners.forEach(listener -> listener.saved(shard));
@@ -57,7 +82,7 @@ final class MemoryShard implements Shards {
     }
 
     @Override
-    public long saved(int shard, int term) {
+    public long saved(int shard) {
         return saved;
     }
 
@@ -79,5 +104,6 @@ final class MemoryShard implements Shards {
     @Override
     public void listen(Listener listener) {
         listeners.add(listener);
+        loop.execute(() -> listener.read(0, List.of()));
     }
 }

@@ -16,6 +16,7 @@ import dev.weft.values.Values;
 import dev.weft.values.codec.DeferredOrders;
 import dev.weft.values.reflect.JdkLocks;
 import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 
 /** Makes and loads bodies, and lets go of them. It runs on the object's owner. */
 final class Bodies implements Lifecycle {
@@ -23,10 +24,14 @@ final class Bodies implements Lifecycle {
     private final Catalog catalog;
     private final Values values;
 
+    /** How many objects are saved under a class's name. */
+    private final ToIntFunction<String> objectCounts;
+
     Bodies(ObjectSpace space, Catalog catalog, Values values) {
         this.space = space;
         this.catalog = catalog;
         this.values = values;
+        this.objectCounts = name -> space.threads.refs(name).size();
     }
 
     @Override
@@ -64,17 +69,23 @@ final class Bodies implements Lifecycle {
 
     private Object read(Ref ref, byte[] state, Consumer<Object> bind, boolean mayLoadKeys) {
         Identity identity = new Identity(catalog.typeOf(ref), ref);
-        space.knownClasses.requireOneName(
-                identity.type.type, name -> space.threads.refs(name).size());
+        space.knownClasses.requireOneName(identity.type.type, objectCounts);
         Object body = identity.type.blank(identity);
         identity.bind(body);
         bind.accept(body);
+        if (catalog.mayMeetOuterLoad(identity.type) || !values.loadIfPlain(body, state)) {
+            fill(identity, body, state, mayLoadKeys);
+        }
+        identity.noteFirstValues();
+        return body;
+    }
+
+    /** Loads a state that may need the application's code: initialisers, hooks, or the methods of keys. */
+    private void fill(Identity identity, Object body, byte[] state, boolean mayLoadKeys) {
         DeferredOrders orders = new DeferredOrders(mayLoadKeys, identity.type.callbacks.hasOnLoad());
         Runnable fill = () -> identity.setHasAddedFields(orders.collect(() -> values.load(body, state)));
         Parts.loading(identity, () -> catalog.loading(body, fill));
         identity.deferredOrders = orders.isEmpty() ? null : orders;
-        identity.noteFirstValues();
-        return body;
     }
 
     @Override

@@ -5,9 +5,12 @@ import dev.weft.objects.shared.SharedObject;
 import dev.weft.values.naming.AppLambdas;
 import dev.weft.values.reflect.Fields;
 import dev.weft.values.reflect.JdkValues;
+import java.io.Serializable;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Tells the classes of <em>callbacks</em>: the lambdas, method references and inner objects that a shared class's code makes. */
@@ -38,7 +41,31 @@ final class CallbackTypes {
         }
     };
 
+    private static final Set<Class<?>> INTERFACES_OF_DATA =
+            Set.of(Serializable.class, Cloneable.class, Comparable.class);
+
     private CallbackTypes() {}
+
+    /** For a class of callbacks: whether it is an inner class that others can call without knowing it. Any other is data. */
+    static boolean isInnerListener(Class<?> type) {
+        return !type.isHidden()
+                && (type.getSuperclass() != Object.class
+                        || !INTERFACES_OF_DATA.containsAll(List.of(type.getInterfaces())));
+    }
+
+    /** The object whose code has made the callback, if that has captured it. */
+    static @Nullable Object maybeMaker(Object callback) {
+        Class<?> type = callback.getClass();
+        return Fields.of(type).stream()
+                .filter(field -> type.isHidden() ? AppLambdas.capturesThis(type) : isOuterObject(field))
+                .findFirst()
+                .map(field -> Fields.read(field, callback))
+                .orElse(null);
+    }
+
+    private static boolean isOuterObject(Field field) {
+        return field.isSynthetic() && field.getName().startsWith("this$");
+    }
 
     /** Whether objects of this class are callbacks, and may hold something that can change. */
     static boolean hasData(Class<?> type) {
@@ -62,9 +89,7 @@ final class CallbackTypes {
             return isSharedCode(AppLambdas.maybeHost(type));
         }
         boolean isInner = type.isMemberClass()
-                ? Fields.of(type).stream()
-                        .anyMatch(
-                                field -> field.isSynthetic() && field.getName().startsWith("this$"))
+                ? Fields.of(type).stream().anyMatch(CallbackTypes::isOuterObject)
                 : !type.isRecord();
         return isInner && !Throwable.class.isAssignableFrom(type) && isSharedCode(type.getEnclosingClass());
     }

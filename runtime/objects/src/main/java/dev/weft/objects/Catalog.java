@@ -12,6 +12,7 @@ import dev.weft.values.Values;
 import dev.weft.values.codec.KeyUse;
 import dev.weft.values.graph.ObjectTable;
 import dev.weft.values.naming.FormerNames;
+import dev.weft.values.registry.CapturedCopies;
 import dev.weft.wire.Bytes;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.lang.reflect.Field;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class Catalog implements Values.References {
     private static final ScopedValue<Identity> FILLING = ScopedValue.newInstance();
 
+    private final KeptCallbacks keptCallbacks = new KeptCallbacks();
     private final ClassLoader loader;
     private final Function<ThreadId, LogicalThread<?>> threadHandles;
 
@@ -52,6 +54,11 @@ final class Catalog implements Values.References {
 
     boolean has(String storedName) {
         return KnownClasses.isStoredName(storedName, loader);
+    }
+
+    /** Whether a body of that class must be read through {@link #loading}, lest it get the body that this thread is filling already. */
+    boolean mayMeetOuterLoad(SharedType type) {
+        return type.mayReachItself && FILLING.isBound();
     }
 
     /** Reads state into a new body, which may be a key that another load is asking. */
@@ -124,6 +131,11 @@ final class Catalog implements Values.References {
     }
 
     @Override
+    public CapturedCopies capturedCopies() {
+        return keptCallbacks;
+    }
+
+    @Override
     public void captured(Object inner, Object value) {
         Identity identity = Identity.of(value);
         if (identity == null || identity.body() != null) {
@@ -131,8 +143,6 @@ final class Catalog implements Values.References {
         }
         if (CallbackTypes.isMethodReference(inner.getClass(), value)) {
             identity.markBoundToOwnMethod();
-        } else if (CallbackTypes.mayBeMadeBy(inner.getClass(), value)) {
-            identity.setKeptCallback(inner);
         }
     }
 

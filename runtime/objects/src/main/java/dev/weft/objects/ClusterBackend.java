@@ -1,5 +1,6 @@
 package dev.weft.objects;
 
+import dev.weft.Action;
 import dev.weft.LogicalThread;
 import dev.weft.RefusedError;
 import dev.weft.Timers;
@@ -14,6 +15,7 @@ import dev.weft.thread.jvm.ClassInits;
 import dev.weft.thread.state.Outcome;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -58,6 +60,7 @@ final class ClusterBackend implements Backend {
 
     @Override
     public List<String> keys(Class<?> type) {
+        refuseInTransaction("Weft.keys", "no monitor keeps its answer true. List the keys before it");
         ClassInits.requireNone();
         return threads.refs(SharedType.of(type).storedName).stream()
                 .map(Ref::key)
@@ -68,8 +71,35 @@ final class ClusterBackend implements Backend {
     @Override
     public <V> LogicalThread<V> start(@Nullable String name, Callable<V> task) {
         ClassInits.requireNone();
+        refuseInTransaction("Weft.start", "a thread cannot be undone. Start it afterwards, or set a timer");
         Outcome outcome = threads.start(name, withContext(name, task), encoder);
         return new ThreadHandle<>(space, outcome.thread(), outcome);
+    }
+
+    private void refuseInTransaction(String method, String causeAndFix) {
+        if (threads.transaction() != null) {
+            throw new RefusedError(method + " is refused in a transaction, since " + causeAndFix + ".");
+        }
+    }
+
+    @Override
+    public <V extends @Nullable Object, X extends Exception> V atomically(@Nullable String id, Action<V, X> body)
+            throws X {
+        ClassInits.requireNone();
+        return id == null ? threads.atomically(body) : once(id, body);
+    }
+
+    /** The call that runs the body gets the very result, and a repeat gets a copy. */
+    @SuppressWarnings({"unchecked", "NullAway"}) // the same ID stands for the same work, whose result may be null
+    private <V extends @Nullable Object, X extends Exception> V once(String id, Action<V, X> body) throws X {
+        IdentityHashMap<byte[], V> results = new IdentityHashMap<>(1);
+        byte[] recorded = threads.atomically(id, () -> {
+            V result = body.run();
+            byte[] copy = space.messages.returned(result, "the result of a transaction with an ID");
+            results.put(copy, result);
+            return copy;
+        });
+        return results.containsKey(recorded) ? results.get(recorded) : (V) space.messages.value(recorded);
     }
 
     private <V> Callable<V> withContext(@Nullable String name, Callable<V> task) {

@@ -2,43 +2,176 @@ package dev.weft.objects;
 
 import dev.weft.RefusedError;
 import dev.weft.model.Ref;
+import dev.weft.objects.barrier.LateStores;
 import dev.weft.objects.barrier.Parts;
 import dev.weft.objects.shared.Identity;
 import dev.weft.objects.shared.Operation;
 import dev.weft.objects.shared.Use;
 import dev.weft.objects.task.BodyFrames;
+import dev.weft.spi.SharedClasses;
 import dev.weft.thread.api.Threads;
+import dev.weft.thread.call.LargeTransfers;
 import dev.weft.thread.jvm.ClassInits;
+import dev.weft.thread.message.Reply;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.FramePath;
+import dev.weft.thread.state.ThreadSegment;
+import dev.weft.thread.state.ThreadSegments;
 import dev.weft.values.lending.LentValues;
 import java.lang.invoke.MethodHandle;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The caller's side of an operation on a shared object whose body the thread is not already in. */
+/**
+ * The caller's side of an operation on a shared object whose body the thread is not already in.
+ *
+ * <p>A thread may stay parked in a call for long, so the work before and after it is in methods that are off the stack by then.
+ * {@code conf/compiler.options} names them, to keep their code out of the parked frame.
+ */
 public final class Dispatch {
+    /** The callee of a {@link FramePath} that leads to {@code Object.wait}. */
+    public static final int WAIT = "java/lang/Object.wait".hashCode();
+
     private final Threads threads;
     private final Messages messages;
+    private final UnwindingSites sites = new UnwindingSites(this);
 
     Dispatch(Threads threads, Messages messages) {
         this.threads = threads;
         this.messages = messages;
     }
 
+    /** The rest of a call that is not simply sent: it runs in place, lends values, or must wait for room. */
+    private interface Detour {
+        @Nullable
+        Object take() throws Throwable;
+    }
+
     /** Runs a method or writes a field. Values are copied only if they come from outside the object. */
     public @Nullable Object call(Identity target, Operation operation, @Nullable Object[] arguments) throws Throwable {
+        Frame frame = threads.frame();
+        Object requestOrDetour = begin(target, operation, arguments);
+        if (frame != null && requestOrDetour instanceof byte[] request) {
+            UnwindingSites.Site site = sites.of(frame, operation);
+            if (site != null) {
+
+                return resultOrUnwind(frame, target.ref, site, threads.callOrUnwind(target.ref, request));
+            }
+        }
+        return complete(target.ref, operation, requestOrDetour);
+    }
+
+    /** {@code Object.wait}. A limit of 0 is none. */
+    public void await(Ref monitor, long nanos) throws InterruptedException {
+        Frame frame = threads.frame();
+        if (frame != null) {
+            frame.confirmPath(WAIT, null);
+        }
+        UnwindingSites.Site site = frame == null ? null : sites.of(frame, null);
+        try {
+            if (frame == null || site == null) {
+                threads.await(monitor, nanos);
+            } else if (!threads.awaitOrUnwind(monitor, nanos)) {
+                frame.beginUnwinding(site);
+            }
+        } finally {
+            endWait(frame, monitor);
+        }
+    }
+
+    private void resumeWait(Frame frame, Ref monitor) throws InterruptedException {
+        try {
+            if (!threads.resumeWait(frame)) {
+                frame.beginUnwinding(frame.callSite());
+            }
+        } finally {
+            endWait(frame, monitor);
+        }
+    }
+
+    private static void endWait(@Nullable Frame frame, Ref monitor) {
+        if (frame == null || !frame.isUnwinding()) {
+            if (frame != null) {
+                var _ = frame.endPath();
+            }
+            LateStores.regained(monitor);
+        }
+    }
+
+    /** Goes on with the call or the wait to which the frame has just been rewound. */
+    public static @Nullable Object resume(Frame frame) throws Throwable {
+        frame.endRewinding();
+        UnwindingSites.Site site = (UnwindingSites.Site) frame.callSite();
+        Dispatch dispatch = site.dispatch();
+        Ref target = Objects.requireNonNull(frame.segment.pendingCall()).ref;
+        if (site.callee() == null) {
+            dispatch.resumeWait(frame, target);
+            return null;
+        }
+        return dispatch.resultOrUnwind(frame, target, site, dispatch.threads.resumeCall(frame));
+    }
+
+    /** The frame's methods have thrown this on their way back to its call, which must still be ended. The thread fails. */
+    static void failRewinding(Frame frame, Throwable thrown) throws Throwable {
+        try (var _ = frame.segment.loop().lock()) {
+            frame.segment.kill("its call in " + frame.ref() + " could not be resumed: "
+                    + thrown.getClass().getName());
+        }
+        var _ = resume(frame);
+        frame.segment.checkAlive();
+    }
+
+    private @Nullable Object resultOrUnwind(Frame frame, Ref target, UnwindingSites.Site site, byte[] reply)
+            throws Throwable {
+        Operation callee = Objects.requireNonNull(site.callee());
+        if (Reply.isUnwound(reply)) {
+            frame.beginUnwinding(site);
+            return callee.blankResult;
+        }
+        return result(target, callee, reply, null, site);
+    }
+
+    /** Gives the request's bytes, or a {@link Detour}. */
+    private Object begin(Identity target, Operation operation, @Nullable Object[] arguments) {
+        return operation.isAtomic
+                ? (Detour) () -> callAtomically(target, operation, arguments)
+                : beginPlainly(target, operation, arguments);
+    }
+
+    private Object beginPlainly(Identity target, Operation operation, @Nullable Object[] arguments) {
         boolean isOwnCall = OwnCall.begins(target, operation);
         ClassInits.requireNone();
         Frame own = ownFrame(target);
         if (own != null) {
+            var _ = own.endPath();
             exposeFor(operation);
-            return operation.run(own, arguments);
+            return (Detour) () -> operation.run(own, arguments);
         }
         Frame visit = BodyFrames.enter(threads, target);
         if (visit != null) {
-            return runInside(target, visit, operation, arguments);
+            return (Detour) () -> runInside(target, visit, operation, arguments);
         }
-        return send(target, operation, arguments, isOwnCall);
+        return encode(target, operation, arguments, isOwnCall);
+    }
+
+    /** The thread parks in here, with no handle, argument or request alive in this method. */
+    private @Nullable Object complete(Ref target, Operation operation, Object requestOrDetour) throws Throwable {
+        return requestOrDetour instanceof byte[] request
+                ? result(target, operation, threads.call(target, request), null, null)
+                : ((Detour) requestOrDetour).take();
+    }
+
+    @SuppressWarnings("NullAway") // an action's result may be null
+    private @Nullable Object callAtomically(Identity target, Operation operation, @Nullable Object[] arguments) {
+        ClassInits.requireNone();
+        return threads.<@Nullable Object, RuntimeException>atomically(() -> {
+            try {
+                return complete(target.ref, operation, beginPlainly(target, operation, arguments));
+            } catch (Throwable thrown) {
+                throw SharedClasses.rethrow(thrown);
+            }
+        });
     }
 
     private @Nullable Object runInside(Identity target, Frame visit, Operation operation, @Nullable Object[] arguments)
@@ -82,15 +215,63 @@ public final class Dispatch {
 
     private @Nullable Object send(Identity target, Operation operation, @Nullable Object[] arguments, boolean isOwnCall)
             throws Throwable {
-        Peeks.calling(operation);
-        Ref ref = target.ref; // a parked thread then keeps no handle alive
-        Messages.Request request = messages.request(operation, arguments, isOwnCall);
-        LentValues lent = request.lent();
-        if (lent == null) {
-            return result(ref, operation, threads.call(ref, request.bytes()), null);
+        return complete(target.ref, operation, encode(target, operation, arguments, isOwnCall));
+    }
+
+    /** Gives the request's bytes, or a {@link Detour}. */
+    private Object encode(Identity target, Operation operation, @Nullable Object[] arguments, boolean isOwnCall) {
+        Frame frame = threads.frame();
+        if (frame != null) {
+            frame.confirmPath(operation.signatureHash, target);
         }
+        Peeks.calling(operation);
+        Messages.Request request = messages.request(operation, arguments, isOwnCall);
+        long size = LargeTransfers.countedBytes(request.bytes());
+        if (size == 0) {
+            return orLoan(target, operation, request);
+        }
+        if (ArgumentRoom.OF_PROCESS.tryTake(size, mayBeAwaited())) {
+            return (Detour) () -> sendInRoom(target, operation, size, () -> request);
+        }
+        // The request is made anew, or each waiting thread would keep a copy.
+        return (Detour) () -> {
+            ArgumentRoom.OF_PROCESS.take(size, mayBeAwaited(), threads::poll);
+            return sendInRoom(target, operation, size, () -> messages.request(operation, arguments, isOwnCall));
+        };
+    }
+
+    private @Nullable Object sendInRoom(
+            Identity target, Operation operation, long taken, Supplier<Messages.Request> request) throws Throwable {
+        try {
+            return complete(target.ref, operation, orLoan(target, operation, request.get()));
+        } finally {
+            ArgumentRoom.OF_PROCESS.giveBack(taken);
+        }
+    }
+
+    private Object orLoan(Identity target, Operation operation, Messages.Request request) {
+        byte[] bytes = request.bytes();
+        LentValues lent = request.lent();
+        return lent == null ? bytes : (Detour) () -> lend(target, operation, bytes, lent);
+    }
+
+    private @Nullable Object lend(Identity target, Operation operation, byte[] request, LentValues lent)
+            throws Throwable {
         LendingCall call = new LendingCall(threads, target, operation, lent);
-        return result(ref, operation, call.perform(request.bytes()), call);
+        int loans = lent.canChange() ? 1 : 0;
+        LateStores.countLoans(loans);
+        try {
+            return result(target.ref, operation, call.perform(request), call, null);
+        } finally {
+            LateStores.countLoans(-loans);
+        }
+    }
+
+    /** Whether the calling thread holds a monitor, or is inside a call. */
+    private static boolean mayBeAwaited() {
+        ThreadSegment segment = ThreadSegments.of(Thread.currentThread());
+        return segment != null
+                && (segment.callDepth() > 0 || segment.callChain().holdsAny());
     }
 
     /** Whether the calling thread has only a handle to the object, and is not in it. */
@@ -104,19 +285,39 @@ public final class Dispatch {
         return send(outer, Objects.requireNonNull(InnerMethods.maybeOf(values)), values, true);
     }
 
-    private @Nullable Object result(Ref target, Operation operation, byte[] reply, @Nullable LendingCall lending)
+    private @Nullable Object result(
+            Ref target,
+            Operation operation,
+            byte[] reply,
+            @Nullable LendingCall lending,
+            UnwindingSites.@Nullable Site site)
             throws Throwable {
+        Object outcome = decode(target, operation, reply, lending, site);
+        if (Messages.isThrown(reply)) {
+            throw (Throwable) Objects.requireNonNull(outcome); // here, since each compiled frame is slow to unwind
+        }
+        return outcome;
+    }
+
+    /** What the operation has returned or thrown. */
+    private @Nullable Object decode(
+            Ref target,
+            Operation operation,
+            byte[] reply,
+            @Nullable LendingCall lending,
+            UnwindingSites.@Nullable Site site)
+            throws Throwable {
+        Frame frame = threads.frame();
+        long path = frame == null ? FramePath.UNKNOWN_PATH : frame.endPath();
         if (Messages.isNoSuchOperation(reply)) {
             throw new RefusedError("The node that owns " + target + " has a version of its class without " + operation
                     + ". Run the same version of the class on both sides.");
         }
-        Throwable thrown;
         try {
             Object outcome = lending == null ? messages.value(reply) : messages.takeBack(reply, lending.lent, lending);
-            if (!Messages.isThrown(reply)) {
-                return outcome;
-            }
-            thrown = messages.thrownBy(operation, (Throwable) Objects.requireNonNull(outcome));
+            return Messages.isThrown(reply)
+                    ? messages.thrownBy(operation, path, site, (Throwable) Objects.requireNonNull(outcome))
+                    : outcome;
         } catch (RefusedError unreadable) {
             // A refusal would say that the method's writes have been undone, and the owner has released them.
             throw operation.isSynchronized
@@ -126,7 +327,6 @@ public final class Dispatch {
                             unreadable)
                     : unreadable;
         }
-        throw thrown;
     }
 
     /** Comes before the operation runs in the calling thread's frame. */

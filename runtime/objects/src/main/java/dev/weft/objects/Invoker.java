@@ -4,6 +4,8 @@ import dev.weft.RefusedError;
 import dev.weft.ThreadFailedError;
 import dev.weft.context.Contexts;
 import dev.weft.model.Ref;
+import dev.weft.objects.barrier.KeptCopies;
+import dev.weft.objects.barrier.LateStores;
 import dev.weft.objects.barrier.Parts;
 import dev.weft.objects.barrier.SemaphorePermits;
 import dev.weft.objects.shared.Identity;
@@ -15,8 +17,10 @@ import dev.weft.spi.TimerTable.WakeUp;
 import dev.weft.thread.api.Invoking;
 import dev.weft.thread.api.ThreadContext;
 import dev.weft.thread.jvm.ClassInits;
+import dev.weft.thread.message.Reply;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FrameFailure;
+import dev.weft.thread.state.FramePath;
 import dev.weft.values.Values;
 import dev.weft.values.codec.DeferredOrders;
 import dev.weft.values.lending.BorrowedValues;
@@ -26,7 +30,12 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Runs requests on bodies. It runs on the object's owner. */
+/**
+ * Runs requests on bodies. It runs on the object's owner.
+ *
+ * <p>Only {@link #invoke} and {@link #run} stay on the stack while an ordinary method runs. {@code conf/compiler.options} names the
+ * stages that they call, to keep that code and its branches out of parked frames.
+ */
 final class Invoker implements Invoking {
     private final ObjectSpace space;
     private final Catalog catalog;
@@ -43,32 +52,69 @@ final class Invoker implements Invoking {
     @Override
     public byte[] invoke(Frame frame, byte[] request) {
         Identity identity = Identity.require(frame.body());
+        List<Long> monitors = null;
         try {
-            In in = new In(request);
-            long id = in.i64();
-            if (identity.hasLent()) {
-                LendingCall.entering(identity);
+            if (frame.isRewinding()) {
+                return rewind(frame, identity);
             }
-            DeferredOrders orders = identity.deferredOrders;
-            if (orders != null && !frame.segment.isInsideLoad()) {
-                checkOrders(frame, identity, orders);
-            }
-            Operation operation = identity.type.operation(id);
-            if (operation == null) {
-                return id == TimerCalls.FIRE ? fire(frame, identity, in) : invokeInner(frame, identity, id, in);
-            }
-            frame.setMethod(operation.method);
-            awaitRoomForResult(frame, operation);
-            BorrowedValues borrowed = identity.type.lendsValues(operation, id) ? messages.borrow(in) : null;
-            return borrowed == null
-                    ? run(frame, identity, operation, messages.arguments(in), null)
-                    : runBorrowing(frame, identity, operation, borrowed);
+            monitors = reenter(identity);
+            Operation operation = find(frame, identity, request);
+            return operation != null
+                    ? run(frame, identity, operation, messages.arguments(request), null)
+                    : invokeOther(frame, identity, request);
         } catch (Throwable thrown) {
             return failureIn(frame, thrown);
         } finally {
-            SemaphorePermits.settle(frame);
-            identity.left();
+            if (frame.isUnwinding()) {
+                frame.endUnwinding();
+            } else {
+                leave(frame, identity, monitors);
+            }
         }
+    }
+
+    /** Null unless the body has lent values. Then it gives the monitors that the thread has taken on other members. */
+    private static @Nullable List<Long> reenter(Identity identity) {
+        if (!identity.hasLent()) {
+            return null;
+        }
+        LendingCall.entering(identity);
+        return LateStores.arriving();
+    }
+
+    private static void leave(Frame frame, Identity identity, @Nullable List<Long> monitors) {
+        if (monitors != null) {
+            LateStores.leaving(monitors);
+        }
+        SemaphorePermits.settle(frame);
+        identity.left();
+    }
+
+    /** Readies the body for the request. Null unless that is for an operation of the shared class, and lends nothing. */
+    private static @Nullable Operation find(Frame frame, Identity identity, byte[] request) {
+        DeferredOrders orders = identity.deferredOrders;
+        if (orders != null && !frame.segment.isInsideLoad()) {
+            checkOrders(frame, identity, orders);
+        }
+        long id = Messages.idOf(request);
+        Operation operation = identity.type.operation(id);
+        if (operation == null) {
+            return null;
+        }
+        frame.setMethod(operation.method);
+        awaitRoomForResult(frame, operation);
+        return identity.type.lendsValues(operation, id) ? null : operation;
+    }
+
+    /** Serves a request that lends values, fires a timer, or is for an inner object. */
+    private byte[] invokeOther(Frame frame, Identity identity, byte[] request) throws Throwable {
+        In in = new In(request);
+        long id = in.i64();
+        Operation operation = identity.type.operation(id);
+        if (operation != null) {
+            return runBorrowing(frame, identity, operation, messages.borrow(in));
+        }
+        return id == TimerCalls.FIRE ? fire(frame, identity, in) : invokeInner(frame, identity, id, in);
     }
 
     /** This is the rest of the body's load, so the keys that it loads defer their own checks in turn. */
@@ -103,7 +149,7 @@ final class Invoker implements Invoking {
 
     private byte[] runBorrowing(Frame frame, Identity identity, Operation operation, BorrowedValues borrowed)
             throws Throwable {
-        Runnable endOfLoan = KeptCallbacks.borrow(borrowed.innerObjects());
+        Runnable endOfLoan = KeptCopies.borrow(borrowed.innerObjects(), borrowed.keptCopies());
         try (var _ = borrowed.watchLocks()) {
             return run(frame, identity, operation, borrowed.values(), borrowed);
         } finally {
@@ -118,45 +164,79 @@ final class Invoker implements Invoking {
             @Nullable Object[] arguments,
             @Nullable BorrowedValues borrowed)
             throws Throwable {
-        Dispatch.exposeFor(operation);
+        prepare(frame, identity, operation, borrowed != null);
         Contexts contexts = space.contexts;
-        if (frame.tasks().group() != null || FrameFailure.isBesideFailedCall(frame)) {
-            frame.setExact(true);
-            Parts.watch(identity); // so that the barrier tells what a task changes from what it only reads
-        }
         Object result;
         try {
             result = contexts == null
                     ? operation.run(frame, arguments)
                     : contexts.traced(frame, operation.method, () -> operation.run(frame, arguments));
+            if (frame.isUnwinding()) {
+                return Reply.UNWOUND.payload();
+            }
             awaitRoomForResult(frame, operation);
         } catch (Throwable thrown) {
             return threw(frame, identity, operation, borrowed, thrown);
         }
-        refuseLateChanges(frame, identity, Frame.ALL_FIELDS);
-        return reply(frame, result, operation, borrowed);
+        return returned(frame, identity, operation, borrowed, result);
     }
 
-    /**
-     * The method has thrown. Gives a reply if borrowed values must go back with the exception, and otherwise throws that again.
-     * {@code conf/compiler.options} names this method and {@link #failureIn}, to keep their branches out of parked frames.
-     */
+    /** Runs the rest of a method that has unwound. */
+    private byte[] rewind(Frame frame, Identity identity) throws Throwable {
+        Operation operation = (Operation) Objects.requireNonNull(frame.code());
+        Object result;
+        try {
+            result = operation.rewind(frame);
+            if (frame.isUnwinding()) {
+                return Reply.UNWOUND.payload();
+            }
+            awaitRoomForResult(frame, operation);
+        } catch (Throwable thrown) {
+            if (frame.isRewinding()) {
+                Dispatch.failRewinding(frame, thrown);
+            }
+            return threw(frame, identity, operation, null, thrown);
+        }
+        return returned(frame, identity, operation, null, result);
+    }
+
+    private void prepare(Frame frame, Identity identity, Operation operation, boolean borrows) {
+        Dispatch.exposeFor(operation);
+        if (frame.tasks().group() != null || FrameFailure.isBesideFailedCall(frame)) {
+            frame.setExact(true);
+            Parts.watch(identity); // so that the barrier tells what a task changes from what it only reads
+        }
+        long path = FramePath.FIRST_PATH;
+        if (space.contexts != null) {
+            path |= FramePath.FLAGS; // a carrier of context is on the stack, and sees what the method throws
+        } else if (borrows || identity.hasLent() || operation.id == Operation.INNER || operation.isLambda) {
+            path |= FramePath.NEEDS_STACK;
+        }
+        frame.setCode(operation);
+        frame.offerPath(path, operation.keyHash);
+    }
+
+    /** The method has thrown. If it has borrowed values, and none go back with the exception, that is thrown again to end the loan first. */
     private byte[] threw(
             Frame frame, Identity identity, Operation operation, @Nullable BorrowedValues borrowed, Throwable thrown)
             throws Throwable {
         if (!frame.isDead()) {
+            awaitRoomForResult(frame, operation);
             refuseLateChanges(frame, identity, Frame.ALL_FIELDS); // an exception releases too
             byte[] reply = borrowed == null ? null : maybeGiveBack(frame, thrown, operation, borrowed);
             if (reply != null) {
                 return reply;
             }
         }
-        throw thrown;
+        if (borrowed != null) {
+            throw thrown;
+        }
+        return failureIn(frame, thrown);
     }
 
     private static void awaitRoomForResult(Frame frame, Operation operation) {
         if (frame.segment != null) {
-            frame.segment.calls.awaitRoomForResult(operation.method);
+            frame.segment.awaitRoomForResult(operation.method);
         }
     }
 
@@ -170,7 +250,13 @@ final class Invoker implements Invoking {
         }
     }
 
-    private byte[] reply(Frame frame, @Nullable Object result, Operation operation, @Nullable BorrowedValues borrowed) {
+    private byte[] returned(
+            Frame frame,
+            Identity identity,
+            Operation operation,
+            @Nullable BorrowedValues borrowed,
+            @Nullable Object result) {
+        refuseLateChanges(frame, identity, Frame.ALL_FIELDS);
         try {
             return borrowed == null
                     ? messages.returned(result, operation.resultName)
@@ -216,7 +302,7 @@ final class Invoker implements Invoking {
 
     @Override
     public boolean isSynchronized(Ref ref, byte[] request) {
-        long id = new In(request).i64();
+        long id = Messages.idOf(request);
         Operation operation = catalog.typeOf(ref).operation(id);
         return operation == null ? id == TimerCalls.FIRE : operation.isSynchronized;
     }
@@ -233,7 +319,7 @@ final class Invoker implements Invoking {
 
     @Override
     public boolean isProbe(byte[] request) {
-        return Messages.mayBeProbe(request) && new In(request).i64() != TimerCalls.FIRE;
+        return Messages.mayBeProbe(request) && Messages.idOf(request) != TimerCalls.FIRE;
     }
 
     @Override
@@ -243,7 +329,11 @@ final class Invoker implements Invoking {
 
     @Override
     public Fired fireTimer(Ref object, List<WakeUp> wakeUps, boolean failedBefore) {
-        return space.timers.fire(object, wakeUps, failedBefore);
+        return !failedBefore
+                        && catalog.has(object.type())
+                        && catalog.typeOf(object).callbacks.hasAtomicTimers()
+                ? space.timers.fireAtomically(object, wakeUps)
+                : space.timers.fire(object, wakeUps, failedBefore);
     }
 
     @Override

@@ -1,52 +1,80 @@
 package dev.weft.objects;
 
+import dev.weft.objects.barrier.KeptCopies;
+import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Identity;
-import dev.weft.objects.shared.Immutables;
-import dev.weft.values.object.Reachable;
+import dev.weft.thread.state.Frame;
+import dev.weft.values.reflect.FieldSlot;
 import dev.weft.values.reflect.Fields;
-import java.lang.reflect.Field;
+import dev.weft.values.registry.CapturedCopies;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
 
 /**
- * Tells the copies of callbacks that no running call has borrowed, such as a saved listener. Nothing leads from their captured values
- * to the originals, so a change to those would be lost. Each copy has a handle of its own to its maker, and that bears the mark.
+ * Decides which of a copied callback's objects stand for originals, so that {@link KeptCopies} guards them. All that it has captured
+ * does. An inner object's declared and inherited fields hold its own data, but for the parts of the object that has sent it.
  */
-final class KeptCallbacks {
-    private KeptCallbacks() {}
-
-    /** The handle to the object that made the callback, if this is a kept copy that has one. */
-    static @Nullable Identity maybeMaker(Object callback) {
-        for (Object link : Reachable.linksOf(callback)) {
-            Identity maker = Identity.of(link);
-            if (maker != null && maker.maybeKeptCallback() == callback) {
-                return maker;
+final class KeptCallbacks implements CapturedCopies {
+    @Override
+    public Collection<Object> copiesToList(Object callback, boolean isState) {
+        if (isState) {
+            return KeptCopies.savedWith(callback);
+        }
+        if (!CallbackTypes.isInnerListener(callback.getClass())) {
+            return List.of();
+        }
+        List<Object> copies = new ArrayList<>(KeptCopies.heldBy(callback));
+        Frame frame = CurrentThreads.frame();
+        Object sender = frame == null ? null : frame.maybeBody();
+        if (sender != null) {
+            List<Object> data = KeptCopies.reachedFrom(values(callback, false), _ -> true);
+            data.removeIf(KeptCopies::isExempt);
+            if (KeptCopies.needsGuarding(callback)) {
+                data.add(callback);
+            }
+            if (data.stream().anyMatch(KeptCopies::needsGuarding)) {
+                copies.addAll(PartPaths.exactPartsAmong(sender, data));
             }
         }
-        return null;
+        return copies;
     }
 
-    /** A call has borrowed these. They do not count as kept until the result is run. */
-    static Runnable borrow(List<Object> callbacks) {
-        List<Runnable> marks = new ArrayList<>();
-        for (Object callback : callbacks) {
-            Identity maker = maybeMaker(callback);
-            if (maker != null) {
-                maker.setKeptCallback(null);
-                marks.add(() -> maker.setKeptCallback(callback));
-            }
-        }
-        return () -> marks.forEach(Runnable::run);
+    @Override
+    public List<Object> capturedBy(Object callback) {
+        return values(callback, true);
     }
 
-    /** Adds all that the callback's captured variables lead to. An inner class's declared fields are its own data. */
-    static void addCaptured(Object callback, boolean declaredFieldsToo, Set<Object> values) {
-        for (Field field : Fields.of(callback.getClass())) {
-            if (declaredFieldsToo || field.isSynthetic() || callback.getClass().isHidden()) {
-                Reachable.walk(Fields.read(field, callback), value -> !Immutables.isAtom(value) && values.add(value));
+    /** The objects in the callback's captured variables, or those in its other fields. */
+    private static List<Object> values(Object callback, boolean captured) {
+        List<Object> values = new ArrayList<>();
+        for (FieldSlot slot : Fields.references(callback.getClass())) {
+            boolean isWanted = captured
+                    == (slot.field().isSynthetic() || callback.getClass().isHidden());
+            Object value = isWanted ? slot.get(callback) : null;
+            if (value != null) {
+                values.add(value);
             }
         }
+        return values;
+    }
+
+    @Override
+    public boolean wasMadeElsewhere(Object callback, Object body) {
+        Identity maker = Identity.of(CallbackTypes.maybeMaker(callback));
+        Identity keeper = Identity.of(body);
+        return !CallbackTypes.mayBeMadeBy(callback.getClass(), body)
+                || (maker != null && keeper != null && !maker.ref.equals(keeper.ref));
+    }
+
+    @Override
+    public Predicate<Object> keptCopies(List<Object> lentCallbacks) {
+        return KeptCopies.lentForKept(lentCallbacks);
+    }
+
+    @Override
+    public void copied(Object callback, List<Object> roots, Predicate<Object> isCopy) {
+        KeptCopies.mark(callback, roots, isCopy);
     }
 }

@@ -193,6 +193,9 @@ public final class KnownClasses {
     /** Called before an object is loaded too. A class that is given another's name must not lose sight of its own objects. */
     void requireOneName(Class<?> type, ToIntFunction<String> objectsOf) {
         learn();
+        if (gone.isEmpty()) {
+            return;
+        }
         for (var entry : gone.entrySet()) {
             if (entry.getValue().equals(type.getName())) {
                 int objects = objectsOf.applyAsInt(entry.getKey());

@@ -1,6 +1,7 @@
 package dev.weft.objects;
 
 import dev.weft.model.Ref;
+import dev.weft.objects.barrier.LateStores;
 import dev.weft.objects.barrier.Stores;
 import dev.weft.objects.shared.Identity;
 import dev.weft.objects.shared.Operation;
@@ -9,9 +10,6 @@ import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FrameUpdates;
 import dev.weft.values.lending.LentValues;
 import java.util.Collection;
-import java.util.Collections;
-import java.util.IdentityHashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -42,9 +40,6 @@ final class LendingCall implements LentValues.Lender {
 
     /** The same, listed after the call if the callback has taken the lender's monitor. */
     private @Nullable Predicate<Object> partsAtReturn;
-
-    /** What kept callbacks have captured. Listed when a change first comes back. */
-    private @Nullable Set<Object> keptValues;
 
     LendingCall(Threads threads, Identity target, Operation operation, LentValues lent) {
         this.target = target;
@@ -91,7 +86,10 @@ final class LendingCall implements LentValues.Lender {
 
     @Override
     public @Nullable Ref maybeUnlockedOwner(Object original, Set<Long> lockedMeanwhile) {
-        if (lender == null || !lockedMeanwhile.contains(lender.ref.hash()) || threads.holds(lender.ref)) {
+        if (lender == null
+                || lockedMeanwhile.isEmpty()
+                || !lockedMeanwhile.contains(LateStores.nameOf(lender.ref))
+                || threads.holds(lender.ref)) {
             return null;
         }
         if (partsAtReturn == null) {
@@ -100,28 +98,9 @@ final class LendingCall implements LentValues.Lender {
         return partsAtReturn.test(original) ? lender.ref : null;
     }
 
-    /** An iterator is there to be used up. */
     @Override
-    public boolean isCapturedByKeptCallback(Object original) {
-        if (keptValues == null) {
-            keptValues = Collections.newSetFromMap(new IdentityHashMap<>());
-            Object calling = target.maybeKeptCallback();
-            for (Object callback : lent.innerObjects()) {
-                calling = callback == calling ? null : calling;
-                if (isAnotherObject(KeptCallbacks.maybeMaker(callback))) {
-                    KeptCallbacks.addCaptured(callback, false, keptValues);
-                }
-            }
-            if (calling != null && isAnotherObject(target)) {
-                KeptCallbacks.addCaptured(calling, true, keptValues); // it stays here, and hands its maker some values
-            }
-        }
-        return keptValues.contains(original) && !(original instanceof Iterator);
-    }
-
-    /** A callback that its own maker keeps was saved with the values that it has captured. */
-    private boolean isAnotherObject(@Nullable Identity maker) {
-        return maker != null && !maker.equals(lender);
+    public Runnable storingAfterRelease(List<Object> originals, Set<Long> lockedMeanwhile) {
+        return LateStores.storing(originals, lockedMeanwhile);
     }
 
     /** Does what woven code does around a change. A collection calls its keys while it is half filled, and no save may see that. */

@@ -8,6 +8,7 @@ import dev.weft.values.Values;
 import dev.weft.values.codec.KeyUse;
 import dev.weft.values.lending.BorrowedValues;
 import dev.weft.values.lending.LentValues;
+import dev.weft.wire.Bytes;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import dev.weft.wire.Scratch;
@@ -106,6 +107,15 @@ final class Messages {
         if (use != KeyUse.NONE) {
             out.u8(use != KeyUse.PROBE && StateUpgrades.isUnderWay() ? MIGRATION_PROBE : markOf(use));
         }
+    }
+
+    static long idOf(byte[] request) {
+        return Bytes.i64(request, 0);
+    }
+
+    @Nullable
+    Object[] arguments(byte[] request) {
+        return arguments(new In(request, Long.BYTES, request.length - Long.BYTES));
     }
 
     /** Reads what follows the ID. */
@@ -240,8 +250,8 @@ final class Messages {
     }
 
     /** What the calling thread's operation threw, with the caller's frame in its trace. */
-    Throwable thrownBy(Operation operation, Throwable thrown) {
-        return traces.stitch(thrown, operation);
+    Throwable thrownBy(Operation operation, long path, UnwindingSites.@Nullable Site site, Throwable thrown) {
+        return traces.stitch(thrown, operation, path, site);
     }
 
     Throwable thrown(byte[] reply) {

@@ -2,6 +2,7 @@ package dev.weft.objects;
 
 import dev.weft.objects.shared.Identity;
 import dev.weft.objects.shared.Operation;
+import dev.weft.thread.jvm.ThreadLocals;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +26,7 @@ public final class OwnCall {
 
     /** Whether the call that begins has been announced, runs a lambda's body, or comes from {@code this::method}. */
     static boolean begins(Identity target, Operation operation) {
-        Identity announced = anyAnnounced ? ANNOUNCED.get() : null;
+        Identity announced = anyAnnounced && ThreadLocals.areInUse() ? ANNOUNCED.get() : null;
         if (announced != null) {
             ANNOUNCED.remove();
         }

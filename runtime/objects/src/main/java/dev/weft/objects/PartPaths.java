@@ -4,11 +4,11 @@ import dev.weft.objects.barrier.Parts;
 import dev.weft.objects.shared.Identity;
 import dev.weft.objects.shared.Immutables;
 import dev.weft.values.object.Reachable;
-import dev.weft.values.reflect.FieldSlot;
 import dev.weft.values.reflect.Fields;
 import dev.weft.values.reflect.IdentityIndex;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.ref.WeakReference;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -24,16 +24,6 @@ import org.jspecify.annotations.Nullable;
 final class PartPaths {
     /** The calling thread's last walk. */
     private static final ThreadLocal<@Nullable WeakReference<PartPaths>> LAST = new ThreadLocal<>();
-
-    private static final ClassValue<List<FieldSlot>> ROOTS = new ClassValue<>() {
-        @Override
-        protected List<FieldSlot> computeValue(Class<?> type) {
-            return Fields.of(type).stream()
-                    .map(FieldSlot::new)
-                    .filter(FieldSlot::isReference)
-                    .toList();
-        }
-    };
 
     /** After so many walks of one body in a row, its parts get claims. Those cost about one walk at each later save. */
     private static final int MOST_WALKS = 4;
@@ -99,14 +89,47 @@ final class PartPaths {
         };
     }
 
+    /** The candidates that the body's fields lead to now. It costs a walk unless all of them were parts at the last one. */
+    static Collection<Object> exactPartsAmong(Object body, List<Object> candidates) {
+        PartPaths last = maybeLast();
+        if (last != null && last.stillLeadToAll(body, candidates)) {
+            return candidates;
+        }
+        return mayLeadToAny(body, candidates) ? walk(body, candidates) : List.of();
+    }
+
+    /** Quicker than a walk, since it notes no paths, and no object that leads nowhere. */
+    private static boolean mayLeadToAny(Object body, List<Object> candidates) {
+        IdentityIndex sought = new IdentityIndex();
+        candidates.forEach(sought::numberOrAdd);
+        IdentityIndex holders = new IdentityIndex();
+        holders.numberOrAdd(rootsOf(body));
+        for (int holder = 0; holder < holders.size(); holder++) {
+            for (Object link : Reachable.linksOf(holders.items().get(holder))) {
+                if (link == null || link instanceof String) {
+                    continue;
+                }
+                if (sought.find(link) >= 0) {
+                    return true;
+                }
+                if (Reachable.linksOf(link).length > 0 && !Immutables.isAtom(link) && !(link instanceof Identity)) {
+                    holders.numberOrAdd(link);
+                }
+            }
+        }
+        return false;
+    }
+
     /** The body's transient fields count too, since its methods read those as they do any other. */
+    private static @Nullable Object[] rootsOf(Object body) {
+        return Fields.references(body.getClass()).stream()
+                .map(slot -> slot.get(body))
+                .toArray();
+    }
+
     private @Nullable Object[] linksOf(int holder) {
         Object object = objects.items().get(holder);
-        return holder > 0
-                ? Reachable.linksOf(object)
-                : ROOTS.get(object.getClass()).stream()
-                        .map(slot -> slot.get(object))
-                        .toArray();
+        return holder > 0 ? Reachable.linksOf(object) : rootsOf(object);
     }
 
     private static @Nullable PartPaths maybeLast() {

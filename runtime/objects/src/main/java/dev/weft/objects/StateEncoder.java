@@ -11,6 +11,7 @@ import dev.weft.values.jdk.JdkTypes;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +36,11 @@ final class StateEncoder implements Encoding {
         byte[] state = values.save(body);
         Parts.savedWhole(identity, walk);
         return state;
+    }
+
+    @Override
+    public byte[] tentatively(Object body, byte @Nullable [] committed, Supplier<byte[]> save) {
+        return committed == null ? save.get() : Identity.require(body).keepingTableOf(committed, save);
     }
 
     @Override

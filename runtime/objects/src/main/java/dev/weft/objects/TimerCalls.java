@@ -23,6 +23,7 @@ import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
@@ -76,6 +77,22 @@ final class TimerCalls {
                 return fired((Object[]) outcome);
             }
             awaitEnd(ThreadId.parse(earlierFiring));
+        }
+    }
+
+    /** As {@link #fire}, in one transaction. If the timer's method throws, all of that is undone, and a second call puts the timer off. */
+    Fired fireAtomically(Ref object, List<WakeUp> wakeUps) {
+        try {
+            return threads.atomically(() -> {
+                Fired fired = fire(object, wakeUps, false);
+                if (fired.thrown() != null) {
+                    throw new ExecutionException(fired.thrown());
+                }
+                return fired;
+            });
+        } catch (ExecutionException e) {
+            Fired putOff = fire(object, wakeUps, true);
+            return new Fired(putOff.timer(), putOff.failures(), e.getCause(), putOff.usedUp());
         }
     }
 

@@ -2,6 +2,7 @@ package dev.weft.objects;
 
 import dev.weft.jdk.JdkField;
 import dev.weft.objects.shared.Operation;
+import dev.weft.thread.state.FramePath;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.Collections;
@@ -10,12 +11,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Joins the stack traces of a chain's frames into what one process would have shown.
  *
  * <p>The JVM records a stack quickly, in a throwable's {@code backtrace}, and is slow only to name its frames. Cancels
- * come back along the same few stacks again and again, so each is named once.
+ * come back along the same few stacks again and again, so each is named once. Where a {@link FramePath} says which stack it is, it is also recorded only once.
  */
 final class Traces {
     /** The classes through which the runtime enters a shared object's code. */
@@ -31,7 +33,7 @@ final class Traces {
     /** An overflow comes back through up to 2,000 hops, and a few turns show what recurs. */
     private static final int MAX_OVERFLOW_ELEMENTS = 24;
 
-    /** With the next limit, it keeps the named stacks under 10 MB. */
+    /** With the next limit, it keeps the named stacks under 20 MB. */
     private static final int MAX_STACKS = 1_024;
 
     private static final int MAX_STACK_DEPTH = 256;
@@ -62,6 +64,8 @@ final class Traces {
 
     private final Map<Stack, StackTraceElement[]> named = new ConcurrentHashMap<>();
 
+    private final Map<Long, StackTraceElement[]> byPath = new ConcurrentHashMap<>();
+
     /** Cuts the trace of a throwable that is about to leave its frame, unless the application has seen or set it. */
     void trim(Throwable thrown) {
         synchronized (thrown) { // as its own methods are, since several threads may throw one instance
@@ -72,7 +76,7 @@ final class Traces {
     }
 
     /** Adds the calling frame to the trace of a throwable that has just come back from the operation. */
-    Throwable stitch(Throwable thrown, Operation operation) {
+    Throwable stitch(Throwable thrown, Operation operation, long path, UnwindingSites.@Nullable Site site) {
         if (thrown.getCause() != null) {
             Set<Throwable> seen = Collections.newSetFromMap(new IdentityHashMap<>());
             for (Throwable cause = thrown.getCause(); cause != null && seen.add(cause); cause = cause.getCause()) {
@@ -85,7 +89,7 @@ final class Traces {
         StackTraceElement[] trace = innermostFrame(thrown.getStackTrace());
         boolean overflow = thrown instanceof StackOverflowError;
         if (trace.length < (overflow ? MAX_OVERFLOW_ELEMENTS : MAX_ELEMENTS)) {
-            StackTraceElement[] here = recordedFrame(new Throwable());
+            StackTraceElement[] here = site != null ? site.trace() : callingFrame(operation, path);
             // A method's prologue made the call, and the method is in the trace already.
             int skipped = operation.isMethod() && trace.length > 0 && here.length > 0 ? 1 : 0;
             int added = Math.min(here.length, MAX_ELEMENTS) - skipped;
@@ -94,6 +98,30 @@ final class Traces {
         }
         thrown.setStackTrace(overflow ? Arrays.copyOf(trace, Math.min(trace.length, MAX_OVERFLOW_ELEMENTS)) : trace);
         return thrown;
+    }
+
+    /** The calling thread's {@link #innermostFrame}. The array is shared, and must not change. */
+    private StackTraceElement[] callingFrame(Operation operation, long path) {
+        if (path == FramePath.UNKNOWN_PATH) {
+            return recordedFrame(new Throwable());
+        }
+        // One site may call several classes, and the stack ends in the prologue of the method that it has called.
+        Long key = path + ((long) operation.keyHash << Integer.SIZE);
+        StackTraceElement[] frame = byPath.get(key);
+        if (frame == null) {
+            frame = recordedFrame(new Throwable());
+            keep(byPath, key, frame);
+        }
+        return frame;
+    }
+
+    private static <K> void keep(Map<K, StackTraceElement[]> frames, K key, StackTraceElement[] frame) {
+        if (frames.size() >= MAX_STACKS) {
+            frames.clear();
+        }
+        if (frame.length <= MAX_STACK_DEPTH) {
+            frames.put(key, frame);
+        }
     }
 
     /** The {@link #innermostFrame} of the stack that the JVM recorded. The array is shared, and must not change. */
@@ -109,16 +137,13 @@ final class Traces {
             BACKTRACE.set(plain, backtrace);
             DEPTH.set(plain, (int) DEPTH.get(thrown));
             frame = innermostFrame(plain.getStackTrace());
-            if (named.size() >= MAX_STACKS) {
-                named.clear();
-            }
-            named.put(stack, frame);
+            keep(named, stack, frame);
         }
         return frame;
     }
 
     /** The application's elements, down to where the runtime entered a shared object. */
-    private static StackTraceElement[] innermostFrame(StackTraceElement[] trace) {
+    static StackTraceElement[] innermostFrame(StackTraceElement[] trace) {
         StackTraceElement[] kept = new StackTraceElement[trace.length];
         int count = 0;
         for (StackTraceElement element : trace) {

@@ -1,12 +1,15 @@
 package dev.weft.weave;
 
 import dev.weft.RefusedError;
+import dev.weft.loop.CompleterPatch;
 import dev.weft.loop.SocketPatch;
 import dev.weft.values.bytecode.Weaving;
 import dev.weft.weave.code.Names;
 import dev.weft.weave.hierarchy.Ancestors;
 import dev.weft.weave.hierarchy.ClassPath;
 import dev.weft.weave.hierarchy.Hierarchy;
+import dev.weft.weave.hierarchy.WovenCache;
+import dev.weft.weave.rewrite.CachingWeaver;
 import dev.weft.weave.rewrite.Weaver;
 import java.io.File;
 import java.lang.classfile.ClassFile;
@@ -16,9 +19,12 @@ import java.lang.management.ManagementFactory;
 import java.lang.ref.WeakReference;
 import java.net.URISyntaxException;
 import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.ProtectionDomain;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -41,11 +47,18 @@ public final class Transformer implements ClassFileTransformer {
 
     private final Ancestors ancestors = new Ancestors();
     private final Map<ClassLoader, Weaver> weavers = new WeakHashMap<>();
+    private final Map<ClassLoader, CachingWeaver> cachingWeavers = new WeakHashMap<>();
     private final Set<String> jdkPackages = new HashSet<>();
     private final Set<String> agentsClasses = new HashSet<>();
 
     /** False in Weft's own processes, whose class path is the runtime. */
     private final boolean weavesSystem;
+
+    /** Null in Weft's own processes, and where no folder can hold it. */
+    private @Nullable WovenCache cache;
+
+    /** The jars and folders that the cache's name covers. */
+    private final List<Path> cachedInputs = new ArrayList<>();
 
     private static boolean started;
 
@@ -66,15 +79,65 @@ public final class Transformer implements ClassFileTransformer {
         agentsClasses.addAll(classesOfLaterAgents());
         List<Path> entries = Stream.of(System.getProperty("java.class.path", "").split(File.pathSeparator))
                 .filter(entry -> !entry.isEmpty())
-                .map(Path::of)
-                .filter(path -> Files.isDirectory(path)
-                        || (Files.exists(path) && path.toString().endsWith(".jar")))
+                .map(entry -> Path.of(entry).toAbsolutePath().normalize())
+                .filter(Files::exists)
                 .toList();
+        ClassPath classPath = new ClassPath(entries.stream()
+                .filter(path -> Files.isDirectory(path) || path.toString().endsWith(".jar"))
+                .toList());
+        Stream.of(List.of(runtimeJar), agentsJars(), entries, classPath.paths())
+                .flatMap(List::stream)
+                .distinct()
+                .forEach(cachedInputs::add);
+        cache = maybeCache(cachedInputs);
         Hierarchy hierarchy = hierarchy(SYSTEM, ancestors);
-        hierarchy.scan(new ClassPath(entries));
+        if (cache == null) {
+            hierarchy.scan(classPath);
+        } else {
+            hierarchy.scan(classPath, cache);
+        }
         hierarchy.declareRenames(SYSTEM);
-        weavers.put(SYSTEM, new Weaver(hierarchy));
+        weavers.put(SYSTEM, newWeaver(SYSTEM, hierarchy));
         Weaving.byAgent(this::weave);
+    }
+
+    /** An empty entry of the class path is the working folder, which is not among the inputs, and nor is a module path. */
+    private static @Nullable WovenCache maybeCache(List<Path> inputs) {
+        String folder = System.getProperty("weft.wovenCache", System.getProperty("user.home") + "/.cache/weft/woven");
+        boolean hasOtherInputs = System.getProperty("jdk.module.path") != null
+                || System.getProperty("java.system.class.loader") != null
+                || List.of(System.getProperty("java.class.path", "").split(File.pathSeparator, -1))
+                        .contains("");
+        return hasOtherInputs || !Path.of(folder).isAbsolute() ? null : WovenCache.maybeOpen(Path.of(folder), inputs);
+    }
+
+    private Weaver newWeaver(ClassLoader loader, Hierarchy hierarchy) {
+        Weaver weaver = new Weaver(hierarchy);
+        String name = maybeCachedName(loader);
+        if (cache != null && name != null) {
+            cachingWeavers.put(loader, new CachingWeaver(weaver, hierarchy, cache, name));
+        }
+        return weaver;
+    }
+
+    /** Null unless all the loader's class files are in the cache's inputs, as those nested in a Spring Boot jar are. */
+    private @Nullable String maybeCachedName(ClassLoader loader) {
+        if (loader == SYSTEM) {
+            return "system";
+        }
+        if (loader.getParent() != SYSTEM || !(loader instanceof URLClassLoader withUrls) || cache == null) {
+            return null;
+        }
+        List<String> urls = Stream.of(withUrls.getURLs()).map(URL::toString).toList();
+        return !urls.isEmpty() && urls.stream().allMatch(this::isInsideCachedJar)
+                ? WovenCache.checksum((loader.getClass().getName() + urls).getBytes(StandardCharsets.UTF_8))
+                : null;
+    }
+
+    private boolean isInsideCachedJar(String url) {
+        return cachedInputs.stream()
+                .map(input -> ":" + input.toUri().getRawPath())
+                .anyMatch(jar -> url.contains(jar + "!/") || url.contains(jar + "/!"));
     }
 
     /** An agent makes each switch of a virtual thread dearer, so Weft's own processes start one only when they need it. */
@@ -84,6 +147,7 @@ public final class Transformer implements ClassFileTransformer {
         }
         try {
             Instrumentation instrumentation = SocketPatch.instrumentation();
+            CompleterPatch.install();
             Transformer transformer = new Transformer(false);
             instrumentation.addTransformer(transformer);
             Weaving.byAgent(transformer::weave);
@@ -99,14 +163,17 @@ public final class Transformer implements ClassFileTransformer {
      * is not on the class path yet, and a class that is there already belongs to the application.
      */
     private static List<String> classesOfLaterAgents() {
-        List<Path> jars = ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
-                .filter(option -> option.startsWith(AGENT_OPTION))
-                .map(option -> Path.of(option.substring(AGENT_OPTION.length()).split("=", 2)[0]))
-                .toList();
-        return jars.stream()
+        return agentsJars().stream()
                 .skip(1)
                 .flatMap(jar -> new ClassPath(List.of(jar)).names().stream())
                 .filter(name -> SYSTEM.getResource(name + ".class") == null)
+                .toList();
+    }
+
+    private static List<Path> agentsJars() {
+        return ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+                .filter(option -> option.startsWith(AGENT_OPTION))
+                .map(option -> Path.of(option.substring(AGENT_OPTION.length()).split("=", 2)[0]))
                 .toList();
     }
 
@@ -128,7 +195,7 @@ public final class Transformer implements ClassFileTransformer {
             if (!isWoven(own) || (loader instanceof AppLoader app && app.isDefining(own))) {
                 return null;
             }
-            byte[] woven = loader instanceof AppLoader app ? app.weave(bytes) : weave(loader, bytes);
+            byte[] woven = loader instanceof AppLoader app ? app.weave(bytes) : weave(loader, own, bytes);
             return Arrays.equals(woven, bytes) ? null : woven;
         } catch (RuntimeException | Error e) {
             LoggerFactory.getLogger(Transformer.class)
@@ -137,7 +204,11 @@ public final class Transformer implements ClassFileTransformer {
         }
     }
 
-    private byte[] weave(ClassLoader loader, byte[] bytes) {
+    private byte[] weave(ClassLoader loader, byte[] hiddenClass) {
+        return weave(loader, null, hiddenClass);
+    }
+
+    private byte[] weave(ClassLoader loader, @Nullable String name, byte[] bytes) {
         if (loader == SYSTEM && !weavesSystem) {
             return bytes;
         }
@@ -146,12 +217,15 @@ public final class Transformer implements ClassFileTransformer {
             return Guard.add(bytes);
         }
         Weaver weaver;
+        CachingWeaver caching;
         synchronized (weavers) {
             weaver = weavers.computeIfAbsent(
                     loader,
-                    _ -> new Weaver(hierarchy(loader, root instanceof AppLoader app ? app.ancestors() : ancestors)));
+                    _ -> newWeaver(
+                            loader, hierarchy(loader, root instanceof AppLoader app ? app.ancestors() : ancestors)));
+            caching = cachingWeavers.get(loader);
         }
-        return weaver.weave(bytes);
+        return caching == null || name == null ? weaver.weave(bytes) : caching.weave(name, bytes);
     }
 
     private Hierarchy hierarchy(ClassLoader loader, Ancestors known) {

@@ -1,5 +1,6 @@
 package dev.weft.objects;
 
+import dev.weft.Action;
 import dev.weft.RefusedError;
 import dev.weft.ThreadFailedError;
 import dev.weft.model.Ref;
@@ -14,7 +15,11 @@ import dev.weft.thread.base.Retention;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.Outcome;
 import dev.weft.timers.WakeUpKey;
+import dev.weft.values.ValueCodec;
+import dev.weft.values.Values;
+import dev.weft.values.registry.CapturedCopies;
 import dev.weft.weave.AppCode;
+import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -26,6 +31,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A one-process stand-in for the thread runtime that is as forgetful as the real one may be: it saves only the fields
@@ -302,6 +308,26 @@ public final class ForgetfulThreads implements Threads {
         ((ForgetfulThreads) CurrentThreads.require()).cells.values().forEach(cell -> cell.body = null);
     }
 
+    /** Saves the object in format 2, which has no lists of callbacks' copies. */
+    public static void saveAsOlder(Object shared) {
+        ForgetfulThreads threads = (ForgetfulThreads) CurrentThreads.require();
+        Ref ref = Identity.require(shared).ref;
+        Cell cell = threads.cell(ref);
+        ClassLoader loader = shared.getClass().getClassLoader();
+        Catalog catalog = new Catalog(loader, _ -> {
+            throw new UnsupportedOperationException();
+        });
+        var references = (Values.References) Proxy.newProxyInstance(
+                Values.class.getClassLoader(),
+                new Class<?>[] {Values.References.class},
+                (_, method, arguments) -> method.getReturnType() == CapturedCopies.class
+                        ? new CapturedCopies() {}
+                        : method.invoke(catalog, arguments));
+        cell.state = new ValueCodec(loader, references)
+                .save(threads.application.lifecycle().load(ref, cell.state, _ -> {}));
+        cell.state[0] = 2;
+    }
+
     /** Whether the shared object is in the heap. */
     public static boolean hasBody(Object shared) {
         return ((ForgetfulThreads) CurrentThreads.require()).cell(Identity.require(shared).ref).body != null;
@@ -316,5 +342,15 @@ public final class ForgetfulThreads implements Threads {
     public static boolean hasUsedState() {
         Frame frame = Objects.requireNonNull(CurrentThreads.frame());
         return frame.hasRead || frame.keepsPart || frame.touched() != 0;
+    }
+
+    @Override
+    public <V extends @Nullable Object, X extends Exception> V atomically(Action<V, X> body) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public <X extends Exception> byte[] atomically(String id, Action<byte[], X> body) {
+        throw new UnsupportedOperationException();
     }
 }

@@ -45,6 +45,7 @@ public class WovenCodeTest {
                         "Comparing",
                         "Constructing",
                         "ReadingOnly",
+                        "Listening",
                         "Locking",
                         "Reading",
                         "Saving",

@@ -13,7 +13,7 @@ package dev.weft.replication;
  * </pre>
  */
 final class Flusher {
-    static final long GATHER_NANOS = 20_000_000;
+    static final long GATHER_NANOS = 200_000_000;
 
     /** The shard's copies. */
     interface Copies {

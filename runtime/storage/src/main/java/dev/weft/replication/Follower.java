@@ -51,7 +51,8 @@ final class Follower {
     }
 
     void receive(Item item, long number, byte[] body, int offset, int length) {
-        boolean outgrowsMemory = item == Item.CHUNK && !site.store.hasMemoryToSpare();
+        boolean outgrowsMemory =
+                item == Item.CHUNK && !Objects.requireNonNull(staged).mayGrow();
         if (outgrowsMemory) {
             site.condition.refusedACopy();
         }

@@ -11,6 +11,12 @@ import dev.weft.wire.Out;
 enum Item {
     /** The receiver is to sync its log now, and then send its acknowledgements. It belongs to no shard or session. */
     SYNC,
+    /** Number: by how many bytes the states on the sender may still grow. It belongs to no shard or session either. */
+    ROOM,
+    /** Asks a shard's primary where a past term ended, for {@link OldVersions}. Number: the term. It has no session. */
+    ASK_CUT,
+    /** Answers that. Number: the term's last stamp that counts as saved. */
+    CUT,
     /** Opens a session. Number: the term. Body: the leader's stamp, and its last write. */
     PROBE,
     /** Number: its stamp. Body: the change, empty for the start of a term. */
@@ -23,7 +29,7 @@ enum Item {
     CHUNK,
     /** As {@link #CAUGHT_UP}, for a full copy. Body: the cuts. */
     COPY_END,
-    /** Ends a hand-over's old term. Number: its last stamp. Body: the note. */
+    /** Ends a hand-over's old term. Number: its last stamp. Body: see {@link Service#handOver}. */
     NOTE,
     /** The voters have changed. Number: the new replica-set version. */
     REPLICA_SET,

@@ -22,12 +22,13 @@ import org.slf4j.Logger;
  * A shard's primary for one term.
  *
  * <pre>
- * POLLING  --enough voters answered, none has more--&gt;        STARTING  it adopts its copy and writes the term's start
+ * POLLING  --enough voters answered, none has more--&gt;        ADOPTED   it adopts its copy and writes the term's start
  * POLLING  --enough answered, and one has more--&gt;            YIELDED   for good; the map moves on to that one
  * POLLING  --a quorum's copies are empty--&gt;                  BEREFT    for good; the map notes the loss, and begins again
- * AWAITING --the hand-over's note follows the records--&gt;     STARTING
- * STARTING --the start is saved and the fence is stable--&gt;   SERVING
+ * AWAITING --the hand-over's note follows the records--&gt;     ADOPTED
  * </pre>
+ *
+ * Once the term's start is saved, its {@link Service} goes on from there.
  */
 final class Leader implements Flusher.Copies {
     private static final Logger LOG = LoopLog.of(Leader.class);
@@ -57,11 +58,11 @@ final class Leader implements Flusher.Copies {
         YIELDED,
         BEREFT,
         AWAITING,
-        STARTING,
-        SERVING
+        ADOPTED
     }
 
     final int term;
+    final Service service;
 
     private final Site site;
     private final Replica replica;
@@ -83,7 +84,6 @@ final class Leader implements Flusher.Copies {
     private long toldReached;
 
     private boolean stable;
-    private byte @Nullable [] note;
     private int betterCopy = Node.NONE;
     private boolean lossLogged;
 
@@ -121,6 +121,7 @@ final class Leader implements Flusher.Copies {
         this.replica = replica;
         this.entry = entry;
         flusher = new Flusher(site.flushTimer, this);
+        service = new Service(site, replica, this);
         term = entry.term();
         self = entry.primary();
         beganEmpty = replica.stamp() == 0;
@@ -128,21 +129,27 @@ final class Leader implements Flusher.Copies {
         moveProgressNanos = site.loop.nanoTime();
     }
 
-    boolean serving() {
-        return phase == Phase.SERVING;
+    /** The map calls such a shard served, whether or not it has opened. */
+    private boolean hasStarted() {
+        return service.isRead() && stable;
+    }
+
+    long saved() {
+        return saved;
     }
 
     /**
-     * The highest stamp of that term that counts as saved. After a loss of data nobody knows where the earlier terms
-     * ended, and calling their records lost would undo saved writes of other shards.
+     * The highest stamp of an earlier term that counts as saved. After a loss of data nobody knows where the earlier terms
+     * ended, and calling their records lost would have {@link OldVersions} undo saved writes of other shards.
      */
-    long saved(int inTerm) {
-        if (inTerm == term) {
-            return saved;
-        }
+    long oldCut(int inTerm) {
         return inTerm < entry.salvagedBefore()
                 ? Stamp.of(inTerm + 1, 0) - 1
-                : replica.cuts().last(inTerm);
+                : Math.max(Stamp.of(inTerm, 0), cut(inTerm));
+    }
+
+    long cut(int earlierTerm) {
+        return replica.cuts().last(earlierTerm);
     }
 
     boolean congested() {
@@ -266,7 +273,7 @@ final class Leader implements Flusher.Copies {
     }
 
     private boolean adopted() {
-        return phase == Phase.STARTING || phase == Phase.SERVING;
+        return phase == Phase.ADOPTED;
     }
 
     /** Every saved record is on one of any {@code voters - quorum + 1} intact copies, and on one of all the copies. */
@@ -326,38 +333,63 @@ final class Leader implements Flusher.Copies {
     /** The copy has every record of the outgoing primary, which writes no more. */
     void takeOver(byte[] handOverNote) {
         if (phase == Phase.AWAITING) {
-            note = handOverNote;
+            service.takeOver(new In(handOverNote));
             adopt();
             step();
         }
     }
 
     private void adopt() {
-        phase = Phase.STARTING;
+        phase = Phase.ADOPTED;
         replica.intact = true;
         replica.append(Stamp.of(term, 0), Item.NO_BODY, 0, 0);
         site.store.sync();
     }
 
-    /** The copy has just made its next record. */
-    void wrote(Change change) {
+    /** The copy has just made its next entry, whose stamp this returns. */
+    long wrote(Change change) {
+        replicate(change);
+        flusher.wrote();
+        if (writtenBytes - savedBytes > AMPLE_BYTES) {
+            flusher.hurry();
+        }
+        return replica.stamp();
+    }
+
+    long keep(byte[] set, int length, long highestRound) {
+        replica.copy().keep(replica.stamp() + 1, set, length, highestRound, site.change);
+        long stamp = wrote(site.change);
+        site.change.clear();
+        return stamp;
+    }
+
+    /** Nobody waits for this entry, so it asks for no flush. */
+    void trim(long last) {
+        replica.copy().trim(replica.stamp() + 1, last, site.change);
+        replicate(site.change);
+    }
+
+    private void replicate(Change change) {
+        replica.wrote(change);
         long stamp = replica.stamp();
         writtenBytes += change.length() + Long.BYTES;
         for (int i = 0; i < feeds.size(); i++) {
             feeds.get(i).send(stamp, change, saved, writtenBytes - savedBytes);
         }
-        flusher.wrote();
-        if (writtenBytes - savedBytes > AMPLE_BYTES) {
+        site.condition.lookSoon();
+    }
+
+    void hurry() {
+        if (service.isRead() && saved < replica.stamp()) {
+            flusher.wrote(); // It has not been told of a trim.
             flusher.hurry();
         }
     }
 
-    void hurry() {
-        flusher.hurry();
-    }
-
+    /** It is no longer its copy's leader. */
     void stop() {
         flusher.stop();
+        service.ended();
     }
 
     @Override
@@ -408,13 +440,8 @@ final class Leader implements Flusher.Copies {
             countSavedBytes();
             flusher.saved(saved);
         }
-        if (phase == Phase.STARTING && saved > 0 && stable) {
-            phase = Phase.SERVING;
-            byte[] handOverNote = note;
-            note = null;
-            site.listener().serving(replica.shard, handOverNote);
-        } else if (rose) {
-            announceSaved();
+        if (saved > 0) {
+            service.advance(rose, !entry.closed(), stable);
         }
         if (!reported) {
             reportNews();
@@ -452,12 +479,6 @@ final class Leader implements Flusher.Copies {
     /** A node whose disk has failed is waited for no more than one that is gone. */
     private boolean isSound(int node) {
         return layout.node(node).sound();
-    }
-
-    void announceSaved() {
-        if (serving()) {
-            site.listener().saved(replica.shard);
-        }
     }
 
     private void countSavedBytes() {
@@ -498,13 +519,13 @@ final class Leader implements Flusher.Copies {
             report(Kind.BETTER_COPY, betterCopy);
         } else if (phase == Phase.BEREFT) {
             report(Kind.QUORUM_EMPTY, Node.NONE);
-        } else if (serving() && !entry.serving()) {
+        } else if (hasStarted() && !entry.serving()) {
             report(whole() ? Kind.WHOLE : Kind.SERVING, Node.NONE);
         } else if (adopted() && (!entry.target().isEmpty() || entry.successor() != Node.NONE)) {
             if (moveReady()) {
                 report(Kind.MOVE_READY, Node.NONE);
             }
-        } else if (serving() && !entry.whole() && whole()) {
+        } else if (hasStarted() && !entry.whole() && whole()) {
             report(Kind.WHOLE, Node.NONE);
         }
     }
@@ -537,7 +558,7 @@ final class Leader implements Flusher.Copies {
 
     void tick() {
         feeds.forEach(Feed::tick);
-        if (!serving() || !entry.serving() || reported) {
+        if (!hasStarted() || !entry.serving() || reported) {
             return;
         }
         if (site.store.full()) {
@@ -559,10 +580,10 @@ final class Leader implements Flusher.Copies {
     /** Ends the term. False if the successor cannot be sent all of it. */
     boolean handOver(int successor) {
         Feed feed = feed(successor);
-        if (!serving()) {
+        if (!service.isRead()) {
             return false;
         }
-        byte[] forSuccessor = site.listener().handOver(replica.shard);
+        byte[] forSuccessor = service.handOver();
         return feed != null && feed.sendNote(forSuccessor);
     }
 

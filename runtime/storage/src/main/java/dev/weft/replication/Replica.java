@@ -110,9 +110,10 @@ final class Replica {
     }
 
     void resign() {
-        if (leader != null) {
-            leader.stop();
+        Leader former = leader;
+        if (former != null) {
             leader = null;
+            former.stop();
         }
     }
 

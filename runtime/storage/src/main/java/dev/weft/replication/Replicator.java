@@ -4,6 +4,7 @@ import dev.weft.link.Links;
 import dev.weft.loop.Loop;
 import dev.weft.membership.Membership;
 import dev.weft.membership.View;
+import dev.weft.model.Records;
 import dev.weft.model.Ref;
 import dev.weft.placement.Entry;
 import dev.weft.placement.JoinHistory;
@@ -31,11 +32,17 @@ public final class Replicator implements Shards {
     private final Membership membership;
     private final StoredMemory memory;
     private final Site site;
+    private final RoomReports room;
 
     /** By shard; null where there is no copy. Empty until the first join. */
     private @Nullable Replica[] replicas = new Replica[0];
 
+    /** The last write, and where it went. */
     private final Change change = new Change();
+
+    private int changeShard;
+    private long changeStamp;
+
     private final List<Replica> held = new ArrayList<>();
     private final List<Giving> givings = new ArrayList<>();
     private Layout layout = Layout.EMPTY;
@@ -49,7 +56,9 @@ public final class Replicator implements Shards {
     public Replicator(Loop loop, Links links, Membership membership, Store store, StoredMemory memory) {
         this.membership = membership;
         this.memory = memory;
-        site = new Site(loop, store, new ItemBatcher(loop, links, membership), this::tick);
+        site = new Site(loop, store, membership, new ItemBatcher(loop, links, membership), this::tick);
+        room = new RoomReports(site);
+        store.budget().count("guests", this::guestBytes);
         links.handle(Links.Lane.REPLICATION, this::receive);
         links.handle(Links.Lane.BULK, this::receive);
         store.listen(this::durable);
@@ -67,6 +76,11 @@ public final class Replicator implements Shards {
             }
 
             @Override
+            public void horizonMoved() {
+                held.forEach(Replicator.this::trim);
+            }
+
+            @Override
             public void expelled(String reason) {
                 leave();
             }
@@ -76,7 +90,13 @@ public final class Replicator implements Shards {
     @Override
     public boolean serves(int shard) {
         Replica replica = shard < replicas.length ? replicas[shard] : null;
-        return replica != null && replica.leader != null && replica.leader.serving();
+        return replica != null && replica.leader != null && replica.leader.service.isServing();
+    }
+
+    @Override
+    public boolean isRead(int shard) {
+        Replica replica = shard < replicas.length ? replicas[shard] : null;
+        return replica != null && replica.leader != null && replica.leader.service.isRead();
     }
 
     @Override
@@ -116,12 +136,33 @@ public final class Replicator implements Shards {
         return replicate(replica);
     }
 
+    @Override
+    public long put(int shard, Ref ref, byte[] value) {
+        Replica replica = served(shard);
+        replica.copy().put(replica.stamp() + 1, ref, value, change);
+        return replicate(replica);
+    }
+
     private long replicate(Replica replica) {
-        replica.wrote(change);
-        Objects.requireNonNull(replica.leader).wrote(change);
-        change.clear();
-        site.condition.lookSoon();
-        return replica.stamp();
+        changeShard = replica.shard;
+        changeStamp = Objects.requireNonNull(replica.leader).wrote(change);
+        room.applied(change.length());
+        return changeStamp;
+    }
+
+    @Override
+    public byte[] lastRecord(long after, long round) {
+        return Records.encode(changeShard, changeStamp, after, round, change.head(), change.rest().length);
+    }
+
+    @Override
+    public byte[] lastRest() {
+        return change.rest();
+    }
+
+    @Override
+    public long keep(int shard, byte[] set, int length, long highestRound) {
+        return leader(shard).keep(set, length, highestRound);
     }
 
     @Override
@@ -134,12 +175,24 @@ public final class Replicator implements Shards {
 
     @Override
     public long written(int shard) {
-        return served(shard).stamp();
+        return leader(shard).written();
     }
 
     @Override
-    public long saved(int shard, int term) {
-        return leader(shard).saved(term);
+    public long saved(int shard) {
+        return leader(shard).saved();
+    }
+
+    @Override
+    public long cut(int shard, int term) {
+        return leader(shard).cut(term);
+    }
+
+    @Override
+    public long guestBytes() {
+        return held.stream()
+                .mapToLong(replica -> replica.copy().guests().bytes())
+                .sum();
     }
 
     @Override
@@ -163,13 +216,13 @@ public final class Replicator implements Shards {
     }
 
     @Override
-    public List<Ref> refsWithTrailer(int shard, int part, int parts) {
-        return served(shard).copy().refsWithTrailer(part, parts);
+    public long size(int shard) {
+        return served(shard).copy().size();
     }
 
     @Override
-    public long size(int shard) {
-        return served(shard).copy().size();
+    public Room room() {
+        return room;
     }
 
     @Override
@@ -190,7 +243,16 @@ public final class Replicator implements Shards {
     }
 
     private Leader leader(int shard) {
-        return Objects.requireNonNull(served(shard).leader);
+        if (!isRead(shard)) {
+            throw new IllegalStateException("the log of shard " + shard + " is not read here");
+        }
+        return Objects.requireNonNull(Objects.requireNonNull(replicas[shard]).leader);
+    }
+
+    private void trim(Replica replica) {
+        if (isRead(replica.shard)) {
+            Trimming.run(leader(replica.shard), replica.copy().guests(), membership.horizon());
+        }
     }
 
     private void join(View view) {
@@ -213,6 +275,7 @@ public final class Replicator implements Shards {
     private void leave() {
         self = Node.NONE;
         layout = Layout.EMPTY;
+        forEachLeader(leader -> leader.service.stopServing());
         for (Replica replica : held) {
             replica.resign();
             replica.seal();
@@ -220,6 +283,7 @@ public final class Replicator implements Shards {
         givings.clear();
         site.condition.mapSays(null);
         site.outbox.clear();
+        room.follow(layout, self);
     }
 
     private void hold(int shard) {
@@ -246,8 +310,14 @@ public final class Replicator implements Shards {
         }
         memory.noted(view.epoch());
         site.outbox.forgetEvicted(view);
+        room.follow(layout, self);
         site.shareTailsAmong(held.size());
         // Old roles all end first, so that no listener hears of one shard while another is still wrongly served.
+        for (Replica replica : held) {
+            if (replica.leader != null && leadsABrokenTerm(replica)) {
+                replica.leader.service.stopServing();
+            }
+        }
         held.forEach(this::endBrokenRoles);
         held.forEach(this::handOverIfAsked);
         held.removeIf(this::dropIfMoved);
@@ -266,17 +336,23 @@ public final class Replicator implements Shards {
     /** Should the voters' disks turn out to be lost, this copy may be the best that is left. */
     private void offerIfSpare(Replica replica) {
         Entry entry = layout.entry(replica.shard);
-        if (layout.isRecovering(replica.shard)
+        if (!entry.serving()
+                && entry.outgoingPrimary() == Node.NONE
                 && !entry.voters().contains(self)
                 && replica.stamp() > entry.spareStamp()) {
             site.outbox.report(new Report(replica.shard, 0, Report.Kind.SPARE_COPY, Node.NONE, replica.stamp()));
         }
     }
 
+    private boolean leadsABrokenTerm(Replica replica) {
+        Entry entry = layout.entry(replica.shard);
+        return replica.leader != null && replica.leader.term != entry.term() && entry.outgoingPrimary() != self;
+    }
+
     /** Applying a view with a later term is what seals a copy against the earlier ones. */
     private void endBrokenRoles(Replica replica) {
         Entry entry = layout.entry(replica.shard);
-        if (replica.leader != null && replica.leader.term != entry.term() && entry.outgoingPrimary() != self) {
+        if (leadsABrokenTerm(replica)) {
             replica.resign();
         }
         boolean takingOver = entry.primary() == self && entry.outgoingPrimary() != Node.NONE;
@@ -312,7 +388,9 @@ public final class Replicator implements Shards {
             deliver(from, new In(message.array(), message.position(), message.remaining()), true);
             site.store.fetchExpected();
         }
+        int bytes = message.remaining();
         deliver(from, message, false);
+        room.applied(bytes);
         site.condition.lookSoon();
     }
 
@@ -320,7 +398,8 @@ public final class Replicator implements Shards {
     private void deliver(long from, In message, boolean dry) {
         while (message.remaining() > 0) {
             Item item = Item.read(message);
-            Replica replica = replicas[message.count()];
+            int shard = message.count();
+            Replica replica = replicas[shard];
             long session = message.varint();
             long number = message.i64();
             int length = message.count();
@@ -329,9 +408,13 @@ public final class Replicator implements Shards {
                 if (item == Item.RECORD && replica != null) {
                     replica.copy().expect(message.array(), offset, length);
                 }
+            } else if (item == Item.ROOM) {
+                room.reported(from, number);
             } else if (item == Item.SYNC) {
                 // Records on disk have put their acknowledgements in the batch by the time that this runs.
                 site.whenDurable(site.outbox.peer(from).live().sendSoon);
+            } else if (item == Item.CUT) {
+                site.oldVersions.learnCut(shard, number);
             } else if (replica != null) {
                 deliver(replica, from, session, item, number, message.array(), offset, length);
             }
@@ -342,6 +425,11 @@ public final class Replicator implements Shards {
             Replica replica, long from, long session, Item item, long number, byte[] body, int offset, int length) {
         if (item == Item.PROBE) {
             probed(replica, from, session, (int) number, new In(body, offset, length));
+        } else if (item == Item.ASK_CUT) {
+            if (isRead(replica.shard)) {
+                long cut = leader(replica.shard).oldCut((int) number);
+                site.outbox.peer(from).live().add(Item.CUT, replica.shard, 0, cut);
+            }
         } else if (item.isForLeader()) {
             if (replica.leader != null) {
                 replica.leader.receive(from, session, item, number, body, offset, length);
@@ -364,12 +452,13 @@ public final class Replicator implements Shards {
         site.diskQueue.durable(position);
         if (writersAwaitDisk && !site.store.full()) {
             writersAwaitDisk = false;
-            forEachLeader(Leader::announceSaved);
+            forEachLeader(leader -> leader.service.announceSaved());
         }
     }
 
     private void tick() {
         forEachLeader(Leader::tick);
+        site.oldVersions.tick();
         givings.removeIf(giving -> {
             Entry entry = layout.entry(giving.shard);
             return entry.term() != giving.term || entry.outgoingPrimary() != self;

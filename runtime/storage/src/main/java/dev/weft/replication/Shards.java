@@ -1,7 +1,9 @@
 package dev.weft.replication;
 
+import dev.weft.model.Records;
 import dev.weft.model.Ref;
 import dev.weft.store.delta.Patch;
+import dev.weft.wire.Bytes;
 import dev.weft.wire.In;
 import java.util.List;
 import java.util.Objects;
@@ -11,6 +13,13 @@ import org.jspecify.annotations.Nullable;
 public interface Shards {
     /** A node serves a shard from {@link Listener#serving} until its hand-over, its next generation or expulsion. */
     boolean serves(int shard);
+
+    /**
+     * A shard's log is read here from {@link Listener#read} until {@link Listener#ended}, which spans its service. That is
+     * enough for {@link #keep}, {@link #term}, {@link #hurry}, {@link #written}, {@link #saved(int)} and {@link #congested}.
+     * The methods for values need the shard served.
+     */
+    boolean isRead(int shard);
 
     /** The term that writes get now. It may rise during service, and then nothing written before is lost. */
     int term(int shard);
@@ -38,17 +47,47 @@ public interface Shards {
         return write(shard, ref, Patch.apply(Objects.requireNonNull(read(shard, ref)), patch));
     }
 
+    /** As {@link #write}, but the change is the whole value, so it fits whatever the key had before. */
+    default long put(int shard, Ref ref, byte[] value) {
+        return write(shard, ref, value);
+    }
+
+    /**
+     * The {@linkplain Records record} that the last write, patch or put made, less {@link #lastRest}. The array is new.
+     *
+     * @param after a stamp of this term; see {@link Records#after}
+     */
+    byte[] lastRecord(long after, long round);
+
+    /** The bytes that complete {@link #lastRecord}: none, or else a huge value, which is not copied and never changes. */
+    default byte[] lastRest() {
+        return Bytes.NONE;
+    }
+
+    /**
+     * Appends a copy of the set's records as <em>guests</em>, which the log stores without applying them, and returns the
+     * entry's stamp. The log drops them by itself once the horizon has passed them.
+     */
+    long keep(int shard, byte[] set, int length, long highestRound);
+
+    /** The highest stamp that is saved. It is of the present term. */
+    long saved(int shard);
+
+    /** The last stamp that the log, which must be read, has of an earlier term. It is 0 if the log has none of that term. */
+    default long cut(int shard, int term) {
+        return 0;
+    }
+
+    /** What the guests of all the copies here take, served or not. */
+    default long guestBytes() {
+        return 0;
+    }
+
     /** Somebody waits for the shard's records so far. Until then they may be held back, to share a batch with later ones. */
     default void hurry(int shard) {}
 
-    /** The stamp of the shard's newest record. */
+    /** The stamp of the log's newest entry. The log also makes some itself, to open and to drop guests. */
     long written(int shard);
-
-    /**
-     * The highest stamp of that term that is saved, or the term's index 0 if none is. For a term before the present one
-     * this is final: the term's later records are lost for good. Every term is remembered for ever.
-     */
-    long saved(int shard, int term);
 
     /** Whether so much is unsaved that writers should wait for the next {@link Listener#saved}. */
     boolean congested(int shard);
@@ -61,11 +100,6 @@ public interface Shards {
         return part == 0 ? refs(shard, prefix) : List.of();
     }
 
-    /** As {@link #refs}, for the values whose last four bytes are not all zero. */
-    default List<Ref> refsWithTrailer(int shard, int part, int parts) {
-        return List.of();
-    }
-
     /** The number of its keys. */
     long size(int shard);
 
@@ -74,14 +108,24 @@ public interface Shards {
         return 0;
     }
 
+    default Room room() {
+        return Room.UNLIMITED;
+    }
+
     void listen(Listener listener);
 
     /** Never called from inside one of the methods above. */
     interface Listener {
+        /** The term's start is saved, and so are these sets of guests, which must not be changed. It comes first in a term. */
+        void read(int shard, List<byte[]> guests);
+
+        /** A term whose log was read is over here, for any reason. It comes last, and the log is no longer read. */
+        void ended(int shard);
+
         /** Service starts, with all that can be read saved. The note is the one from a clean hand-over, if any. */
         void serving(int shard, byte @Nullable [] note);
 
-        /** {@link Shards#saved} has risen. */
+        /** {@link Shards#saved(int)} has risen, or congestion has ended, in a log that is read. */
         void saved(int shard);
 
         /**

@@ -1,7 +1,9 @@
 package dev.weft.replication;
 
 import dev.weft.loop.Loop;
+import dev.weft.membership.Membership;
 import dev.weft.store.Store;
+import dev.weft.store.table.Change;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +18,10 @@ final class Site {
     final FlushTimer flushTimer;
     final ConditionWatch condition;
     final DiskQueue diskQueue = new DiskQueue();
+    final OldVersions oldVersions;
+
+    /** The buffer for entries that no record is made of. */
+    final Change change = new Change();
 
     private Shards.@Nullable Listener listener;
     private final Runnable tick;
@@ -23,12 +29,13 @@ final class Site {
     private long lastSession;
     private int tailBytes = 4 << 10;
 
-    Site(Loop loop, Store store, ItemBatcher outbox, Runnable tick) {
+    Site(Loop loop, Store store, Membership membership, ItemBatcher outbox, Runnable tick) {
         this.loop = loop;
         this.store = store;
         this.outbox = outbox;
         this.flushTimer = new FlushTimer(loop);
         this.condition = new ConditionWatch(loop, store, outbox::report);
+        this.oldVersions = new OldVersions(this, membership);
         this.tick = tick;
     }
 

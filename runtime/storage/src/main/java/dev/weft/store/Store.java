@@ -1,7 +1,9 @@
 package dev.weft.store;
 
 import dev.weft.model.Ref;
+import dev.weft.store.memory.MemoryBudget;
 import dev.weft.store.table.Change;
+import dev.weft.store.table.GuestBlocks;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.util.List;
@@ -74,8 +76,8 @@ public interface Store {
     /** What it has taken outside the heap, for its small values. */
     long offHeapBytes();
 
-    /** Whether its values leave memory for more than their own growth, outside the heap and in it. */
-    boolean hasMemoryToSpare();
+    /** The node's budget, in which its copies count. */
+    MemoryBudget budget();
 
     /** Listeners are called in the order they were added. */
     void listen(Listener listener);
@@ -94,7 +96,7 @@ public interface Store {
      */
     record Damage(List<Integer> shortened, List<Integer> lost) {}
 
-    /** One shard's values. Not to be used once it is dropped or replaced. */
+    /** One shard's values and guests. Not to be used once it is dropped or replaced. */
     interface Copy {
         /** The stamp of the last change applied. */
         long stamp();
@@ -134,6 +136,21 @@ public interface Store {
         /** As {@link #write}, with a {@code Patch} of the value. One that does not fit is an IllegalArgumentException. */
         void patch(long stamp, Ref ref, byte[] patch, Change change);
 
+        /** As {@link #write}, but the change is the whole value. */
+        void put(long stamp, Ref ref, byte[] value, Change change);
+
+        /** For reading only. */
+        GuestBlocks guests();
+
+        /** As {@link #write}, for {@link Change#keep}. */
+        void keep(long stamp, byte[] set, int length, long highestRound, Change change);
+
+        /** As {@link #write}, for {@link Change#trim}. */
+        void trim(long stamp, long last, Change change);
+
+        /** As {@link #write}, for {@link Change#open}. */
+        void open(long stamp, Change.Replayer replayer, Change change);
+
         /** Says that this change is about to be applied. Only speed depends on it. */
         void expect(byte[] change, int offset, int length);
 
@@ -170,6 +187,9 @@ public interface Store {
 
         /** The source's stamp as of the last chunk or change. */
         long stamp();
+
+        /** Whether the memory has room for another chunk. */
+        boolean mayGrow();
 
         /** Whether the last chunk is in. */
         boolean complete();

@@ -3,11 +3,19 @@ package dev.weft.replication;
 import static dev.weft.replication.Timeline.MILLI;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weft.model.Horizon;
 import dev.weft.model.Ref;
+import dev.weft.model.Stamp;
 import dev.weft.placement.Entry;
+import dev.weft.store.Store;
 import dev.weft.store.disk.MemoryDisk;
+import dev.weft.store.log.Rig;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +76,16 @@ final class Cluster {
         FakeNode node = new FakeNode(time, controllers, name, machine, disk);
         node.shards.listen(new Shards.Listener() {
             @Override
+            public void read(int shard, List<byte[]> guests) {
+                ledgers.get(shard).read(node, guests.getFirst());
+            }
+
+            @Override
+            public void ended(int shard) {
+                ledgers.get(shard).ended(node);
+            }
+
+            @Override
             public void serving(int shard, byte @Nullable [] note) {
                 ledgers.get(shard).serving(node, note);
             }
@@ -94,6 +112,44 @@ final class Cluster {
             }
         }
         time.after(time.random.nextLong(4 * MILLI), this::writeForEver);
+    }
+
+    /** From now on the logs get guests and trim them, and some of each term's lost records are rescued. */
+    void entertainGuests() {
+        ledgers.forEach(ledger -> ledger.rescuer = time.random);
+        if (writing) {
+            keepAndTrim(nodes.get(time.random.nextInt(nodes.size())));
+        }
+        checkCopies(time.random.nextInt(ledgers.size()));
+        time.after(time.random.nextLong(20 * MILLI), this::entertainGuests);
+    }
+
+    private void keepAndTrim(FakeNode node) {
+        IntSet excepted = new IntOpenHashSet(IntSet.of(Ledger.BLOCKED_SHARD));
+        long horizon = time.now() / MILLI - time.random.nextInt(100, 400);
+        for (int shard = 0; shard < ledgers.size(); shard++) {
+            Ledger ledger = ledgers.get(shard);
+            ledger.horizon = Math.max(ledger.horizon, horizon);
+            if (node.shards.isRead(shard) && !node.shards.congested(shard)) {
+                node.run(() -> ledger.keep(node, time.random.nextInt(50) == 0, time.now() / MILLI));
+            }
+            if (!node.shards.serves(shard)) {
+                excepted.add(shard);
+            }
+        }
+        node.moveHorizon(new Horizon(horizon, excepted));
+    }
+
+    /** Copies with one stamp are equal, unless they stand at a term's start, which may have been given out twice. */
+    private void checkCopies(int shard) {
+        Map<Long, String> byStamp = new HashMap<>();
+        for (FakeNode node : nodes) {
+            Store.Copy copy = node.store.copy(shard);
+            if (copy != null && Stamp.index(copy.stamp()) > 0) {
+                String contents = Rig.describeContents(copy);
+                assertThat(byStamp.computeIfAbsent(copy.stamp(), _ -> contents)).isEqualTo(contents);
+            }
+        }
     }
 
     private void writeOne(FakeNode node, int shard) {
@@ -128,7 +184,7 @@ final class Cluster {
 
     boolean allSaved(int shard) {
         Shards shards = primary(shard).shards;
-        return shards.saved(shard, shards.term(shard)) == shards.written(shard);
+        return shards.saved(shard) == shards.written(shard);
     }
 
     boolean whole() {

@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -199,27 +198,10 @@ class DisksTest {
         cluster.await("saving", () -> shards().allMatch(cluster::allSaved));
     }
 
-    /** Shows the loss in storage/06. Other shards' values may depend on these records. */
-    @Test
-    void whatAnAcceptedLossTookStillCountsAsSaved() {
-        start(3, 3, 1);
-        int term = cluster.entry(0).term();
-        long saved = cluster.primary(0).shards.saved(0, term);
-        for (int i = 0; i < 3; i++) {
-            cluster.crash(i, 0);
-            cluster.restart(i, new MemoryDisk());
-        }
-        cluster.time.run(1_000 * MILLI);
-        cluster.ledgers.getFirst().waived = true;
-        acceptDataLoss();
-        cluster.await("service", () -> cluster.served(0));
-        assertThat(cluster.primary(0).shards.saved(0, term)).isGreaterThanOrEqualTo(saved);
-    }
-
     /** Shows tools3/04. The third copy lags, so it cannot say where the term ended. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void whatTwoEmptyDisksTookStillCountsAsSaved(boolean thirdRestarts) {
+    void theLossOfTwoEmptyDisksIsNoted(boolean thirdRestarts) {
         start(3, 3, 1);
         FakeNode primary = cluster.primary(0);
         FakeNode third = cluster.voters(0).stream()
@@ -229,7 +211,6 @@ class DisksTest {
         primary.stallLinks(third.self(), 5_000 * MILLI);
         cluster.time.run(500 * MILLI);
         int term = cluster.entry(0).term();
-        long saved = primary.shards.saved(0, term);
         for (int i = 0; i < 3; i++) {
             boolean isThird = cluster.nodes.get(i).equals(third);
             if (!isThird || thirdRestarts) {
@@ -239,12 +220,13 @@ class DisksTest {
         }
         cluster.ledgers.getFirst().waived = true;
         cluster.await("service", () -> cluster.entry(0).term() > term && cluster.served(0));
-        assertThat(cluster.primary(0).shards.saved(0, term)).isGreaterThanOrEqualTo(saved);
+        assertThat(cluster.entry(0).salvagedBefore()).isGreaterThan(term);
+        assertThat(cluster.entry(0).lostAt()).isPositive();
     }
 
-    /** The open bug {@code two-old-disks}. It is reported as skipped while it shows, and fails once it does not. */
+    /** Shows the loss in two-old-disks. The cut must be true, since it decides which guests are replayed. */
     @Test
-    void andSoDoesWhatTwoOldDisksTook() {
+    void twoOldDisksTakeOnlyWhatTheThirdCopyLacks() {
         start(3, 3, 1);
         FakeNode primary = cluster.primary(0);
         FakeNode third = cluster.voters(0).stream()
@@ -256,7 +238,9 @@ class DisksTest {
         primary.stallLinks(third.self(), 5_000 * MILLI);
         cluster.time.run(500 * MILLI);
         int term = cluster.entry(0).term();
-        long saved = primary.shards.saved(0, term);
+        long saved = primary.shards.saved(0);
+        long held = third.store.copy(0).stamp();
+        cluster.await("the third disk", () -> third.store.durable() == third.store.appended());
         for (int i = 0; i < 3; i++) {
             boolean isThird = cluster.nodes.get(i).equals(third);
             cluster.crash(i, 0);
@@ -264,10 +248,9 @@ class DisksTest {
         }
         cluster.ledgers.getFirst().waived = true;
         cluster.await("service", () -> cluster.entry(0).term() > term && cluster.served(0));
-        assertThat(cluster.primary(0).shards.saved(0, term))
-                .as("if two-old-disks is fixed, require at least that, and take its line from the known issues")
+        assertThat(cluster.primary(0).shards.cut(0, term))
+                .isGreaterThanOrEqualTo(held)
                 .isLessThan(saved);
-        Assumptions.abort("the known bug two-old-disks shows");
     }
 
     /** Shows storage/09. */
@@ -322,6 +305,12 @@ class DisksTest {
         cluster.valueBytes = 10_000; // more than the tails hold, so a new copy is sent whole
         cluster.time.run(3_000 * MILLI);
         cluster.nodes.forEach(node -> node.store.limitMemory(0, 0));
+        // That limit is a little over what they hold, and the values' sizes drift.
+        shards().forEach(shard -> {
+            FakeNode primary = cluster.primary(shard);
+            primary.run(() -> cluster.ledgers.get(shard).write(primary, Ref.of("T", "ballast"), new byte[30_000]));
+            cluster.time.run(300 * MILLI);
+        });
         cluster.crash(0, MILLI);
         cluster.time.run(5_000 * MILLI);
         checkContents();

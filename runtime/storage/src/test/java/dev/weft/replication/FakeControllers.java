@@ -15,7 +15,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** A real placer, with epochs and a barrier that takes a random time. */
+/** A real placer, with epochs, and a barrier and clearing that take a random time. */
 final class FakeControllers {
     private final Timeline time;
     private final int shards;
@@ -28,6 +28,9 @@ final class FakeControllers {
 
     /** Set when a shard changes voters and keeps only one of the former. */
     boolean oneWitness;
+
+    boolean clears = true;
+    boolean clearsSlowly;
 
     /** A view in which the members are just the nodes of the map. */
     record Snapshot(long epoch, long fenceEpoch, long stableEpoch, Layout shards) implements View {
@@ -130,6 +133,20 @@ final class FakeControllers {
         }
     }
 
+    /** Now and then that takes long enough for the shard to be moved first. */
+    private void clearLater(int shard, int term) {
+        boolean slow = clearsSlowly && time.random.nextInt(4) == 0;
+        time.after(slow ? time.random.nextLong(1_000 * Timeline.MILLI) : time.delay(), () -> {
+            commit();
+            if (!clears) {
+                clearLater(shard, term);
+            } else if (placer.layout().entry(shard).term() == term) {
+                placer.clear(shard, false);
+                commit();
+            }
+        });
+    }
+
     private void publish(long fence, long stable) {
         for (int shard = 0; shard < view.shards().count(); shard++) {
             Entry before = view.shards().entry(shard);
@@ -140,6 +157,13 @@ final class FakeControllers {
                                     .filter(before.voters()::contains)
                                     .count()
                             == 1;
+        }
+        for (int shard = 0; shard < shards; shard++) {
+            Entry now = placer.layout().entry(shard);
+            Entry before = view.shards().count() == 0 ? null : view.shards().entry(shard);
+            if (now.closed() && (before == null || !before.closed() || now.term() != before.term())) {
+                clearLater(shard, now.term());
+            }
         }
         view = new Snapshot(nextEpoch++, fence, stable, placer.layout());
         members.values().forEach(node -> node.later(node::fetchView));

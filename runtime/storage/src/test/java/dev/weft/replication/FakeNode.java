@@ -4,6 +4,7 @@ import dev.weft.link.Links;
 import dev.weft.loop.ThreadlessLoop;
 import dev.weft.membership.InertMembership;
 import dev.weft.membership.View;
+import dev.weft.model.Horizon;
 import dev.weft.placement.Layout;
 import dev.weft.store.disk.MemoryDisk;
 import dev.weft.store.log.LogStore;
@@ -39,6 +40,8 @@ final class FakeNode extends InertMembership implements ThreadlessLoop, Links {
     private FakeControllers.Snapshot view = new FakeControllers.Snapshot(0, 0, 0, Layout.EMPTY);
     private long self;
     private boolean alive = true;
+
+    private Horizon horizon = Horizon.NONE;
 
     long bulkBytes;
     boolean overloaded;
@@ -107,6 +110,16 @@ final class FakeNode extends InertMembership implements ThreadlessLoop, Links {
         self = controllers.join(this, memory.joinBytes());
         view = received(Layout.EMPTY, 0);
         listeners().forEach(Listener::joined);
+    }
+
+    void moveHorizon(Horizon next) {
+        horizon = next;
+        run(() -> listeners().forEach(Listener::horizonMoved));
+    }
+
+    @Override
+    public Horizon horizon() {
+        return horizon;
     }
 
     void fetchView() {

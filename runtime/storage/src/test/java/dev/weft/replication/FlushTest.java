@@ -53,6 +53,7 @@ class FlushTest {
             write(false);
             cluster.time.run(MILLI);
         }
+        cluster.time.run(Flusher.GATHER_NANOS - 20 * MILLI);
         assertThat(first.received).isZero();
         assertThat(savedWithin(15)).isTrue();
         assertThat(List.of(primary.received, first.received, spare.received)).containsExactly(1L, 1L, 0L);
@@ -87,7 +88,8 @@ class FlushTest {
                 write(true);
                 assertThat(savedWithin(3)).isTrue();
             }
-            cluster.time.run(2_000 * MILLI);
+            // The stall ends, and then its 100 ms are halved eight times.
+            cluster.time.run(2_500 * MILLI);
             long received = spare.received;
             write(true);
             assertThat(savedWithin(3)).isTrue();

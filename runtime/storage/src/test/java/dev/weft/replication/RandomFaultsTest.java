@@ -43,6 +43,8 @@ class RandomFaultsTest {
             int nodes = 1 + random.nextInt(7);
             cluster = new Cluster(seed, nodes, 1 + random.nextInt(nodes), 1 + random.nextInt(10));
             cluster.hurriedShare = new double[] {0, 0.1, 1}[(int) (seed % 3)];
+            cluster.controllers.clearsSlowly = true;
+            cluster.entertainGuests();
         }
 
         void run() {

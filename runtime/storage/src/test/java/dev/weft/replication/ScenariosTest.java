@@ -174,7 +174,7 @@ class ScenariosTest {
             long written = cluster.primary(0).shards.written(0);
             cluster.time.run(3_000 * MILLI);
             Shards shards = cluster.primary(0).shards;
-            assertThat(shards.saved(0, shards.term(0))).isGreaterThan(written + 1000);
+            assertThat(shards.saved(0)).isGreaterThan(written + 1000);
             assertThat(stalled.store.appended() - appended).isLessThan(2000);
             assertThat(cluster.entry(0).generation()).isZero();
             cluster.settleAndCheck();

@@ -3,6 +3,7 @@ package dev.weft.backup;
 import dev.weft.config.PrivateFiles;
 import dev.weft.model.Ref;
 import dev.weft.model.SavedState;
+import dev.weft.thread.resident.StoredKeys;
 import dev.weft.timers.WakeUpKey;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
@@ -79,7 +80,7 @@ public final class BackupFile implements AutoCloseable {
         source.accept(object -> {
             writeBytes(out, object.ref().bytes());
             writeBytes(out, object.state());
-            objects[0] += WakeUpKey.isOne(object.ref()) ? 0 : 1;
+            objects[0] += StoredKeys.isObject(object.ref()) ? 1 : 0;
         });
         out.writeInt(0);
         out.flush();

@@ -6,6 +6,7 @@ import dev.weft.model.Ref;
 import dev.weft.model.SavedState;
 import dev.weft.thread.SavedStates;
 import dev.weft.thread.resident.FencingTokens;
+import dev.weft.thread.resident.StoredKeys;
 import dev.weft.timers.WakeUpKey;
 import dev.weft.wire.Out;
 import java.io.IOException;
@@ -48,7 +49,7 @@ public final class Restore {
         backup.forEach(saved -> {
             if (!WakeUpKey.isOne(saved.ref())) {
                 restore.add(saved.ref(), saved);
-                restore.objects++;
+                restore.objects += StoredKeys.isObject(saved.ref()) ? 1 : 0;
             } else if (!saved.ref().equals(WakeUpKey.FLAG)) {
                 restore.add(WakeUpKey.of(saved.ref()).object(), saved);
             }

@@ -9,6 +9,7 @@ import dev.weft.thread.fencing.Fencing;
 import dev.weft.thread.resident.ResidentObjects;
 import dev.weft.thread.save.UnlockedWrites;
 import dev.weft.thread.state.ThreadSegment;
+import dev.weft.thread.transaction.Transactions;
 
 /** The parts of one incarnation through which a thread uses objects. */
 record CallParts(
@@ -20,7 +21,8 @@ record CallParts(
         UnlockedWrites unlocked,
         Causality causality,
         ResidentObjects residents,
-        Fencing fencing) {
+        Fencing fencing,
+        Transactions transactions) {
 
     /** Those of the segment's own incarnation, which may be over. */
     static CallParts of(ThreadSegment segment) {

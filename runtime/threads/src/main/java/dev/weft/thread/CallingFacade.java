@@ -6,11 +6,16 @@ import dev.weft.thread.base.Limits;
 import dev.weft.thread.call.BodyMaker;
 import dev.weft.thread.call.InvocationOps;
 import dev.weft.thread.jvm.ClassInits;
+import dev.weft.thread.jvm.FrameMemo;
+import dev.weft.thread.jvm.ThreadLocals;
+import dev.weft.thread.message.Op;
+import dev.weft.thread.message.Reply;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.RemoteHold;
 import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.TaskGroup;
 import dev.weft.thread.state.ThreadSegment;
+import dev.weft.thread.state.ThreadSegments;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -35,23 +40,56 @@ interface CallingFacade extends Calling, Facade {
     @Override
     default byte[] call(Ref target, byte[] request) {
         ThreadSegment segment = prepareCall(target);
-        segment.stack.enterCall();
+        segment.enterCall();
         try {
             return CallParts.of(segment).taskCalls().call(segment, target, request);
         } finally {
+            endCall(segment, null);
+        }
+    }
+
+    @Override
+    default byte[] callOrUnwind(Ref target, byte[] request) {
+        if (ThreadLocals.areInUse()) {
+            return call(target, request); // it may be a task, whose call must name its holds
+        }
+        ThreadSegment segment = prepareCall(target);
+        segment.enterCall();
+        Reply reply = null;
+        try {
+            reply = CallParts.of(segment).calls().performOrUnwind(segment, Op.INVOKE, target, request);
+            return reply.payload();
+        } finally {
+            endCall(segment, reply);
+        }
+    }
+
+    @Override
+    default byte[] resumeCall(Frame frame) {
+        Reply reply = null;
+        try {
+            reply = CallParts.of(frame.segment).calls().resume(frame.segment);
+            return reply.payload();
+        } finally {
+            endCall(frame.segment, reply);
+        }
+    }
+
+    private static void endCall(ThreadSegment segment, @Nullable Reply reply) {
+        if (reply == null || !reply.isUnwound()) {
             RemoteHold.called(segment);
-            segment.stack.leaveCall();
+            segment.leaveCall();
         }
     }
 
     private ThreadSegment prepareCall(Ref target) {
         ThreadSegment segment = process().segment();
-        if (segment.stack.depth() >= Limits.CALL_DEPTH) {
+        if (segment.callDepth() >= Limits.CALL_DEPTH) {
             throw new StackOverflowError("over " + Limits.CALL_DEPTH + " nested calls on shared objects, at " + target);
         }
         segment.checkAlive();
         BodyMaker.calling(segment);
-        if (segment.stack.depth() % CALLS_BEFORE_YIELD == CALLS_BEFORE_YIELD - 1) {
+        if (segment.callDepth() % CALLS_BEFORE_YIELD == CALLS_BEFORE_YIELD - 1) {
             Thread.yield();
         }
         return segment;
@@ -86,8 +124,21 @@ interface CallingFacade extends Calling, Facade {
     }
 
     @Override
+    default void memoiseFrame() {
+        ThreadSegment segment = process().segments().get();
+        if (segment != null) {
+            segment.memoiseFrame();
+        } else if (ThreadSegments.of(Thread.currentThread()) == null) {
+            FrameMemo.note(true, true);
+        }
+    }
+
+    @Override
     default void expose() {
         ThreadSegment segment = process().segments().get();
+        if (segment != null) {
+            segment.keepThread();
+        }
         ResidentObject loading = segment == null ? null : segment.loadingHere();
         if (loading != null && !loading.isExposed()) {
             try (var _ = process().loop().lock()) {

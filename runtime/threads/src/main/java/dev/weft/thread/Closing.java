@@ -37,7 +37,7 @@ public final class Closing {
      */
     public void failCalls() {
         try (var _ = loop.lock()) {
-            current.failThreads(segment -> segment.lifetime() != null && segment.calls.outcall() != null);
+            current.failThreads(segment -> segment.lifetime() != null && segment.outcall() != null);
         }
         awaitNone(Death::isUntold);
     }

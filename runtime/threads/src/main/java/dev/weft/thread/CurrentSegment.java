@@ -85,7 +85,7 @@ final class CurrentSegment {
         }
         long askedNanos = loop.nanoTime();
         ThreadSegment attached = current.awaitThreadParts(here -> here.origin().attach());
-        attached.calls.waitedToJoin((int) ((loop.nanoTime() - askedNanos) / Limits.MILLI));
+        attached.waitedToJoin((int) ((loop.nanoTime() - askedNanos) / Limits.MILLI));
         ordinary.set(attached);
         ThreadSegments.attached(Thread.currentThread(), attached);
         forgetClosedSession();
@@ -123,7 +123,7 @@ final class CurrentSegment {
         if (loop.sliceUsed()) {
             ThreadSegment segment = get();
             if (segment != null) {
-                segment.stack.yielded();
+                segment.noteYielded();
             }
             Thread.yield();
         }

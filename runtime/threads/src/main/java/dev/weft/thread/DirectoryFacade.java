@@ -5,7 +5,6 @@ import dev.weft.thread.api.Directory;
 import dev.weft.thread.call.DirectoryOps;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.state.ThreadSegment;
-import dev.weft.wire.In;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -30,9 +29,7 @@ interface DirectoryFacade extends Directory, Facade {
                     .calls()
                     .perform(segment, DirectoryOps.LIST, Ref.of(type, Integer.toString(shard)), Reply.EMPTY);
             if (reply.kind() == Reply.Kind.DONE) {
-                for (In in = new In(reply.payload()); in.remaining() > 0; ) {
-                    refs.add(Ref.read(in));
-                }
+                refs.addAll(DirectoryOps.listed(reply, this::exists));
                 shard++;
             }
         }

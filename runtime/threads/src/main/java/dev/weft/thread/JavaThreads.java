@@ -1,6 +1,7 @@
 package dev.weft.thread;
 
 import dev.weft.loop.Loop;
+import dev.weft.loop.VirtualThreads;
 import dev.weft.thread.interrupt.HeadRequests;
 import dev.weft.thread.interrupt.InterruptMessages.ToHead;
 import dev.weft.thread.jvm.Permits;
@@ -18,6 +19,15 @@ import org.jspecify.annotations.Nullable;
 public final class JavaThreads {
 
     private JavaThreads() {}
+
+    /** The application may keep what this gives, so no other Java thread may take that one's place. */
+    public static Thread current() {
+        Thread thread = Thread.currentThread();
+        if (VirtualThreads.gateOf(thread) instanceof ThreadSegment segment) {
+            segment.keepThread();
+        }
+        return thread;
+    }
 
     /** Null if the thread's own methods tell the truth. If the head is on another member, this asks it. */
     public static @Nullable ThreadStatus status(Thread thread) {
@@ -52,7 +62,7 @@ public final class JavaThreads {
                 return;
             }
             if (segment.hasHead()
-                    || segment.calls.outcall() == null
+                    || segment.outcall() == null
                     || segment.thread() != thread
                     || segment.death() != null) {
                 thread.interrupt();

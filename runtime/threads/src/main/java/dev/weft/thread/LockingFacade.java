@@ -36,9 +36,29 @@ interface LockingFacade extends Locking, Calling, Facade {
 
     @Override
     default void await(Ref ref, long nanos) throws InterruptedException {
-        if (useMonitor(Op.WAIT, ref, new Out(10).varint(nanos).toBytes()).yes()) {
+        var _ = hasEnded(useMonitor(Op.WAIT, ref, limit(nanos)));
+    }
+
+    @Override
+    default boolean awaitOrUnwind(Ref ref, long nanos) throws InterruptedException {
+        ThreadSegment segment = process().segment();
+        return hasEnded(CallParts.of(segment).blocks().awaitOrUnwind(segment, ref, limit(nanos)));
+    }
+
+    @Override
+    default boolean resumeWait(Frame frame) throws InterruptedException {
+        return hasEnded(CallParts.of(frame.segment).calls().resume(frame.segment));
+    }
+
+    private static byte[] limit(long nanos) {
+        return new Out(10).varint(nanos).toBytes();
+    }
+
+    private static boolean hasEnded(Reply wait) throws InterruptedException {
+        if (!wait.isUnwound() && wait.yes()) {
             throw new InterruptedException();
         }
+        return !wait.isUnwound();
     }
 
     @Override

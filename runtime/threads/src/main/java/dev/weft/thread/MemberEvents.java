@@ -2,24 +2,22 @@ package dev.weft.thread;
 
 import dev.weft.membership.View;
 import dev.weft.thread.base.LocalMember;
-import dev.weft.thread.causality.LostRecords;
-import dev.weft.thread.causality.SaveTracker;
 import dev.weft.thread.deadline.Heartbeats;
 import dev.weft.thread.deadline.Vouchers;
 import dev.weft.thread.fencing.Failovers;
 import dev.weft.thread.fencing.Fencing;
 import dev.weft.thread.interrupt.Interrupts;
 import dev.weft.thread.lifecycle.Joins;
+import dev.weft.thread.records.MemberRecords;
 import dev.weft.thread.resident.BackupExports;
 import dev.weft.thread.resident.Loans;
 
 /** Passes each change of the view, or of this member's lease, to the parts that it concerns, in order. */
 record MemberEvents(
         LocalMember local,
-        SaveTracker saveTracker,
+        MemberRecords sets,
         Loans loans,
         Interrupts interrupts,
-        LostRecords lostRecords,
         Joins joins,
         BackupExports exports,
         Vouchers vouchers,
@@ -29,17 +27,20 @@ record MemberEvents(
         Ticks ticks) {
 
     void viewChanged(View before, View now) {
+        sets.viewChanged();
         ticks.keepTicking();
         interrupts.viewChanged(now);
         heartbeats.viewChanged();
-        saveTracker.viewChanged();
-        lostRecords.viewChanged();
         failovers.viewChanged(before.shards(), now.shards());
         fencing.viewChanged(now);
         loans.viewChanged();
         exports.viewChanged();
         joins.viewChanged();
         local.wakeStalled();
+    }
+
+    void horizonMoved() {
+        sets.horizonMoved();
     }
 
     void fencesNoticed() {

@@ -5,18 +5,21 @@ import dev.weft.ThreadFailedError;
 import dev.weft.loop.Loop;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.base.Limits;
+import dev.weft.thread.causality.Causality;
 import dev.weft.thread.interrupt.Interrupts;
 import dev.weft.thread.lifecycle.Joins;
 import dev.weft.thread.lifecycle.Origin;
 import dev.weft.thread.lifecycle.StartQueue;
-import dev.weft.thread.message.Deps;
 import dev.weft.thread.message.Interrupt;
 import dev.weft.thread.message.Reply;
+import dev.weft.thread.records.RecordSet;
+import dev.weft.thread.records.RecordSets;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.Lifetime;
 import dev.weft.thread.state.Outcome;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
+import dev.weft.wire.Bytes;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -46,13 +49,15 @@ final class OtherThreads {
     }
 
     Outcome start(@Nullable String name, Callable<?> task, Function<Outcome, byte[]> encoder) {
-        return start((origin, triedNanos) -> origin.start(name, task, encoder, triedNanos), () -> false);
+        return start((origin, triedNanos) -> origin.start(name, task, encoder, triedNanos), () -> false, true);
     }
 
     Outcome startStandIn(String name, Callable<?> task, Function<Outcome, byte[]> encoder) {
         ThreadSegment caller = runtime.segment();
         return start(
-                (origin, _) -> origin.startStandIn(caller, name, task, encoder), () -> Origin.wasInterrupted(caller));
+                (origin, _) -> origin.startStandIn(caller, name, task, encoder),
+                () -> Origin.wasInterrupted(caller),
+                false);
     }
 
     /** Makes one start. Under the lock. */
@@ -60,14 +65,14 @@ final class OtherThreads {
         Lifetime at(Origin origin, long triedNanos);
     }
 
-    private Outcome start(Start making, BooleanSupplier needsNoRoom) {
+    /** Only new work is refused at once. A stand-in goes on with work that has been taken on. */
+    private Outcome start(Start making, BooleanSupplier needsNoRoom, boolean isNewWork) {
         beforeActingOnAnother();
         long asked = loop.nanoTime();
         while (true) {
             long tried = loop.nanoTime();
             Function<ThreadParts, Lifetime> start = here -> making.at(here.origin(), tried);
-            Optional<Lifetime> started = current.awaitThreadParts(here ->
-                            here.origin().admits() ? Optional.of(start.apply(here)) : Optional.<Lifetime>empty())
+            Optional<Lifetime> started = current.awaitThreadParts(here -> startAtOnce(here, start, isNewWork))
                     .or(() -> startInTurn(asked, start, needsNoRoom));
             if (started.isPresent()) {
                 return started.get();
@@ -78,6 +83,20 @@ final class OtherThreads {
                                 + Limits.LIVE_THREADS + " live threads, which is the limit. Start fewer at a time.");
             }
         }
+    }
+
+    /** Empty if it must wait. Under the lock. */
+    private static Optional<Lifetime> startAtOnce(
+            ThreadParts here, Function<ThreadParts, Lifetime> start, boolean isNewWork) {
+        if (here.origin().admits()) {
+            return Optional.of(start.apply(here));
+        }
+        if (isNewWork && here.origin().refuses()) {
+            throw new RefusedError(
+                    "Weft.start was refused, because the cluster is overloaded: threads are being started"
+                            + " faster than they end, and many starts wait already. Try again later, or start fewer at a time.");
+        }
+        return Optional.empty();
     }
 
     /** Empty if it has waited too long, or if the caller has failed meanwhile and goes on under a new ID. */
@@ -99,58 +118,80 @@ final class OtherThreads {
     }
 
     void interrupt(ThreadId thread) {
-        Deps unsaved = runtime.isAttached() ? unsavedOf(runtime.segment()) : Deps.NONE;
+        byte[] unsaved = runtime.isAttached() ? unsavedOf(runtime.segment()) : Bytes.NONE;
         awaitViewOf(thread);
         loop.hurry(Thread.currentThread()); // so that it does not queue behind a backlog once it has its answer
         awaitAnswer(
-                unsaved.isEmpty()
+                unsaved.length == 0
                         ? current.awaitThreadParts(here -> here.interrupts().send(thread))
                         : interruptAheadOfSaves(runtime.segment(), thread, unsaved));
     }
 
     /** Sends the interrupt with the unsaved records, and again without them if they are saved before it is raised. */
-    private CompletableFuture<Void> interruptAheadOfSaves(ThreadSegment segment, ThreadId thread, Deps unsaved) {
+    private CompletableFuture<Void> interruptAheadOfSaves(ThreadSegment segment, ThreadId thread, byte[] unsaved) {
         Interrupts interrupts = ThreadParts.of(segment).interrupts();
         Interrupt interrupt;
+        RecordSet records;
         CompletableFuture<Void> answer;
         try (var _ = loop.lock()) {
             segment.checkAlive();
-            segment.inherit(unsaved);
+            records = segment.deps();
             interrupt = interrupts.make(thread, unsaved);
             answer = interrupts.send(interrupt);
             var _ = answer.whenComplete((_, _) -> segment.wake());
         }
-        boolean answered;
+        CompletableFuture<Void> repeated = answer;
         try {
-            segment.block(() -> {
-                segment.checkAlive();
-                return answer.isDone() || CallParts.of(segment).causality().allSaved(segment);
-            });
+            segment.awaitApart(
+                    () -> answer.isDone() || CallParts.of(segment).causality().allSaved(segment));
         } finally {
             try (var _ = loop.lock()) {
                 segment.endSaveWait();
-                answered = answer.isDone();
+                boolean answered = answer.isDone();
                 interrupts.withdraw(interrupt);
+                if (!answered && ThreadParts.of(segment).local().expelled() == null) {
+                    repeated = repeatOnceSaved(ThreadParts.of(segment), interrupt, records);
+                }
             }
         }
-        try (var _ = loop.lock()) {
-            segment.checkAlive();
-            return answered ? answer : interrupts.sendAgainSaved(interrupt);
-        }
+        segment.checkAlive();
+        return repeated;
     }
 
-    /** All that the segment may have seen of records that are not saved yet. A dead thread has no effect on others. */
-    private Deps unsavedOf(ThreadSegment segment) {
+    /** Only a sender that has failed leaves its records unsaved. Its node still has them, so the interrupt need not fail with it. */
+    private static CompletableFuture<Void> repeatOnceSaved(ThreadParts here, Interrupt first, RecordSet records) {
+        if (here.sets().isSaved(records)) {
+            return here.interrupts().sendAgainSaved(first);
+        }
+        here.sets().save(records, () -> {
+            if (records.isEmpty()) {
+                var _ = here.interrupts().sendAgainSaved(first);
+            }
+        });
+        return CompletableFuture.completedFuture(null);
+    }
+
+    /**
+     * All that the segment may have seen of records that are not saved yet. If they are too many for an interrupt, it waits
+     * until there are none. A dead thread has no effect on others.
+     */
+    private byte[] unsavedOf(ThreadSegment segment) {
         Frame frame = segment.frame();
         if (frame != null) {
             ThreadParts.of(segment).loans().awaitStamp(segment, frame.resident);
         }
         try (var _ = loop.lock()) {
             segment.checkAlive();
-            Deps seen = segment.deps();
-            return (frame == null ? seen : seen.union(frame.resident.deps()).union(frame.resident.runningDeps()))
-                    .filter(ThreadParts.of(segment).saveTracker().unsaved);
+            if (frame != null) {
+                segment.inherit(Causality.seenIn(segment, frame.resident));
+            }
+            byte[] records = ThreadParts.of(segment).sets().encode(segment.deps(), RecordSets.SMALL_BOUND);
+            if (records != null) {
+                return records;
+            }
         }
+        segment.awaitApart(() -> CallParts.of(segment).causality().allSaved(segment));
+        return Bytes.NONE;
     }
 
     boolean isAlive(ThreadId thread) {

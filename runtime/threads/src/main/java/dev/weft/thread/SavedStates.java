@@ -8,17 +8,14 @@ import dev.weft.placement.ShardMap;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.call.BackupOps;
 import dev.weft.thread.call.DirectoryOps;
-import dev.weft.thread.causality.SaveTracker;
-import dev.weft.thread.change.History;
-import dev.weft.thread.message.Deps;
 import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.resident.BackupExports;
 import dev.weft.thread.state.ThreadSegment;
+import dev.weft.thread.transaction.CommittedStates;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
@@ -69,23 +66,23 @@ public final class SavedStates {
     public List<String> keys(String storedName, int page) {
         Ref shard = Ref.of(storedName, Integer.toString(page / PAGES_OF_A_SHARD));
         Out share = new Out().varint(page % PAGES_OF_A_SHARD).varint(PAGES_OF_A_SHARD);
-        List<String> keys = new ArrayList<>();
-        for (In in = new In(ask(DirectoryOps.LIST, shard, share.toBytes()).payload()); in.remaining() > 0; ) {
-            keys.add(Ref.read(in).key());
-        }
-        return keys;
+        return DirectoryOps.listed(ask(DirectoryOps.LIST, shard, share.toBytes()), runtime::exists).stream()
+                .map(Ref::key)
+                .toList();
     }
 
     /** Passes on every object as it was at one moment during the call; see {@link BackupExports}. One at a time. */
     public void export(Consumer<SavedState> sink) {
         cut();
+        CommittedStates committed = new CommittedStates(sink);
         for (int shard = 0, shards = shards(); shard < shards; shard++) {
             byte[] page;
             do {
                 page = ask(BackupOps.EXPORT, shard, Reply.EMPTY).payload();
-                withoutVoidVersions(SavedState.readAll(page)).forEach(sink);
+                SavedState.readAll(page).forEach(committed);
             } while (page.length > 0);
         }
+        committed.finish();
     }
 
     /**
@@ -126,29 +123,6 @@ public final class SavedStates {
         return stamps;
     }
 
-    /** Turns stored values into plain states, once the fate of all that they depend on is known. */
-    private List<SavedState> withoutVoidVersions(List<SavedState> stored) {
-        ThreadSegment segment = runtime.segment();
-        SaveTracker saveTracker = ThreadParts.of(segment).saveTracker();
-        List<History> histories;
-        try (var _ = segment.loop().lock()) {
-            histories = stored.stream()
-                    .map(value -> History.decode(value.state(), saveTracker.unsaved))
-                    .toList();
-        }
-        Deps all = histories.stream().map(History::recorded).reduce(Deps.NONE, Deps::union);
-        Deps.Filter open =
-                (shard, stamp) -> saveTracker.unsaved.keeps(shard, stamp) && !saveTracker.lost.keeps(shard, stamp);
-        segment.await(() -> saveTracker.decided(segment, all.filter(open)));
-        try (var _ = segment.loop().lock()) {
-            return IntStream.range(0, stored.size())
-                    .mapToObj(i -> new SavedState(
-                            stored.get(i).ref(),
-                            histories.get(i).without(saveTracker.lost).state()))
-                    .toList();
-        }
-    }
-
     private List<Reply> askAtOnce(Op op, Collection<Integer> shards) {
         List<CompletableFuture<Reply>> replies = shards.stream()
                 .map(shard -> CompletableFuture.supplyAsync(() -> ask(op, shard, Reply.EMPTY), THREAD_EACH))
@@ -172,6 +146,9 @@ public final class SavedStates {
         Reply reply = CallParts.of(segment).calls().perform(segment, op, shard, payload);
         if (reply.kind() == Reply.Kind.FAILED) {
             throw new ThreadFailedError(reply.text());
+        }
+        if (reply.kind() == Reply.Kind.MOVED) { // only a node that asks itself gets this answer
+            throw new ThreadFailedError("shard " + shard.key() + " is moving, or takes no writes");
         }
         return reply;
     }

@@ -1,47 +1,54 @@
 package dev.weft.thread;
 
 import dev.weft.thread.base.LocalMember;
-import dev.weft.thread.causality.Causality;
-import dev.weft.thread.causality.SaveTracker;
 import dev.weft.thread.migration.Migration;
+import dev.weft.thread.records.MemberRecords;
 import dev.weft.thread.resident.FencingTokens;
 import dev.weft.thread.resident.Loans;
-import dev.weft.thread.resident.VersionSweep;
 import dev.weft.thread.save.Saves;
+import dev.weft.thread.transaction.Sweeper;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Passes each change in a shard that this node serves to the parts that it concerns, in order. */
+/** Passes each change in a shard whose primary is this node to the parts that it concerns, in order. */
 record ShardEvents(
         LocalMember local,
-        SaveTracker saveTracker,
+        MemberRecords sets,
         Loans loans,
         FencingTokens tokens,
-        VersionSweep sweep,
         Migration migration,
-        Causality causality,
         WakeUps wakeUps,
+        Sweeper sweeper,
         Saves saves) {
+
+    /** This node has read the shard's log, and found these guests in it. */
+    void read(int shard, List<byte[]> guests) {
+        sets.read(shard, guests);
+    }
 
     /** This node has begun to serve the shard. */
     void serving(int shard, byte @Nullable [] note) {
-        causality.serving(shard);
         loans.serving(shard, note);
-        saveTracker.advanced(shard);
         tokens.serving(shard);
         wakeUps.serving(shard);
+        sweeper.serving(shard);
         migration.serving(shard);
-        sweep.include(shard);
         local.wakeStalled();
     }
 
-    /** More of a shard that this node serves is saved. */
+    /** More of the shard's log is saved. */
     void saved(int shard) {
-        saveTracker.advanced(shard);
+        sets.saved(shard);
         saves.wakeCongested();
     }
 
     /** This node gives up the shard. Returns its note for the next primary. */
     byte[] handOver(int shard) {
         return loans.handOver(shard);
+    }
+
+    /** The shard's term is over on this node. */
+    void ended(int shard) {
+        sets.ended(shard);
     }
 }

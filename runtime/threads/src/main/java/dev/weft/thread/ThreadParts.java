@@ -1,11 +1,11 @@
 package dev.weft.thread;
 
 import dev.weft.thread.base.LocalMember;
-import dev.weft.thread.causality.SaveTracker;
 import dev.weft.thread.fencing.Fencing;
 import dev.weft.thread.interrupt.Interrupts;
 import dev.weft.thread.lifecycle.Joins;
 import dev.weft.thread.lifecycle.Origin;
+import dev.weft.thread.records.RecordSets;
 import dev.weft.thread.resident.Loans;
 import dev.weft.thread.state.ThreadSegment;
 
@@ -20,7 +20,7 @@ record ThreadParts(
         Interrupts interrupts,
         Fencing fencing,
         Loans loans,
-        SaveTracker saveTracker) {
+        RecordSets sets) {
 
     /** Those of the segment's own incarnation, which may be over. */
     static ThreadParts of(ThreadSegment segment) {

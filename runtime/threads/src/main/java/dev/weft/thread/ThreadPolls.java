@@ -1,5 +1,6 @@
 package dev.weft.thread;
 
+import dev.weft.loop.Attention;
 import dev.weft.thread.jvm.ClassInits;
 import dev.weft.thread.resident.ResidentObjects;
 import dev.weft.thread.state.Death;
@@ -25,6 +26,12 @@ public final class ThreadPolls {
                 : segment;
     }
 
+    /** Whether the calling thread is neither dead nor without a voucher. */
+    public static boolean isWell() {
+        ThreadSegment segment = ThreadSegments.of(Thread.currentThread());
+        return segment == null || (segment.death() == null && !segment.hasVoucherLapsed());
+    }
+
     /** In a loop, or after a wait. */
     public static void poll() {
         ThreadSegment segment = current();
@@ -47,7 +54,7 @@ public final class ThreadPolls {
      * has its locks, so it is not stopped here, where it may be in the middle of cleaning up.
      */
     public static void pollLease() {
-        ThreadSegment segment = current();
+        ThreadSegment segment = Attention.isExcused() ? null : current();
         if (segment == null) {
             return;
         }
@@ -94,9 +101,7 @@ public final class ThreadPolls {
                 || segment.callChain().size() > 0
                 || segment.isStarted()
                 || segment.locks().anchors().length > 0;
-        if (counts
-                && segment.death() == null
-                && (keptOut || segment.hasLeaseLapsed() || segment.voucher.holdsAtPolls())) {
+        if (counts && segment.death() == null && (keptOut || segment.hasLeaseLapsed() || segment.isHeldAtPolls())) {
             segment.holdAtPoll();
         }
     }

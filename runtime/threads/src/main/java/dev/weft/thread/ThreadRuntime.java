@@ -14,8 +14,10 @@ import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.base.MonitorNames;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.wire.In;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +31,8 @@ public final class ThreadRuntime
                 PollingFacade,
                 DirectoryFacade,
                 TimekeepingFacade,
-                ThreadingFacade {
+                ThreadingFacade,
+                TransactingFacade {
     private final Loop loop;
     private final ProcessParts process;
 
@@ -38,6 +41,7 @@ public final class ThreadRuntime
     private final OtherThreads others;
     private final TimerClock timerClock = new TimerClock();
     private StateUpgrader upgrader = StateUpgrader.NONE;
+    private LongSupplier transactionClock = timerClock::nowMillis;
 
     /**
      * Call under the loop lock, before the member joins.
@@ -68,12 +72,18 @@ public final class ThreadRuntime
             @Override
             public void joined() {
                 LocalMember local = new LocalMember(loop, links, membership, shards, monitorNames);
-                current.begin(new Wiring(local, app, upgrader, timerClock, segments::newThread));
+                current.begin(
+                        new Wiring(local, app, upgrader, timerClock, transactionClock, loader, segments::newThread));
             }
 
             @Override
             public void viewChanged(View before, View now) {
                 current.ifPresent(wiring -> wiring.memberEvents().viewChanged(before, now));
+            }
+
+            @Override
+            public void horizonMoved() {
+                current.ifPresent(wiring -> wiring.memberEvents().horizonMoved());
             }
 
             @Override
@@ -106,6 +116,11 @@ public final class ThreadRuntime
         upgrader = states;
     }
 
+    /** Has transactions take their ages from that clock, in milliseconds. Call under the loop lock, before the member joins. */
+    public void timeTransactionsBy(LongSupplier nowMillis) {
+        transactionClock = nowMillis;
+    }
+
     private void receive(long from, In message) {
         Wiring wiring = current.get();
         if (wiring != null) {
@@ -114,6 +129,11 @@ public final class ThreadRuntime
     }
 
     private final class ShardListener implements Shards.Listener {
+        @Override
+        public void read(int shard, List<byte[]> guests) {
+            current.ifPresent(wiring -> wiring.shardEvents().read(shard, guests));
+        }
+
         @Override
         public void serving(int shard, byte @Nullable [] note) {
             current.ifPresent(wiring -> wiring.shardEvents().serving(shard, note));
@@ -130,6 +150,11 @@ public final class ThreadRuntime
         @Override
         public byte[] handOver(int shard) {
             return Objects.requireNonNull(current.get()).shardEvents().handOver(shard);
+        }
+
+        @Override
+        public void ended(int shard) {
+            current.ifPresent(wiring -> wiring.shardEvents().ended(shard));
         }
     }
 
@@ -154,7 +179,7 @@ public final class ThreadRuntime
         return wiring == null
                 || wiring.segments().stream()
                         .noneMatch(segment ->
-                                segment.isInside() || segment.monitors.held() != null || segment.death() != null);
+                                segment.isInside() || segment.heldMonitor() != null || segment.death() != null);
     }
 
     /** Whether that member has a thread, or an object on loan: leaving now would fail the thread. Asks it. */

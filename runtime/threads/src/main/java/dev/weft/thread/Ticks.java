@@ -2,8 +2,6 @@ package dev.weft.thread;
 
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
-import dev.weft.thread.causality.LostRecords;
-import dev.weft.thread.causality.SaveNotices;
 import dev.weft.thread.causality.SaveTracker;
 import dev.weft.thread.deadline.Deadlines;
 import dev.weft.thread.deadline.Heartbeats;
@@ -20,8 +18,6 @@ final class Ticks {
     private final SaveTracker saveTracker;
     private final Loans loans;
     private final Origin origin;
-    private final LostRecords lostRecords;
-    private final SaveNotices notices;
     private final PauseDetector pauses;
     private final Deadlines deadlines;
     private final Vouchers vouchers;
@@ -34,8 +30,6 @@ final class Ticks {
             SaveTracker saveTracker,
             Loans loans,
             Origin origin,
-            LostRecords lostRecords,
-            SaveNotices notices,
             PauseDetector pauses,
             Deadlines deadlines,
             Vouchers vouchers,
@@ -45,8 +39,6 @@ final class Ticks {
         this.saveTracker = saveTracker;
         this.loans = loans;
         this.origin = origin;
-        this.lostRecords = lostRecords;
-        this.notices = notices;
         this.pauses = pauses;
         this.deadlines = deadlines;
         this.vouchers = vouchers;
@@ -57,7 +49,8 @@ final class Ticks {
     void keepTicking() {
         if (!ticking) {
             ticking = true;
-            pauses.resume(local.loop.nanoTime());
+            long now = local.loop.nanoTime();
+            pauses.resume(now, local.membership.renewalOverdueNanos(now));
             local.loop.schedule(Limits.TICK_NANOS, this::tick);
         }
     }
@@ -68,10 +61,9 @@ final class Ticks {
         }
         boolean lapsed = !local.membership.leased();
         local.setLapsed(lapsed);
-        notices.tick();
         saveTracker.tick();
-        lostRecords.tick();
-        deadlines.tick(pauses.tick(local.loop.nanoTime(), local.loop.isOverloaded()));
+        pauses.tick(local.loop.nanoTime(), local.loop.isOverloaded());
+        deadlines.tick();
         vouchers.expire();
         vouchers.forgetDead();
         heartbeats.tick();
@@ -85,11 +77,6 @@ final class Ticks {
     }
 
     private boolean isIdle() {
-        return segments.isEmpty()
-                && saveTracker.isIdle()
-                && lostRecords.isIdle()
-                && notices.isIdle()
-                && heartbeats.isIdle()
-                && deadlines.isIdle();
+        return segments.isEmpty() && saveTracker.isIdle() && heartbeats.isIdle() && deadlines.isIdle();
     }
 }

@@ -2,7 +2,6 @@ package dev.weft.thread;
 
 import dev.weft.inspect.Query;
 import dev.weft.inspect.Witness;
-import dev.weft.link.Links;
 import dev.weft.loop.Loop;
 import dev.weft.model.Ref;
 import dev.weft.spi.TimerClock;
@@ -14,6 +13,7 @@ import dev.weft.thread.call.BackupOps;
 import dev.weft.thread.call.BodyMaker;
 import dev.weft.thread.call.BodyWaits;
 import dev.weft.thread.call.Calls;
+import dev.weft.thread.call.Deadlocks;
 import dev.weft.thread.call.Deletions;
 import dev.weft.thread.call.DirectoryOps;
 import dev.weft.thread.call.Entries;
@@ -29,40 +29,41 @@ import dev.weft.thread.call.Owners;
 import dev.weft.thread.call.SynchronizedBlocks;
 import dev.weft.thread.call.TaskCalls;
 import dev.weft.thread.call.TaskFrames;
+import dev.weft.thread.call.TransactionOps;
+import dev.weft.thread.call.Visits;
+import dev.weft.thread.call.WaitProbes;
 import dev.weft.thread.call.WakeUpOps;
 import dev.weft.thread.causality.Causality;
-import dev.weft.thread.causality.LostRecords;
-import dev.weft.thread.causality.SaveNotices;
 import dev.weft.thread.causality.SaveTracker;
 import dev.weft.thread.change.ContainerUpdate;
 import dev.weft.thread.deadline.Deadlines;
 import dev.weft.thread.deadline.Heartbeats;
 import dev.weft.thread.deadline.PauseDetector;
-import dev.weft.thread.deadline.Visitors;
 import dev.weft.thread.deadline.Vouchers;
 import dev.weft.thread.fencing.Failovers;
 import dev.weft.thread.fencing.Fencing;
-import dev.weft.thread.fencing.Repairs;
 import dev.weft.thread.fencing.Rollbacks;
 import dev.weft.thread.interrupt.Interrupts;
+import dev.weft.thread.lifecycle.Census;
 import dev.weft.thread.lifecycle.Drain;
 import dev.weft.thread.lifecycle.Joins;
-import dev.weft.thread.lifecycle.LifecycleMessages.Queued;
 import dev.weft.thread.lifecycle.Origin;
 import dev.weft.thread.message.Inbox;
+import dev.weft.thread.message.Op;
+import dev.weft.thread.message.Reply;
 import dev.weft.thread.metrics.Meters;
-import dev.weft.thread.metrics.QueueReports;
 import dev.weft.thread.migration.Migration;
 import dev.weft.thread.migration.OlderStates;
 import dev.weft.thread.monitor.Monitors;
+import dev.weft.thread.records.MemberRecords;
 import dev.weft.thread.resident.BackupExports;
 import dev.weft.thread.resident.FencingTokens;
 import dev.weft.thread.resident.Loans;
 import dev.weft.thread.resident.ResidentObjects;
 import dev.weft.thread.resident.ShardWriter;
-import dev.weft.thread.resident.VersionSweep;
 import dev.weft.thread.save.ChangeWatcher;
 import dev.weft.thread.save.ContainerUpdates;
+import dev.weft.thread.save.Intents;
 import dev.weft.thread.save.KeptWrites;
 import dev.weft.thread.save.Restorer;
 import dev.weft.thread.save.Saves;
@@ -74,10 +75,17 @@ import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
 import dev.weft.thread.state.Upcalls;
 import dev.weft.thread.tools.ThreadQueries;
+import dev.weft.thread.transaction.Decisions;
+import dev.weft.thread.transaction.KeptMonitors;
+import dev.weft.thread.transaction.Settlements;
+import dev.weft.thread.transaction.Sweeper;
+import dev.weft.thread.transaction.TransactionIds;
+import dev.weft.thread.transaction.Transactions;
 import dev.weft.timers.TimerScheduler;
 import dev.weft.wire.In;
 import java.util.Collection;
 import java.util.function.BiFunction;
+import java.util.function.LongSupplier;
 
 /**
  * Builds the parts of one incarnation's thread runtime, lowest first. It has no logic of its own, and no package below
@@ -89,10 +97,9 @@ final class Wiring implements Upcalls {
     // Only tests read these from outside; see ArchitectureTest.
     final LocalMember local;
     final ThreadSegments segments;
-    final SaveTracker saveTracker;
+    final MemberRecords sets;
     final ResidentObjects residents;
     final Loans loans;
-    private final VersionSweep sweep;
     final Origin origin;
     final Interrupts interrupts;
     final Operations operations;
@@ -108,8 +115,12 @@ final class Wiring implements Upcalls {
     private final Vouchers vouchers;
     private final Heartbeats heartbeats;
     private final Fencing fencing;
-    private final Repairs repairs;
+    private final Visits visits;
     private final Monitors monitors;
+    private final Calls calls;
+    private final Settlements settlements;
+    private final Sweeper sweeper;
+    private final Deadlocks deadlocks;
     private final Ticks ticks;
     private final MemberEvents memberEvents;
     private final ShardEvents shardEvents;
@@ -119,26 +130,24 @@ final class Wiring implements Upcalls {
             Application app,
             StateUpgrader upgrader,
             TimerClock clock,
+            LongSupplier transactionClock,
+            ClassLoader loader,
             BiFunction<ThreadSegment, Runnable, Thread> javaThreads) {
         Loop loop = local.loop;
         this.local = local;
         segments = new ThreadSegments(local, this, javaThreads);
 
-        saveTracker = new SaveTracker(local);
-        SaveNotices notices = new SaveNotices(loop, saveTracker);
-        causality = new Causality(local, saveTracker, notices, this::repair);
-        LostRecords lostRecords = new LostRecords(local, segments, saveTracker, causality);
+        sets = new MemberRecords(local);
+        SaveTracker saveTracker = new SaveTracker(local, sets);
+        causality = new Causality(local, sets, saveTracker);
 
         BackupExports exports = new BackupExports(local);
-        ShardWriter writer = new ShardWriter(local, exports, causality, this::sweepSoon);
-        residents = new ResidentObjects(local, app, saveTracker, causality, this::giveBack);
-        loans = new Loans(local, residents, causality, writer, this::reportToBarrier);
-        FencingTokens tokens = new FencingTokens(local, writer, saveTracker, causality);
-        sweep = new VersionSweep(local, saveTracker, residents, loans, writer);
+        residents = new ResidentObjects(local, app, sets, this::giveBack, this::resolve);
+        ShardWriter writer = new ShardWriter(local, exports, sets, residents::wrote);
+        loans = new Loans(local, residents, sets, writer, this::reportToBarrier);
+        FencingTokens tokens = new FencingTokens(local, writer, sets, causality);
 
-        QueueReports queueReports =
-                new QueueReports(loop, (to, millis) -> local.send(to, Links.Lane.URGENT, new Queued(millis)));
-        Meters meters = new Meters(local, segments, residents, queueReports, this::timers);
+        Meters meters = new Meters(local, segments, residents, sets.counts(), this::timers);
 
         updates = new ContainerUpdates(local, app, residents);
         Restorer restorer = new Restorer(local, app, residents, this::signal);
@@ -149,21 +158,28 @@ final class Wiring implements Upcalls {
         monitors = new Monitors(local, residents, causality, saves, unlocked, tokens, meters, this::isStuckIn);
 
         origin = new Origin(local, segments, residents, meters);
-        OlderStates older = new OlderStates(local, saveTracker, residents, writer, upgrader.format());
+        OlderStates older = new OlderStates(local, residents, writer, upgrader.format());
         Migration migration = new Migration(local, upgrader, older, origin);
         writer.watchOlderStates(upgrader.format(), migration::beforeOlderWrite);
         Joins joins = new Joins(local, segments);
 
         PauseDetector pauses = new PauseDetector(loop.nanoTime());
         Deadlines deadlines = new Deadlines(local, segments, pauses);
-        Visitors visitors = new Visitors();
-        vouchers = new Vouchers(local, segments, visitors, restorer.lateChanges);
-        heartbeats = new Heartbeats(local, segments, residents, pauses, deadlines, visitors, vouchers);
-        interrupts = new Interrupts(local, segments, deadlines, meters::interrupted);
+        vouchers = new Vouchers(local, segments, restorer.lateChanges);
+        heartbeats = new Heartbeats(local, segments, residents, pauses, deadlines, vouchers);
+        interrupts = new Interrupts(local, sets, segments, deadlines, meters::interrupted);
 
-        Rollbacks rollbacks = new Rollbacks(local, residents, monitors, restorer, kept, origin);
-        fencing = new Fencing(local, segments, interrupts, rollbacks, origin, loans);
-        repairs = new Repairs(local, saveTracker, causality, residents, writer, loans, rollbacks);
+        Intents intents = new Intents(local, saves);
+        KeptMonitors keptMonitors = new KeptMonitors(loop, monitors, intents, loans);
+        Decisions decisions = new Decisions(local, writer, sets, this::perform, this::storesForTransaction);
+        settlements =
+                new Settlements(local, segments, residents, monitors, intents, restorer, loans, origin, decisions);
+        sweeper = new Sweeper(local, residents, loans, writer, origin, decisions, this::perform, transactionClock);
+        TransactionIds ids = new TransactionIds(local, intents, loans, decisions, this::perform, transactionClock);
+        Transactions transactions = new Transactions(local, decisions, settlements, ids, meters, transactionClock);
+
+        Rollbacks rollbacks = new Rollbacks(local, residents, monitors, restorer, kept, origin, settlements);
+        fencing = new Fencing(local, segments, heartbeats, interrupts, rollbacks, origin, loans);
         Failovers failovers = new Failovers(local, residents, loans, fencing);
 
         LargeTransfers transfers =
@@ -171,70 +187,55 @@ final class Wiring implements Upcalls {
         Frames frames = new Frames(app, residents, loans, unlocked, rollbacks, meters);
         Deletions deletions = new Deletions(app, monitors, saves);
         BodyMaker bodies = new BodyMaker(local, app, saves, frames, migration);
-        BodyWaits bodyWaits = new BodyWaits(local, app, segments);
+        WaitProbes probes = new WaitProbes(local, app, segments);
+        BodyWaits bodyWaits = new BodyWaits(local, probes);
+        deadlocks = new Deadlocks(local, probes);
         Entries entries = new Entries(app, causality, monitors, unlocked, bodies, bodyWaits);
         Invocations invocations = new Invocations(app, entries, frames, monitors, saves, segments, restorer, bodies);
-        operations = new Operations(local, invocations, frames);
-        HeadMoves heads = new HeadMoves(local, saveTracker, causality, notices, heartbeats, interrupts, fencing);
+        operations = new Operations(local, saveTracker, invocations, frames, keptMonitors);
+        HeadMoves heads = new HeadMoves(local, causality, heartbeats, interrupts, fencing);
         Owners owners = new Owners(local, residents, loans, fencing::isLockedByStuck);
-        IncomingCalls incoming =
-                new IncomingCalls(app, segments, owners, heads, transfers, operations, joins, queueReports);
+        IncomingCalls incoming = new IncomingCalls(app, segments, owners, heads, transfers, operations, joins);
+        visits = new Visits(segments, incoming, invocations, loader);
         Arrivals arrivals = new Arrivals(local, segments, heads, transfers, operations, incoming);
-        Calls calls = new Calls(local, app, owners, heads, transfers, frames, operations, incoming);
+        calls = new Calls(local, app, owners, heads, transfers, frames, operations, incoming);
         TaskCalls taskCalls = new TaskCalls(calls);
-        TaskFrames taskFrames = new TaskFrames(residents, loans, unlocked, entries, frames);
+        TaskFrames taskFrames = new TaskFrames(residents, loans, unlocked, entries, frames, keptMonitors);
         queries = new ThreadQueries(loop, segments, meters, interrupts, migration);
         SynchronizedBlocks blocks = new SynchronizedBlocks(loop, calls, monitors, unlocked);
 
         wakeUps = new WakeUps(local, app, origin, joins, calls, clock);
-        callParts =
-                new CallParts(calls, taskCalls, taskFrames, blocks, wakeUps, unlocked, causality, residents, fencing);
-        threadParts = new ThreadParts(local, origin, joins, interrupts, fencing, loans, saveTracker);
+        callParts = new CallParts(
+                calls, taskCalls, taskFrames, blocks, wakeUps, unlocked, causality, residents, fencing, transactions);
+        threadParts = new ThreadParts(local, origin, joins, interrupts, fencing, loans, sets);
 
-        ticks = new Ticks(
-                local,
-                segments,
-                saveTracker,
-                loans,
-                origin,
-                lostRecords,
-                notices,
-                pauses,
-                deadlines,
-                vouchers,
-                heartbeats);
+        ticks = new Ticks(local, segments, saveTracker, loans, origin, pauses, deadlines, vouchers, heartbeats);
         memberEvents = new MemberEvents(
-                local,
-                saveTracker,
-                loans,
-                interrupts,
-                lostRecords,
-                joins,
-                exports,
-                vouchers,
-                heartbeats,
-                fencing,
-                failovers,
-                ticks);
-        shardEvents = new ShardEvents(local, saveTracker, loans, tokens, sweep, migration, causality, wakeUps, saves);
+                local, sets, loans, interrupts, joins, exports, vouchers, heartbeats, fencing, failovers, ticks);
+        shardEvents = new ShardEvents(local, sets, loans, tokens, migration, wakeUps, sweeper, saves);
 
-        WakeUpOps wakeUpOps = new WakeUpOps(local, writer, this::wakeUpAdded);
+        WakeUpOps wakeUpOps = new WakeUpOps(local, writer, sets, this::wakeUpAdded);
         wakeUpOps.register(operations);
         new InvocationOps(invocations).register(operations);
+        new TransactionOps(entries, ids, decisions).register(operations);
         new MonitorOps(entries, monitors).register(operations);
         new DirectoryOps(local, residents, entries, deletions).register(operations);
-        new BackupOps(local, app, exports, writer, tokens, wakeUpOps).register(operations);
+        new BackupOps(local, app, exports, writer, tokens, wakeUpOps, decisions).register(operations);
 
         arrivals.register(inbox);
         transfers.register(inbox);
-        bodyWaits.register(inbox);
+        probes.register(inbox);
+        transactions.register(inbox);
+        settlements.register(inbox);
+        decisions.register(inbox);
         deadlines.register(inbox);
         heartbeats.register(inbox);
         vouchers.register(inbox);
-        saveTracker.register(inbox);
+        sets.register(inbox);
         interrupts.register(inbox);
         fencing.register(inbox);
         origin.register(inbox);
+        new Census(local, segments).register(inbox);
         joins.register(inbox);
         loans.register(inbox);
         new Drain(local, segments, loans, fencing::hasStuck).register(inbox);
@@ -284,6 +285,16 @@ final class Wiring implements Upcalls {
     }
 
     @Override
+    public void startThread(ThreadSegment segment) {
+        visits.startThread(segment);
+    }
+
+    @Override
+    public void submitJob(ThreadSegment segment) {
+        visits.submitJob(segment);
+    }
+
+    @Override
     public void kill(ThreadSegment segment, String reason) {
         fencing.kill(segment, reason);
     }
@@ -314,6 +325,11 @@ final class Wiring implements Upcalls {
     }
 
     @Override
+    public void mayDeadlock(ThreadSegment segment) {
+        deadlocks.blocked(segment);
+    }
+
+    @Override
     public void interruptHead(ThreadSegment segment) {
         var _ = interrupts.follow(segment); // nobody waits for it
     }
@@ -328,16 +344,20 @@ final class Wiring implements Upcalls {
         updates.brokenOff(frame, update);
     }
 
-    private void sweepSoon(int shard) {
-        sweep.include(shard);
-    }
-
-    private void repair(ResidentObject resident) {
-        repairs.repair(resident);
-    }
-
     private void giveBack(ResidentObject resident) {
         loans.giveBack(resident);
+    }
+
+    private void resolve(ResidentObject resident) {
+        settlements.resolve(resident);
+    }
+
+    private Reply perform(ThreadSegment segment, Op op, Ref ref, byte[] payload) {
+        return calls.perform(segment, op, ref, payload);
+    }
+
+    private void storesForTransaction(int shard) {
+        sweeper.used(shard);
     }
 
     TimerScheduler timers() {

@@ -7,10 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.weft.ThreadFailedError;
-import dev.weft.model.Stamp;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.LoneNode.Counter;
-import dev.weft.thread.causality.SaveMessages.TellSaved;
+import dev.weft.thread.change.Intent;
+import dev.weft.thread.change.StoredValue;
 import dev.weft.thread.lifecycle.LifecycleMessages.Join;
 import dev.weft.thread.lifecycle.LifecycleMessages.Unjoin;
 import dev.weft.thread.message.Reply;
@@ -19,6 +19,7 @@ import dev.weft.thread.resident.LoanMessages.LoanWrite;
 import dev.weft.thread.resident.LoanMessages.LoanWritten;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.Outcome;
+import dev.weft.wire.In;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -66,13 +67,30 @@ class CleanUpTest {
         LoanWrite inFlight = (LoanWrite) node.next(LoanWrite.class);
         node.kill(writer.thread());
         ended(writer);
-        node.hear(new LoanWritten(inFlight.request(), Stamp.of(1, 2)));
-        node.hear(new TellSaved(new long[] {0, Stamp.of(1, 2)}));
+        node.hear(new LoanWritten(inFlight.request(), true, Reply.EMPTY));
         leave.complete(true);
 
         // The primary has saved 1, so nobody may now be told 0.
         assertThat(ended(reader).value()).isNotEqualTo((byte) 0);
         assertThat(((LoanWrite) node.next(LoanWrite.class)).giveBack()).isTrue();
+    }
+
+    @Test
+    void aBorrowerSendsATransactionsIntent() throws Exception {
+        ended(node.call());
+        node.method = frame -> {
+            node.handOver();
+            increment(frame);
+            return 0;
+        };
+        var _ = node.threads.start(
+                null, () -> node.threads.atomically(() -> node.threads.call(COUNTER, Reply.EMPTY)), _ -> Reply.EMPTY);
+
+        byte[] sent =
+                StoredValue.state(new In(Objects.requireNonNull(((LoanWrite) node.next(LoanWrite.class)).value())));
+        assertThat(Intent.isOne(sent)).isTrue();
+        assertThat(Intent.before(sent)).containsExactly(0);
+        assertThat(Intent.read(sent).after()).containsExactly(1);
     }
 
     @Test

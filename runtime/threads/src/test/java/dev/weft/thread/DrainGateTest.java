@@ -29,10 +29,8 @@ class DrainGateTest {
                 node.awaitTicks(1);
                 node.underLock(wiring -> {
                     ThreadSegment segment = wiring.segments.get(newcomer.thread());
-                    if (segment != null
-                            && segment.progress.isStalled(segment.loop().nanoTime())
-                            && segment.isBlocked()) {
-                        makesProgress.complete(segment.progress.isInApplication());
+                    if (segment != null && segment.isStalled(segment.loop().nanoTime()) && segment.isBlocked()) {
+                        makesProgress.complete(segment.isInApplication());
                     }
                 });
                 assertThat(LoneNode.ended(newcomer).thrown()).isNull();

@@ -23,7 +23,6 @@ import dev.weft.thread.message.Return;
 import dev.weft.thread.state.Outcome;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Tag;
@@ -91,11 +90,11 @@ class HeldUpTest {
             long[] heads = {
                 gettingOn.thread().number(), 0, behindASilentMember.thread().number(), 99, 0
             };
-            beat(node, 3, new Heartbeat(false, heads));
+            beat(node, 3, new Heartbeat(0, false, heads, Baggage.NONE));
             assertThat(node.hasSent(Ping.class)).isTrue();
             assertThat(List.of(gettingOn, unheardOf, behindASilentMember)).noneMatch(Outcome::isDone);
 
-            beat(node, 2, new Heartbeat(false, heads));
+            beat(node, 2, new Heartbeat(0, false, heads, Baggage.NONE));
             assertThat(unheardOf.thrown()).isInstanceOf(ThreadFailedError.class).hasMessageContaining("held up");
             assertThat(behindASilentMember.thrown()).hasMessageContaining("has not answered");
             assertReturns(node, gettingOn);
@@ -111,10 +110,10 @@ class HeldUpTest {
             Outcome outlastsTheLease = node.call();
             Outcome unserved = node.call();
             Outcome delayed = node.call();
-            beat(node, 3, new Heartbeat(true, new long[] {unserved.thread().number(), 0}));
+            beat(node, 3, new Heartbeat(0, true, new long[] {unserved.thread().number(), 0}, Baggage.NONE));
             node.hear(new Unserved(unserved.thread(), 0, OutageLength.LONG));
             node.hear(new Unserved(delayed.thread(), 0, OutageLength.SHORT));
-            beat(node, 2, new Heartbeat(true, Baggage.NONE));
+            beat(node, 2, new Heartbeat(0, true, Baggage.NONE, Baggage.NONE));
 
             assertThat(unserved.thrown()).hasMessageContaining("cannot be served");
             assertThat(delayed.thrown()).hasMessageContaining("held up");
@@ -122,7 +121,7 @@ class HeldUpTest {
 
             assertThat(outlastsTheLease.isDone()).isFalse();
             node.leased = false;
-            beat(node, 1, new Heartbeat(true, Baggage.NONE));
+            beat(node, 1, new Heartbeat(0, true, Baggage.NONE, Baggage.NONE));
             assertThat(outlastsTheLease.thrown()).hasMessageContaining("held up");
         }
     }
@@ -132,7 +131,7 @@ class HeldUpTest {
         try (LoneNode node = new LoneNode()) {
             node.handOver();
             Outcome call = node.call();
-            beat(node, 5, new Heartbeat(true, new long[] {call.thread().number(), 99, 0}));
+            beat(node, 5, new Heartbeat(0, true, new long[] {call.thread().number(), 99, 0}, Baggage.NONE));
             assertThat(call.thrown()).hasMessageContaining("has not answered");
         }
     }
@@ -142,9 +141,27 @@ class HeldUpTest {
         try (LoneNode node = new LoneNode()) {
             node.handOver();
             Outcome call = node.call();
-            beat(node, 2, new Heartbeat(true, Baggage.NONE));
+            beat(node, 2, new Heartbeat(0, true, Baggage.NONE, Baggage.NONE));
             node.awaitTicks(27);
             assertThat(call.thrown()).hasMessageContaining("held up");
+        }
+    }
+
+    @Test
+    void aSlowPaceSparesAYoungCallOnlyWhileNoFaultIsInSight() throws Exception {
+        try (LoneNode calm = new LoneNode();
+                LoneNode troubled = new LoneNode()) {
+            calm.handOver();
+            troubled.handOver();
+            troubled.openBarrier();
+            Outcome spared = calm.call();
+            Outcome failed = troubled.call();
+            calm.awaitTicks(25);
+            calm.hear(new Heartbeat(0, false, new long[] {-spared.thread().number(), 0}, Baggage.NONE));
+            troubled.hear(new Heartbeat(0, false, new long[] {-failed.thread().number(), 0}, Baggage.NONE));
+            calm.awaitTicks(25);
+            assertThat(failed.thrown()).hasMessageContaining("held up");
+            assertReturns(calm, spared);
         }
     }
 
@@ -169,11 +186,18 @@ class HeldUpTest {
             Outcome slow = node.call();
             node.awaitTicks(1);
 
-            node.underLock(wiring -> Objects.requireNonNull(wiring.residents.get(LoneNode.COUNTER))
-                    .beginRepair());
-            assertThat(ended(node.call()).thrown()).hasMessageContaining("held up");
-            node.underLock(wiring -> Objects.requireNonNull(wiring.residents.get(LoneNode.COUNTER))
-                    .endRepair());
+            node.holdSaves(true);
+            node.method = frame -> {
+                frame.written |= 1;
+                ((Counter) frame.body()).value = 1;
+                return 0;
+            };
+            node.leased = false; // so that the call is due long before the wait for its save is
+            Outcome heldUp = node.call();
+            node.awaitTicks(20);
+            node.leased = true;
+            assertThat(ended(heldUp).thrown()).hasMessageContaining("held up");
+            node.holdSaves(false);
             result.complete((byte) 7);
             assertThat(ended(slow).value()).isEqualTo((byte) 7);
         }
@@ -263,12 +287,26 @@ class HeldUpTest {
     void oneThatWaitsForASaveIsNotAndItsOriginHearsOfALongOutage() throws Exception {
         try (LoneNode node = new LoneNode()) {
             node.holdSaves(true);
+            node.peerIsClient = true;
             node.lacksQuorum = true;
             node.openBarrier();
-            node.hearCall(VISITOR, 0); // making the counter waits for its save
+            node.hearCall(VISITOR, 0); // the return waits until the new counter is saved
             while (node.next(Heartbeat.class, Unserved.class) instanceof Heartbeat heartbeat) {
                 assertThat(heartbeat.heads()).isEmpty();
             }
+        }
+    }
+
+    @Test
+    void aVisitorWhoseRecordsNoLogSavesFailsAfterFourSeconds() throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            node.holdSaves(true);
+            node.peerIsClient = true;
+            node.hearCall(VISITOR, 0);
+            node.awaitTicks(35);
+            assertThat(node.hasSent(Dead.class)).isFalse();
+            assertThat(((Dead) node.next(Dead.class)).reason()).contains("could not save");
+            assertThat(node.hasSent(Return.class)).isFalse();
         }
     }
 
@@ -289,13 +327,14 @@ class HeldUpTest {
     }
 
     private static boolean isReportedWithinFourSeconds(int stepMillis, boolean hops) {
-        Progress progress = new Progress(0);
+        Progress progress = new Progress();
+        progress.beginProgress(0);
         boolean enough = false;
         for (long now = 0; now < Limits.FAULT_TIMEOUT_NANOS && !enough; now += stepMillis * Limits.MILLI) {
             if (hops) {
-                progress.arrive(progress.countedMillis(), Progress.Activity.APPLICATION, now);
+                progress.progressArrives(progress.progressMillis(), Progress.Activity.APPLICATION, now);
             }
-            enough = progress.change(Progress.Activity.RUNTIME, now, -1);
+            enough = progress.endStretch(Progress.Activity.RUNTIME, now, -1);
         }
         return enough;
     }

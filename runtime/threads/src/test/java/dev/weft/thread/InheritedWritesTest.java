@@ -5,12 +5,9 @@ import static dev.weft.thread.LoneNode.PEER;
 import static dev.weft.thread.LoneNode.ended;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weft.model.Stamp;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.message.Baggage;
 import dev.weft.thread.message.Call;
-import dev.weft.thread.message.CallChain;
-import dev.weft.thread.message.Deps;
 import dev.weft.thread.message.Interrupt;
 import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
@@ -26,7 +23,6 @@ import org.junit.jupiter.api.Timeout;
 /** A visitor passes through an object with an unsaved write behind it. Then another thread interrupts from in there. */
 @Timeout(60)
 class InheritedWritesTest {
-    private static final long UNSAVED = Stamp.of(1, 100);
     private static final ThreadId VISITOR = new ThreadId(PEER, 1);
     private static final ThreadId TARGET = new ThreadId(PEER, 2);
 
@@ -65,6 +61,7 @@ class InheritedWritesTest {
     void aVisitorThatWritesAndDiesLeavesItsDependencies() throws Exception {
         try (LoneNode node = new LoneNode()) {
             ended(node.call());
+            node.holdSaves(true);
             CompletableFuture<ResidentObject> visited = new CompletableFuture<>();
             node.method = frame -> {
                 frame.written |= 1;
@@ -77,29 +74,14 @@ class InheritedWritesTest {
             for (AtomicBoolean left = new AtomicBoolean(); !left.get(); node.awaitTicks(1)) {
                 node.underLock(_ -> left.set(resident.frames.first() == null));
             }
-            node.underLock(_ -> assertThat(resident.deps().any((_, stamp) -> stamp == UNSAVED))
-                    .isTrue());
+            node.underLock(
+                    wiring -> assertThat(wiring.sets.isSaved(resident.deps())).isFalse());
         }
     }
 
     private static Call visit() {
-        Baggage baggage = new Baggage(
-                false,
-                false,
-                false,
-                false,
-                false,
-                0,
-                0,
-                Baggage.NONE,
-                0,
-                Deps.of(0, UNSAVED),
-                Baggage.NONE,
-                Reply.EMPTY,
-                LoneNode.FOR_EVER);
-        CallChain holding = new CallChain(1);
-        holding.push(PEER, 77); // a return to a caller that holds a monitor waits for no save
-        return new Call(VISITOR, 1, 0, holding, baggage, Op.INVOKE, COUNTER, Reply.EMPTY);
+        Baggage baggage = LoneNode.baggage(0, LoneNode.foreignRecord(1));
+        return new Call(VISITOR, 1, 0, LoneNode.fromPeer(), baggage, Op.INVOKE, COUNTER, Reply.EMPTY);
     }
 
     private static void visitThenInterrupt(LoneNode node, Function<Frame, Byte> visit) throws Exception {
@@ -108,10 +90,11 @@ class InheritedWritesTest {
             return 0;
         };
         ended(node.call());
+        node.holdSaves(true);
         node.method = visit;
         node.hear(visit());
-        Deps carriedOn = ((Return) node.next(Return.class)).baggage().deps();
-        assertThat(carriedOn.any((_, stamp) -> stamp == UNSAVED)).isTrue();
+        assertThat(LoneNode.stamps(((Return) node.next(Return.class)).baggage().records()))
+                .contains(LoneNode.FOREIGN);
 
         node.method = _ -> {
             node.threads.interrupt(TARGET);
@@ -124,6 +107,6 @@ class InheritedWritesTest {
     private static boolean carriesTheWrite(LoneNode node) throws InterruptedException {
         Interrupt interrupt = (Interrupt) node.next(Interrupt.class);
         assertThat(interrupt.thread()).isEqualTo(TARGET);
-        return interrupt.deps().any((_, stamp) -> stamp == UNSAVED);
+        return LoneNode.stamps(interrupt.records()).contains(LoneNode.FOREIGN);
     }
 }

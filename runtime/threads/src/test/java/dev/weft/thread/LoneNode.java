@@ -4,17 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.link.Links;
 import dev.weft.loop.CarrierLoop;
+import dev.weft.loop.Loop;
 import dev.weft.membership.Membership;
 import dev.weft.membership.Restoration;
 import dev.weft.membership.View;
+import dev.weft.model.Horizon;
+import dev.weft.model.Records;
 import dev.weft.model.Ref;
 import dev.weft.model.Replaced;
+import dev.weft.model.Round;
 import dev.weft.model.Stamp;
 import dev.weft.model.StateDiff;
 import dev.weft.model.ThreadId;
 import dev.weft.placement.ShardMap;
+import dev.weft.replication.Room;
 import dev.weft.replication.Shards;
 import dev.weft.store.delta.Patch;
+import dev.weft.store.memory.MemoryBudget;
 import dev.weft.thread.api.Application;
 import dev.weft.thread.api.Encoding;
 import dev.weft.thread.api.Invoking;
@@ -28,28 +34,33 @@ import dev.weft.thread.deadline.DeadlineMessages.Heartbeat;
 import dev.weft.thread.message.Baggage;
 import dev.weft.thread.message.Call;
 import dev.weft.thread.message.CallChain;
-import dev.weft.thread.message.Deps;
 import dev.weft.thread.message.Message;
 import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
+import dev.weft.thread.message.Return;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.Outcome;
+import dev.weft.wire.Bytes;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,7 +71,9 @@ final class LoneNode implements AutoCloseable {
     static final long SELF = 1;
     static final long PEER = 2;
     static final Ref COUNTER = Ref.of("Counter", "only");
-    static final Baggage NO_BAGGAGE = baggage(0, Deps.NONE);
+    static final Baggage NO_BAGGAGE = baggage(0, Bytes.NONE);
+
+    static final long FOREIGN = Stamp.of(1, 100);
 
     /** The cluster time of a voucher that outlasts any test. All others are unknown here. */
     static final long FOR_EVER = 1;
@@ -83,6 +96,11 @@ final class LoneNode implements AutoCloseable {
     volatile boolean lacksQuorum;
     volatile boolean recovering;
     volatile boolean draining;
+    volatile boolean peerIsClient;
+    private volatile Room room = Room.UNLIMITED;
+
+    /** The stamps of the records that the log has taken as guests. */
+    final List<Long> guests = new CopyOnWriteArrayList<>();
 
     /** The epochs that the node has reported to the barrier. */
     final BlockingQueue<Long> reports = new LinkedBlockingQueue<>();
@@ -94,7 +112,7 @@ final class LoneNode implements AutoCloseable {
     private final CarrierLoop loop = CarrierLoop.start(bug::complete);
     private final BlockingQueue<Message> toPeer = new LinkedBlockingQueue<>();
     private final Wiring wiring;
-    private long primary = SELF;
+    private long primary;
     private long epoch = 10;
     private long stableUpTo = Long.MAX_VALUE;
     private boolean peerEvicted;
@@ -104,17 +122,37 @@ final class LoneNode implements AutoCloseable {
     private byte @Nullable [] stored;
 
     LoneNode() {
+        this(false, UnaryOperator.identity());
+    }
+
+    /** A client instead, which has no shard. */
+    static LoneNode client() {
+        return new LoneNode(true, UnaryOperator.identity());
+    }
+
+    /** A node whose runtime reads that clock. Its timers still go by the real one. */
+    static LoneNode withClock(LongSupplier nanoTime) {
+        return new LoneNode(false, real -> (Loop) Proxy.newProxyInstance(
+                Loop.class.getClassLoader(),
+                new Class<?>[] {Loop.class},
+                (_, called, arguments) ->
+                        called.getName().equals("nanoTime") ? nanoTime.getAsLong() : called.invoke(real, arguments)));
+    }
+
+    private LoneNode(boolean isClient, UnaryOperator<Loop> wrapLoop) {
+        primary = isClient ? PEER : SELF;
         ShardMap map = fake(ShardMap.class, (name, _) -> switch (name) {
             case "primary" -> (Object) primary;
             case "isRecovering" -> recovering;
             case "isDraining" -> draining;
+            case "isClosed" -> false;
             case "lacksQuorum" -> lacksQuorum;
             default -> 1;
         });
         View view = fake(View.class, (name, arguments) -> switch (name) {
             case "shards" -> map;
             case "restoration" -> Restoration.NEVER;
-            case "member" -> isEvicted(arguments[0]) ? null : fake(View.Member.class, (_, _) -> "a member");
+            case "member" -> isEvicted(arguments[0]) ? null : member(arguments[0]);
             case "isFenced" -> isEvicted(arguments[0]) && stableUpTo >= epoch;
             case "describeGone" -> "evicted by the test";
             case "condemned" -> condemned;
@@ -130,6 +168,8 @@ final class LoneNode implements AutoCloseable {
             case "leased", "leasedAt", "evictsInTime" -> leased;
             case "listen" -> listeners.add((Membership.Listener) arguments[0]);
             case "noticedEpoch" -> noticed ? epoch : 0L;
+            case "round" -> Round.of(epoch, 0);
+            case "horizon" -> Horizon.NONE;
             case "isExpulsionNoticed" -> false;
             case "renewalOverdueNanos" -> 0L;
             case "toClusterTime" -> FOR_EVER;
@@ -143,17 +183,19 @@ final class LoneNode implements AutoCloseable {
         });
         try (var _ = loop.lock()) {
             ThreadRuntime runtime = new ThreadRuntime(
-                    loop,
+                    wrapLoop.apply(loop),
                     links,
                     membership,
-                    shards(),
+                    isClient ? null : shards(),
                     new MonitorNames(new byte[0]),
                     getClass().getClassLoader(),
                     _ -> application());
             listeners.forEach(Membership.Listener::joined);
             threads = runtime;
             wiring = Objects.requireNonNull(runtime.wiring());
-            wiring.saveTracker.advanced(0);
+            if (!isClient) {
+                wiring.shardEvents().read(0, List.of());
+            }
         }
     }
 
@@ -162,7 +204,17 @@ final class LoneNode implements AutoCloseable {
             loop.execute(() -> wiring.receive(SELF, onWire(message)));
             return true;
         }
-        return toPeer.add(message);
+        return toPeer.add(asReceived(message));
+    }
+
+    /** The runtime fills its baggage again for the next message. */
+    private Message asReceived(Message message) {
+        In in = onWire(message);
+        return switch (in.u8()) {
+            case Call.TAG -> Call.read(in, new Baggage(), wiring.operations::withTag);
+            case Return.TAG -> Return.read(in, new Baggage());
+            default -> message;
+        };
     }
 
     private static In onWire(Message message) {
@@ -171,27 +223,67 @@ final class LoneNode implements AutoCloseable {
         return new In(out.toBytes());
     }
 
+    private View.Member member(Object incarnation) {
+        boolean isNode = !(peerIsClient && incarnation.equals(PEER));
+        return fake(View.Member.class, (name, _) -> name.equals("isNode") ? isNode : "a member");
+    }
+
     private boolean isEvicted(Object member) {
         return peerEvicted && member.equals(PEER);
     }
 
     private Shards shards() {
         return fake(Shards.class, (name, arguments) -> switch (name) {
-            case "serves" -> primary == SELF;
-            case "refsWithTrailer" -> List.of();
+            case "room" -> room;
+            case "serves", "isRead" -> primary == SELF;
             case "term" -> 1;
             case "read" -> stored;
+            case "refs" -> List.of(COUNTER);
             case "view" -> stored == null ? null : new In(stored);
             case "write", "patch" -> {
                 byte[] given = (byte[]) arguments[2];
                 stored = name.equals("patch") ? Patch.apply(Objects.requireNonNull(stored), given) : given;
-                loop.execute(() -> wiring.saveTracker.advanced(0));
-                yield Stamp.of(1, ++written);
+                yield append();
             }
+            case "lastRecord" -> record(0, written, (Long) arguments[0], (Long) arguments[1], 1);
+            case "keep" -> {
+                guests.addAll(stamps(Arrays.copyOf((byte[]) arguments[1], (Integer) arguments[2])));
+                yield append();
+            }
+            case "lastRest" -> Bytes.NONE;
             case "saved" -> Stamp.of(1, Math.min(written, lastSavable));
             case "written" -> Stamp.of(1, written);
             default -> false;
         });
+    }
+
+    private long append() {
+        loop.execute(this::reportSaved);
+        return Stamp.of(1, ++written);
+    }
+
+    private void reportSaved() {
+        if (primary == SELF) {
+            wiring.shardEvents().saved(0);
+        }
+    }
+
+    /** A set of one unsaved record from a shard of the peer's, whose stamp is {@link #FOREIGN}. */
+    static byte[] foreignRecord(int changeBytes) {
+        return record(1, Stamp.index(FOREIGN), FOREIGN - 1, Round.of(10, 0), changeBytes);
+    }
+
+    private static byte[] record(int shard, long index, long after, long round, int changeBytes) {
+        return Records.encode(
+                shard, Stamp.of(1, index), after, round, new Out().raw(new byte[changeBytes], 0, changeBytes), 0);
+    }
+
+    static List<Long> stamps(byte[] set) {
+        List<Long> stamps = new ArrayList<>();
+        for (Records records = new Records().over(set); records.next(); ) {
+            stamps.add(records.stamp());
+        }
+        return stamps;
     }
 
     private Application application() {
@@ -200,6 +292,7 @@ final class LoneNode implements AutoCloseable {
             case "load" -> put(new Counter(), arguments[1]);
             case "invoke" -> new byte[] {method.apply((Frame) arguments[0])};
             case "save" -> new byte[] {((Counter) arguments[0]).value};
+            case "tentatively" -> ((Supplier<?>) arguments[2]).get();
             case "compare" -> compare((Counter) arguments[0], (byte[]) arguments[1]);
             case "edit", "runnerOf" -> null;
             case "retention" -> Retention.NOT_AT_ALL;
@@ -283,6 +376,7 @@ final class LoneNode implements AutoCloseable {
         try (var _ = loop.lock()) {
             wiring.loans.handOver(0);
             primary = PEER;
+            wiring.shardEvents().ended(0);
         }
     }
 
@@ -323,7 +417,7 @@ final class LoneNode implements AutoCloseable {
     void holdSaves(boolean hold) {
         try (var _ = loop.lock()) {
             lastSavable = hold ? written : Long.MAX_VALUE;
-            wiring.saveTracker.advanced(0);
+            reportSaved();
         }
     }
 
@@ -336,6 +430,13 @@ final class LoneNode implements AutoCloseable {
         over.join();
     }
 
+    /** Leaves the memory budget no room. */
+    void fillMemory() {
+        MemoryBudget budget = Room.UNLIMITED.budget();
+        budget.limit(MemoryBudget.Amount.NONE);
+        room = fake(Room.class, (name, _) -> name.equals("budget") ? budget : null);
+    }
+
     void skipSent() {
         toPeer.clear();
     }
@@ -346,8 +447,13 @@ final class LoneNode implements AutoCloseable {
 
     /** The peer calls the counter. */
     void hearCall(ThreadId thread, int delayMillis) {
-        Baggage baggage = baggage(0, Deps.NONE);
+        Baggage baggage = baggage(0, Bytes.NONE);
         hear(new Call(thread, 1, delayMillis, fromPeer(), baggage, Op.INVOKE, COUNTER, Reply.EMPTY));
+    }
+
+    /** The call comes on a clock that the node does not know, so it must ask. */
+    void hearCallWithoutVoucher(ThreadId thread) {
+        hear(new Call(thread, 1, 0, fromPeer(), baggage(0, Bytes.NONE, 0), Op.INVOKE, COUNTER, Reply.EMPTY));
     }
 
     static CallChain fromPeer() {
@@ -356,12 +462,14 @@ final class LoneNode implements AutoCloseable {
         return callChain;
     }
 
-    static Baggage baggage(int contended, Deps deps) {
-        return baggage(contended, deps, FOR_EVER);
+    static Baggage baggage(int contended, byte[] records) {
+        return baggage(contended, records, FOR_EVER);
     }
 
-    static Baggage baggage(int contended, Deps deps, long vouchedUntil) {
-        return new Baggage(
+    static Baggage baggage(int contended, byte[] records, long vouchedUntil) {
+        Baggage baggage = new Baggage();
+        baggage.setRecords(records, records.length);
+        return baggage.fill(
                 false,
                 false,
                 false,
@@ -371,7 +479,6 @@ final class LoneNode implements AutoCloseable {
                 contended,
                 Baggage.NONE,
                 0,
-                deps,
                 Baggage.NONE,
                 Reply.EMPTY,
                 vouchedUntil);

@@ -8,96 +8,122 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weft.model.Stamp;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.LoneNode.Counter;
-import dev.weft.thread.causality.SaveMessages.AskSaved;
-import dev.weft.thread.causality.SaveMessages.TellSaved;
+import dev.weft.thread.message.Baggage;
 import dev.weft.thread.message.Call;
-import dev.weft.thread.message.CallChain;
-import dev.weft.thread.message.Deps;
 import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.message.Return;
-import dev.weft.thread.state.ThreadSegment;
+import dev.weft.wire.Bytes;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** When a head leaves a node ahead of its saves, and how the news follows it. */
+/** When a head leaves a node ahead of its saves, and which records go with it. */
 @Timeout(60)
 class OverlappedSavesTest {
     private static final ThreadId VISITOR = new ThreadId(PEER, 1);
 
     @Test
-    void aReturnToAMonitorsHolderLeavesAheadOfItsSaveAndTheNoticeFollowsUnasked() throws Exception {
-        try (LoneNode node = new LoneNode()) {
-            prepareUnsavedWrite(node);
-            callHoldingAMonitor(node, VISITOR);
-            Deps deps = ((Return) node.next(Return.class)).baggage().deps();
-            assertThat(deps.size()).isEqualTo(1);
-
-            node.holdSaves(false);
-            long[] pairs;
-            do {
-                pairs = ((TellSaved) node.next(TellSaved.class)).pairs();
-            } while (pairs[1] < deps.stamp(0));
-            assertThat(pairs).containsExactly(0, deps.stamp(0));
-        }
-    }
-
-    @Test
-    void aReturnThatHasNothingToOverlapWithWaitsForItsSave() throws Exception {
+    void aReturnToANodeLeavesAheadOfItsSaveWithItsRecord() throws Exception {
         try (LoneNode node = new LoneNode()) {
             prepareUnsavedWrite(node);
             node.hearCall(VISITOR, 0);
-            while (node.written() != 1) {
-                node.awaitTicks(1);
-            }
-            node.awaitTicks(3);
-            assertThat(node.hasSent(Return.class)).isFalse();
-            node.holdSaves(false);
-            assertThat(((Return) node.next(Return.class)).baggage().deps().isEmpty())
-                    .isTrue();
+            assertThat(nextReturnsRecords(node)).containsExactly(Stamp.of(1, 2));
         }
     }
 
     @Test
-    void aCallOnAQuietLinkWaitsForItsSavesUnlessOthersQueueBehindIt() throws Exception {
-        for (boolean holds : new boolean[] {true, false}) {
-            try (LoneNode node = new LoneNode()) {
-                node.handOver();
-                Deps unsaved = Deps.of(0, Stamp.of(1, 100));
-                node.threads.start(
-                        null,
-                        () -> {
-                            node.underLock(wiring -> {
-                                ThreadSegment segment = node.threads.segment();
-                                segment.headArrives(LoneNode.baggage(holds ? 1 : 0, unsaved), false);
-                            });
-                            return node.threads.call(COUNTER, Reply.EMPTY);
-                        },
-                        _ -> Reply.EMPTY);
-                if (!holds) {
-                    node.next(AskSaved.class);
-                    assertThat(node.hasSent(Call.class)).isFalse();
-                    node.hear(new TellSaved(new long[] {0, unsaved.stamp(0)}));
-                }
-                assertThat(((Call) node.next(Call.class)).baggage().deps().size())
-                        .isEqualTo(holds ? 1 : 0);
-            }
+    void aReturnToAClientWaitsForItsSaveAndHasNoRecord() throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            node.peerIsClient = true;
+            prepareUnsavedWrite(node);
+            hearCall(node, 1, Bytes.NONE);
+            assertReturnsOnlyAfterTheSave(node);
         }
     }
 
     @Test
-    void aReaderDependsOnTheUnsavedWriteOfAnObjectThatHasLeftTheHeap() throws Exception {
+    void aWriteLogsTheRecordsThatItFollowsAndItsThreadCarriesThemOn() throws Exception {
         try (LoneNode node = new LoneNode()) {
             prepareUnsavedWrite(node);
-            callHoldingAMonitor(node, VISITOR);
-            long stamp = ((Return) node.next(Return.class)).baggage().deps().stamp(0);
+            hearCall(node, 0, LoneNode.foreignRecord(1));
+            assertThat(nextReturnsRecords(node)).containsExactlyInAnyOrder(LoneNode.FOREIGN, Stamp.of(1, 3));
+            assertThat(node.guests).containsExactly(LoneNode.FOREIGN);
+        }
+    }
+
+    @Test
+    void makingAnObjectWaitsForNoSave() throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            node.holdSaves(true);
+            hearCall(node, 0, LoneNode.foreignRecord(1));
+            assertThat(nextReturnsRecords(node)).containsExactlyInAnyOrder(LoneNode.FOREIGN, Stamp.of(1, 2));
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 900, false", "0, 1100, true", "1, 16000, false", "1, 17000, true"})
+    void aLargeSetIsSavedBeforeItLeavesAndALargerOneIfOthersQueue(int contended, int bytes, boolean waits)
+            throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            ended(node.call());
+            node.holdSaves(true);
+            hearCall(node, contended, LoneNode.foreignRecord(bytes));
+            if (waits) {
+                assertReturnsOnlyAfterTheSave(node);
+            } else {
+                assertThat(nextReturnsRecords(node)).containsExactly(LoneNode.FOREIGN);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"7, true", "8, false"})
+    void aHolderOfTwoMonitorsTakesALargeSetAlong(long secondMonitor, boolean waits) throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            ended(node.call());
+            node.holdSaves(true);
+            var chain = LoneNode.fromPeer();
+            chain.push(LoneNode.PEER, 7);
+            chain.push(LoneNode.PEER, secondMonitor);
+            Baggage baggage = LoneNode.baggage(0, LoneNode.foreignRecord(1100));
+            node.hear(new Call(VISITOR, 1, 0, chain, baggage, Op.INVOKE, COUNTER, Reply.EMPTY));
+            if (waits) {
+                assertReturnsOnlyAfterTheSave(node);
+            } else {
+                assertThat(nextReturnsRecords(node)).containsExactly(LoneNode.FOREIGN);
+            }
+        }
+    }
+
+    @Test
+    void aWriteThatFollowsTooMuchWaitsUntilThatIsSaved() throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            prepareUnsavedWrite(node);
+            hearCall(node, 0, LoneNode.foreignRecord(17_000));
+            node.awaitTicks(3);
+            assertThat(node.written()).isZero();
+            node.holdSaves(false);
+            assertThat(nextReturnsRecords(node)).doesNotContain(LoneNode.FOREIGN);
+            assertThat(node.written()).isOne();
+        }
+    }
+
+    @Test
+    void aReaderGetsTheUnsavedWriteOfAnObjectThatHasLeftTheHeap() throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            prepareUnsavedWrite(node);
+            node.hearCall(VISITOR, 0);
+            List<Long> written = nextReturnsRecords(node);
             node.underLock(wiring -> assertThat(wiring.residents.get(COUNTER)).isNull());
 
             node.method = frame -> ((Counter) frame.body()).value;
-            callHoldingAMonitor(node, new ThreadId(PEER, 2));
+            node.hearCall(new ThreadId(PEER, 2), 0);
             Return read = (Return) node.next(Return.class);
             assertThat(read.reply().payload()).containsExactly(1);
-            assertThat(read.baggage().deps().stamp(0)).isEqualTo(stamp);
+            assertThat(LoneNode.stamps(read.baggage().records())).isNotEmpty().isEqualTo(written);
         }
     }
 
@@ -111,9 +137,19 @@ class OverlappedSavesTest {
         };
     }
 
-    private static void callHoldingAMonitor(LoneNode node, ThreadId thread) {
-        CallChain callChain = new CallChain(1);
-        callChain.push(PEER, 77);
-        node.hear(new Call(thread, 1, 0, callChain, LoneNode.NO_BAGGAGE, Op.INVOKE, COUNTER, Reply.EMPTY));
+    private static void hearCall(LoneNode node, int contended, byte[] records) {
+        Baggage baggage = LoneNode.baggage(contended, records);
+        node.hear(new Call(VISITOR, 1, 0, LoneNode.fromPeer(), baggage, Op.INVOKE, COUNTER, Reply.EMPTY));
+    }
+
+    private static void assertReturnsOnlyAfterTheSave(LoneNode node) throws InterruptedException {
+        node.awaitTicks(3);
+        assertThat(node.hasSent(Return.class)).isFalse();
+        node.holdSaves(false);
+        assertThat(nextReturnsRecords(node)).isEmpty();
+    }
+
+    private static List<Long> nextReturnsRecords(LoneNode node) throws InterruptedException {
+        return LoneNode.stamps(((Return) node.next(Return.class)).baggage().records());
     }
 }

@@ -67,7 +67,6 @@ class StartQueueTest {
                     assertThat(tickets.getLast().getAsBoolean()).isFalse();
                 }
                 assertThat(wiring.origin.admits()).as("a newcomer may pass").isFalse();
-                wiring.origin.queued(1_000);
                 dead.detachThread();
                 dead.kill("by the test");
             });

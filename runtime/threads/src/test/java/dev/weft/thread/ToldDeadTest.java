@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.ThreadFailedError;
+import dev.weft.loop.Attention;
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.base.Limits;
@@ -15,10 +16,8 @@ import dev.weft.thread.fencing.FencingMessages.Dead;
 import dev.weft.thread.fencing.FencingMessages.Heard;
 import dev.weft.thread.fencing.FencingMessages.Stopped;
 import dev.weft.thread.jvm.WriteBarrier;
-import dev.weft.thread.message.Baggage;
 import dev.weft.thread.message.Call;
 import dev.weft.thread.message.CallChain;
-import dev.weft.thread.message.Deps;
 import dev.weft.thread.message.Interrupt;
 import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
@@ -26,6 +25,7 @@ import dev.weft.thread.message.Return;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FrameReports;
 import dev.weft.thread.state.Outcome;
+import dev.weft.wire.Bytes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -109,14 +109,8 @@ class ToldDeadTest {
         }
     }
 
-    /** The call comes on a clock that the node does not know, so it must ask. */
-    private static void callWithoutVoucher(LoneNode node) {
-        Baggage baggage = LoneNode.baggage(0, Deps.NONE, 0);
-        node.hear(new Call(VISITOR, 1, 0, LoneNode.fromPeer(), baggage, Op.INVOKE, LoneNode.COUNTER, Reply.EMPTY));
-    }
-
     private static void callWithVoucher(LoneNode node, long millis) throws InterruptedException {
-        callWithoutVoucher(node);
+        node.hearCallWithoutVoucher(VISITOR);
         vouch(node, millis);
     }
 
@@ -134,7 +128,7 @@ class ToldDeadTest {
                 ran.complete(true);
                 return 0;
             };
-            callWithoutVoucher(node);
+            node.hearCallWithoutVoucher(VISITOR);
             node.awaitTicks(3);
             assertThat(ran).isNotDone();
 
@@ -160,7 +154,7 @@ class ToldDeadTest {
                 return result;
             };
             callWithVoucher(node, 2_000);
-            while (!inside.get().segment.voucher.hasLapsed()) {
+            while (!inside.get().segment.hasVoucherLapsed()) {
                 node.awaitTicks(1);
             }
             value.complete((byte) 7);
@@ -170,6 +164,30 @@ class ToldDeadTest {
 
             vouch(node, 60_000);
             assertThat(((Return) node.next(Return.class)).thread()).isEqualTo(VISITOR);
+        }
+    }
+
+    @Test
+    void aThreadThatWasWellPollsAgainOnceItsTimeIsOver() throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            CompletableFuture<Frame> inside = new CompletableFuture<>();
+            CompletableFuture<Byte> value = new CompletableFuture<>();
+            CompletableFuture<List<Boolean>> excused = new CompletableFuture<>();
+            node.method = frame -> {
+                Attention.excuseIf(ThreadPolls::isWell);
+                inside.complete(frame);
+                Byte result = value.join();
+                boolean still = Attention.isExcused();
+                Attention.excuseIf(ThreadPolls::isWell);
+                excused.complete(List.of(still, Attention.isExcused()));
+                return result;
+            };
+            callWithVoucher(node, 2_000);
+            while (!inside.get().segment.hasVoucherLapsed()) {
+                node.awaitTicks(1);
+            }
+            value.complete((byte) 7);
+            assertThat(excused.get()).containsExactly(false, false);
         }
     }
 
@@ -192,11 +210,11 @@ class ToldDeadTest {
                 return 0;
             };
             callWithVoucher(node, 2_000);
-            while (!inside.get().segment.voucher.hasLapsed()) {
+            while (!inside.get().segment.hasVoucherLapsed()) {
                 node.awaitTicks(1);
             }
 
-            node.hear(new Interrupt(VISITOR, PEER, 1, Deps.NONE, Interrupt.Leg.TO_HEAD));
+            node.hear(new Interrupt(VISITOR, PEER, 1, Bytes.NONE, Interrupt.Leg.TO_HEAD));
             assertThat(interrupted.get()).isTrue();
             node.awaitTicks(2);
             assertThat(node.hasSent(Return.class)).isFalse();

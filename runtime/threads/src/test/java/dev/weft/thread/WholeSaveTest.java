@@ -5,19 +5,17 @@ import static dev.weft.thread.LoneNode.PEER;
 import static dev.weft.thread.LoneNode.ended;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weft.model.Stamp;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.LoneNode.Counter;
 import dev.weft.thread.message.Baggage;
 import dev.weft.thread.message.Call;
-import dev.weft.thread.message.CallChain;
-import dev.weft.thread.message.Deps;
 import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FrameReports;
 import dev.weft.thread.state.Outcome;
 import dev.weft.thread.state.ResidentObject;
+import dev.weft.wire.Bytes;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -25,8 +23,6 @@ import org.junit.jupiter.api.Timeout;
 /** A call without the monitor changes the field that a holder has changed, and so saves the holder's work too. */
 @Timeout(60)
 class WholeSaveTest {
-    private static final long UNSAVED = Stamp.of(1, 100);
-
     private final CompletableFuture<ResidentObject> callIsIn = new CompletableFuture<>();
     private final CompletableFuture<Void> holderHasWritten = new CompletableFuture<>();
     private final CompletableFuture<Void> over = new CompletableFuture<>();
@@ -34,7 +30,7 @@ class WholeSaveTest {
     @Test
     void theCallReturnsWhileTheHolderStays() throws Exception {
         try (LoneNode node = new LoneNode()) {
-            assertThat(ended(callBesideAHolder(node, Deps.NONE)).value()).isEqualTo((byte) 11);
+            assertThat(ended(callBesideAHolder(node, Bytes.NONE)).value()).isEqualTo((byte) 11);
             assertThat(node.written()).isEqualTo((byte) 11);
             node.underLock(_ -> assertThat(callIsIn.join().holder()).isNotNull());
             over.complete(null);
@@ -44,7 +40,7 @@ class WholeSaveTest {
     @Test
     void itsSaveComesAfterTheHoldersEarlierReleases() throws Exception {
         try (LoneNode node = new LoneNode()) {
-            Outcome call = callBesideAHolder(node, Deps.of(0, UNSAVED));
+            Outcome call = callBesideAHolder(node, LoneNode.foreignRecord(1));
             while (node.written() != 11) {
                 node.awaitTicks(1);
             }
@@ -52,16 +48,15 @@ class WholeSaveTest {
             assertThat(call.isDone())
                     .as("acknowledged before the holder's release is saved")
                     .isFalse();
-            // A record names what its object has seen, so it is taken back if that release is lost.
-            node.underLock(_ -> assertThat(callIsIn.join().deps().any((_, stamp) -> stamp == UNSAVED))
-                    .isTrue());
+            assertThat(node.guests).contains(LoneNode.FOREIGN);
             over.complete(null);
         }
     }
 
     /** The call is in the object first, so it has met nothing of the holder's on its way in. */
-    private Outcome callBesideAHolder(LoneNode node, Deps holdersReleases) throws Exception {
+    private Outcome callBesideAHolder(LoneNode node, byte[] holdersReleases) throws Exception {
         ended(node.call());
+        node.holdSaves(holdersReleases.length > 0);
         node.method = frame -> {
             callIsIn.complete(frame.resident);
             holderHasWritten.join();
@@ -77,23 +72,8 @@ class WholeSaveTest {
             node.threads.exit(COUNTER);
             return 0;
         };
-        Baggage baggage = new Baggage(
-                false,
-                false,
-                false,
-                false,
-                false,
-                0,
-                0,
-                Baggage.NONE,
-                0,
-                holdersReleases,
-                Baggage.NONE,
-                Reply.EMPTY,
-                LoneNode.FOR_EVER);
-        CallChain holding = new CallChain(1);
-        holding.push(PEER, 77);
-        node.hear(new Call(new ThreadId(PEER, 1), 1, 0, holding, baggage, Op.INVOKE, COUNTER, Reply.EMPTY));
+        Baggage baggage = LoneNode.baggage(0, holdersReleases);
+        node.hear(new Call(new ThreadId(PEER, 1), 1, 0, LoneNode.fromPeer(), baggage, Op.INVOKE, COUNTER, Reply.EMPTY));
         return call;
     }
 

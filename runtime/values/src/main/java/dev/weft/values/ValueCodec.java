@@ -4,7 +4,7 @@ import dev.weft.RefusedError;
 import dev.weft.model.Replaced;
 import dev.weft.model.StateDiff;
 import dev.weft.values.constant.NamedConstants;
-import dev.weft.values.flat.FlatCodec;
+import dev.weft.values.direct.DirectCodec;
 import dev.weft.values.graph.GraphCodec;
 import dev.weft.values.graph.ObjectTable;
 import dev.weft.values.graph.ObjectTables;
@@ -23,9 +23,8 @@ import org.jspecify.annotations.Nullable;
 /** Puts the parts of this package together for one application, and picks the cheapest that can do each job. */
 public final class ValueCodec implements Values {
     private final ObjectTables tables;
-    private final Scratch scratch = new Scratch();
     private final CodecRegistry codecs;
-    private final FlatCodec flat;
+    private final DirectCodec direct;
     private final GraphCodec graphs;
     private final StateSaver saver;
     private final BodyFields bodyFields;
@@ -36,9 +35,9 @@ public final class ValueCodec implements Values {
         codecs = new CodecRegistry(classes, references);
         NamedConstants constants = new NamedConstants(classes, codecs);
         tables = references;
-        flat = new FlatCodec(codecs, constants);
+        direct = new DirectCodec(codecs, constants);
         graphs = new GraphCodec(codecs, constants);
-        saver = new StateSaver(graphs, scratch, tables);
+        saver = new StateSaver(direct, graphs, new Scratch(), tables);
         refused = new RefusedStates(graphs);
         bodyFields = new BodyFields(codecs, graphs, references, tables, references::bit);
     }
@@ -50,12 +49,12 @@ public final class ValueCodec implements Values {
 
     @Override
     public List<Object> writeArguments(Out out, @Nullable Object[] values, String what) {
-        return flat.write(out, values) ? List.of() : graphs.writeCall(out, values, what);
+        return direct.write(out, values) ? List.of() : graphs.writeCall(out, values, what);
     }
 
     @Override
     public @Nullable Object[] read(In in) {
-        @Nullable Object[] values = flat.read(in);
+        @Nullable Object[] values = direct.read(in);
         return values != null ? values : graphs.readValues(in);
     }
 
@@ -76,26 +75,28 @@ public final class ValueCodec implements Values {
 
     @Override
     public byte[] save(Object body) {
-        Out out = scratch.take();
-        ObjectTable table = flat.writeState(out, body);
-        if (table == null) {
-            scratch.giveBack(out);
-            try {
-                return saver.save(body);
-            } catch (RefusedError e) {
-                return refused.unchangedState(body, e);
-            }
+        try {
+            return saver.save(body);
+        } catch (RefusedError e) {
+            return refused.unchangedState(body, e);
         }
-        byte[] state = scratch.finish(out);
-        tables.putTable(body, state, table);
-        return state;
+    }
+
+    @Override
+    public boolean loadIfPlain(Object body, byte[] state) {
+        ObjectTable table = direct.readState(state, body);
+        if (table != null) {
+            tables.putTable(body, state, table);
+        }
+        return table != null;
     }
 
     @Override
     public boolean load(Object body, byte[] state) {
-        In in = new In(state);
-        ObjectTable table = flat.readState(in, body);
-        GraphCodec.Loaded loaded = table != null ? new GraphCodec.Loaded(table, false) : graphs.readState(in, body);
+        if (loadIfPlain(body, state)) {
+            return false;
+        }
+        GraphCodec.Loaded loaded = graphs.readState(new In(state), body);
         tables.putTable(body, state, loaded.table());
         refused.loaded(body, state);
         return loaded.hasAddedFields();

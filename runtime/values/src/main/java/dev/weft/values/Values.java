@@ -47,6 +47,9 @@ public interface Values {
     /** Fills the fields of a blank body. Returns whether the state lacked any, in it or in a part, which so got defaults. */
     boolean load(Object body, byte[] state);
 
+    /** As {@link #load}, if that runs none of the application's code. Otherwise it returns false, and a load must follow. */
+    boolean loadIfPlain(Object body, byte[] state);
+
     /** Compares the body with that state, field by field. The action runs before the result writes a state. */
     StateDiff compare(Object body, byte[] state, Runnable beforeSave);
 

@@ -5,7 +5,7 @@ import dev.weft.Shared;
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
 import dev.weft.values.constant.NamedConstants;
-import dev.weft.values.flat.FlatCodec;
+import dev.weft.values.direct.DirectCodec;
 import dev.weft.values.graph.GraphCodec;
 import dev.weft.values.graph.ObjectTable;
 import dev.weft.values.naming.AppClasses;
@@ -28,7 +28,7 @@ public final class Codecs implements Values.References {
 
     // Parts of a second codec, for tests that use them directly
     public final GraphCodec graphs;
-    public final FlatCodec flat;
+    public final DirectCodec direct;
 
     private final Map<Ref, Depot> depots = new HashMap<>();
 
@@ -75,7 +75,7 @@ public final class Codecs implements Values.References {
         CodecRegistry registry = new CodecRegistry(classes, this);
         NamedConstants constants = new NamedConstants(classes, registry);
         graphs = new GraphCodec(registry, constants);
-        flat = new FlatCodec(registry, constants);
+        direct = new DirectCodec(registry, constants);
     }
 
     public byte[] bytes(Object... values) {

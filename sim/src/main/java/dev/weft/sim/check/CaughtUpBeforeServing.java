@@ -26,6 +26,9 @@ public final class CaughtUpBeforeServing {
     /** For each shard, by term. */
     private final Map<Integer, Map<Integer, Long>> saved = new HashMap<>();
 
+    /** For each shard, the last term that has saved while it served. A later one may save guests while this one's lease runs. */
+    private final Map<Integer, Integer> servedTerms = new HashMap<>();
+
     private CaughtUpBeforeServing(Timeline timeline) {
         this.timeline = timeline;
     }
@@ -46,12 +49,21 @@ public final class CaughtUpBeforeServing {
         });
         WatchedShards shards = stack.shards;
         if (shards != null) {
-            shards.onServing(shard -> serving(stack, shards, shard));
-            shards.onSaved(shard -> noteSaved(shards, shard));
+            shards.watch(new WatchedShards.Watcher() {
+                @Override
+                public void serving(int shard) {
+                    judge(stack, shards, shard);
+                }
+
+                @Override
+                public void saved(int shard) {
+                    noteSaved(shards, shard);
+                }
+            });
         }
     }
 
-    private void serving(Stack stack, Shards shards, int shard) {
+    private void judge(Stack stack, Shards shards, int shard) {
         if (!stack.membership.leased()) {
             return;
         }
@@ -64,7 +76,8 @@ public final class CaughtUpBeforeServing {
             timeline.fail("P1", stack + " and " + other + " both serve shard " + shard);
         }
         saved.getOrDefault(shard, Map.of()).forEach((term, stamp) -> {
-            if (term > shards.term(shard) || shards.saved(shard, term) < stamp) {
+            long last = term == shards.term(shard) ? shards.saved(shard) : shards.cut(shard, term);
+            if (term > shards.term(shard) ? term <= servedTerms.getOrDefault(shard, 0) : last < stamp) {
                 timeline.fail(
                         "P10",
                         stack + " serves shard " + shard + " without saved record " + term + ":" + Stamp.index(stamp));
@@ -73,9 +86,12 @@ public final class CaughtUpBeforeServing {
     }
 
     private void noteSaved(Shards shards, int shard) {
-        if (shards.serves(shard)) {
+        if (shards.isRead(shard)) {
             int term = shards.term(shard);
-            saved.computeIfAbsent(shard, _ -> new TreeMap<>()).merge(term, shards.saved(shard, term), Math::max);
+            if (shards.serves(shard)) {
+                servedTerms.merge(shard, term, Math::max);
+            }
+            saved.computeIfAbsent(shard, _ -> new TreeMap<>()).merge(term, shards.saved(shard), Math::max);
         }
     }
 }

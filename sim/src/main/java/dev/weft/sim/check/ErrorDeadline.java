@@ -13,7 +13,11 @@ final class ErrorDeadline {
 
     /** The time starts now. {@code applies} is asked when it is up. */
     static void start(Timeline timeline, Plan plan, BooleanSupplier applies, String complaint) {
-        timeline.after(LIMIT_NANOS, () -> {
+        since(timeline.now(), timeline, plan, applies, complaint);
+    }
+
+    static void since(long start, Timeline timeline, Plan plan, BooleanSupplier applies, String complaint) {
+        timeline.after(start + LIMIT_NANOS - timeline.now(), () -> {
             if (!plan.isDone()
                     && Objects.requireNonNull(plan.origin).stack().process.isAlive()
                     && applies.getAsBoolean()) {

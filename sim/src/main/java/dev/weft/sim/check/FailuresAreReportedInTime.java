@@ -1,5 +1,6 @@
 package dev.weft.sim.check;
 
+import dev.weft.membership.Timing;
 import dev.weft.sim.fault.Weather;
 import dev.weft.sim.load.Observer;
 import dev.weft.sim.load.Place;
@@ -16,6 +17,8 @@ import java.util.Set;
 /**
  * P6. A started thread with a frame on a process that dies or stays out of reach is over within 5 s, for any origin that
  * keeps running. Further faults give it no more time.
+ *
+ * <p>A pause or cut that is too brief to cost a lease owes no error. If the process dies after it, the 5 s run from the death.
  */
 public final class FailuresAreReportedInTime implements Observer {
     private final Timeline timeline;
@@ -53,10 +56,27 @@ public final class FailuresAreReportedInTime implements Observer {
                 ErrorDeadline.start(
                         timeline,
                         step.plan,
-                        () -> isOwedAnError(step, place, storm),
+                        () -> isOwedAnError(step, place, storm) && !isTimedFromDeath(step, place, storm),
                         step.plan + " has no error 5 s after " + storm.fault + " of " + place.host());
             }
         });
+    }
+
+    /** If so, that time is started here, since not every fault that kills a process starts one. */
+    private boolean isTimedFromDeath(Step step, Place lost, Weather.Storm storm) {
+        SimProcess process = lost.stack().process;
+        if (storm.fault.kills()
+                || process.isAlive()
+                || storm.lastsUntil(Math.min(process.diedAt(), storm.start + Timing.LEASE - Timing.RENEW))) {
+            return false;
+        }
+        ErrorDeadline.since(
+                process.diedAt(),
+                timeline,
+                step.plan,
+                () -> isOwedAnError(step, lost, storm),
+                step.plan + " has no error 5 s after the death of " + lost.host());
+        return true;
     }
 
     /** Whether the call that made the step's frame has come back to its caller. */

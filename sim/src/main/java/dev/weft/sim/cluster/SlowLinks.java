@@ -3,6 +3,7 @@ package dev.weft.sim.cluster;
 import dev.weft.link.Links;
 import dev.weft.membership.Membership;
 import dev.weft.sim.world.SimProcess;
+import dev.weft.thread.message.Interrupt;
 import dev.weft.wire.In;
 import dev.weft.wire.Writable;
 import java.util.ArrayDeque;
@@ -59,7 +60,7 @@ public final class SlowLinks implements Links {
 
     @Override
     public void send(long to, Lane lane, Writable message) {
-        interruptsSent += message.getClass().getSimpleName().equals("Interrupt") ? 1 : 0;
+        interruptsSent += message instanceof Interrupt ? 1 : 0;
         links.send(to, lane, message);
     }
 

@@ -41,7 +41,8 @@ public final class Stack {
                 cluster.timeline.random.split());
         membership = layers.membership();
         shards = layers.shards() == null ? null : new WatchedShards(layers.shards());
-        links = new SlowLinks(layers.links(), process, membership);
+        links = new SlowLinks(
+                new CheckedLinks(layers.links(), cluster.timeline, membership, store != null), process, membership);
         application = applications.apply(this);
         threads = new ThreadRuntime(
                 process,

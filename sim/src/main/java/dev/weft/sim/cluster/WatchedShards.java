@@ -3,40 +3,60 @@ package dev.weft.sim.cluster;
 import dev.weft.model.Ref;
 import dev.weft.replication.Shards;
 import dev.weft.wire.In;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntConsumer;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Lets an invariant hear what the thread runtime does, since shards have room for one listener. */
+/** Lets the invariants hear what the thread runtime does, since shards have room for one listener. */
 public final class WatchedShards implements Shards {
+    /** It hears of each event before the runtime does. */
+    public interface Watcher {
+        default void read(int shard, List<byte[]> guests) {}
+
+        void serving(int shard);
+
+        /** Only of a write that has made a record. */
+        default void wrote(int shard, Ref ref, long stamp) {}
+
+        default void kept(int shard, byte[] set, long stamp) {}
+
+        void saved(int shard);
+    }
+
+    private record Write(int shard, Ref ref, long stamp) {}
+
     private final Shards shards;
-    private IntConsumer serving = _ -> {};
-    private IntConsumer saved = _ -> {};
+    private final List<Watcher> watchers = new ArrayList<>();
+    private @Nullable Write last;
 
     WatchedShards(Shards shards) {
         this.shards = shards;
     }
 
-    public void onServing(IntConsumer watcher) {
-        serving = watcher;
-    }
-
-    public void onSaved(IntConsumer watcher) {
-        saved = watcher;
+    public void watch(Watcher watcher) {
+        watchers.add(watcher);
     }
 
     @Override
     public void listen(Listener listener) {
         shards.listen(new Listener() {
             @Override
+            public void read(int shard, List<byte[]> guests) {
+                watchers.forEach(watcher -> watcher.read(shard, guests));
+                listener.read(shard, guests);
+            }
+
+            @Override
             public void serving(int shard, byte @Nullable [] note) {
-                serving.accept(shard);
+                watchers.forEach(watcher -> watcher.serving(shard));
                 listener.serving(shard, note);
             }
 
             @Override
             public void saved(int shard) {
-                saved.accept(shard);
+                watchers.forEach(watcher -> watcher.saved(shard));
                 listener.saved(shard);
             }
 
@@ -44,7 +64,17 @@ public final class WatchedShards implements Shards {
             public byte[] handOver(int shard) {
                 return listener.handOver(shard);
             }
+
+            @Override
+            public void ended(int shard) {
+                listener.ended(shard);
+            }
         });
+    }
+
+    @Override
+    public boolean isRead(int shard) {
+        return shards.isRead(shard);
     }
 
     @Override
@@ -69,12 +99,42 @@ public final class WatchedShards implements Shards {
 
     @Override
     public long write(int shard, Ref ref, byte @Nullable [] value) {
-        return shards.write(shard, ref, value);
+        return wrote(shard, ref, shards.write(shard, ref, value));
     }
 
     @Override
     public long patch(int shard, Ref ref, byte[] patch) {
-        return shards.patch(shard, ref, patch);
+        return wrote(shard, ref, shards.patch(shard, ref, patch));
+    }
+
+    @Override
+    public long put(int shard, Ref ref, byte[] value) {
+        return wrote(shard, ref, shards.put(shard, ref, value));
+    }
+
+    private long wrote(int shard, Ref ref, long stamp) {
+        last = new Write(shard, ref, stamp);
+        return stamp;
+    }
+
+    @Override
+    public byte[] lastRecord(long after, long round) {
+        byte[] record = shards.lastRecord(after, round);
+        Write write = Objects.requireNonNull(last);
+        watchers.forEach(watcher -> watcher.wrote(write.shard, write.ref, write.stamp));
+        return record;
+    }
+
+    @Override
+    public byte[] lastRest() {
+        return shards.lastRest();
+    }
+
+    @Override
+    public long keep(int shard, byte[] set, int length, long highestRound) {
+        long stamp = shards.keep(shard, set, length, highestRound);
+        watchers.forEach(watcher -> watcher.kept(shard, Arrays.copyOf(set, length), stamp));
+        return stamp;
     }
 
     @Override
@@ -88,8 +148,13 @@ public final class WatchedShards implements Shards {
     }
 
     @Override
-    public long saved(int shard, int term) {
-        return shards.saved(shard, term);
+    public long saved(int shard) {
+        return shards.saved(shard);
+    }
+
+    @Override
+    public long cut(int shard, int term) {
+        return shards.cut(shard, term);
     }
 
     @Override
@@ -98,8 +163,8 @@ public final class WatchedShards implements Shards {
     }
 
     @Override
-    public List<Ref> refsWithTrailer(int shard, int part, int parts) {
-        return shards.refsWithTrailer(shard, part, parts);
+    public long guestBytes() {
+        return shards.guestBytes();
     }
 
     @Override

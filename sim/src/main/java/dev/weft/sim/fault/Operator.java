@@ -4,6 +4,7 @@ import dev.weft.membership.protocol.FromController;
 import dev.weft.membership.protocol.ToController;
 import dev.weft.net.Network;
 import dev.weft.sim.cluster.Cluster;
+import dev.weft.sim.cluster.ControllerHost;
 import dev.weft.sim.cluster.MemberHost;
 import dev.weft.sim.world.SimProcess;
 import dev.weft.sim.world.Timeline;
@@ -30,6 +31,13 @@ final class Operator {
     Runnable drain(MemberHost node) {
         give(new ToController.Ask(ToController.Ask.Verb.DRAIN, node.name, ""));
         return () -> give(new ToController.Ask(ToController.Ask.Verb.UNDRAIN, node.name, ""));
+    }
+
+    /** The controllers must have a leader. */
+    void acceptDataLoss() {
+        ControllerHost leader = Objects.requireNonNull(cluster.leader());
+        long epoch = Objects.requireNonNull(leader.status()).fenceEpoch();
+        give(new ToController.Ask(ToController.Ask.Verb.ACCEPT_DATA_LOSS, Long.toString(epoch), ""));
     }
 
     /** Asks the leader once, from that host, and does not wait for earlier commands. */

@@ -49,7 +49,16 @@ public final class Scripts {
         return new ErrorScripts(cluster, faults, workload, this);
     }
 
+    public RescueScripts rescues() {
+        return new RescueScripts(cluster, faults, workload, this);
+    }
+
     public void random() {
+        faults.planRandom();
+    }
+
+    public void largeRecords() {
+        workload.addLargeWrites();
         faults.planRandom();
     }
 
@@ -230,8 +239,9 @@ public final class Scripts {
     }
 
     /**
-     * Two threads write to an object whose saves are stalled, and each interrupts a sleeper. One of those is in its own code,
-     * which shows the open bug {@code interrupt-behind-a-save} and must wake after the save. The other must wake in time.
+     * Two threads write to an object whose saves are stalled, and each interrupts a sleeper. One of those is in an object, and
+     * must wake in time. The other is in its own code, and must wake once any log has saved the write. In half of the runs none
+     * can, which shows the open bug {@code interrupt-behind-a-save}.
      */
     public void interruptBehindASave() {
         Ref written = workload.hotObject();
@@ -244,7 +254,16 @@ public final class Scripts {
             Plan outside = workload.sleepAtEndOf(List.of(), origin, SLEEP_NANOS);
             Plan inside = workload.sleepAtEndOf(List.of(spared), origin, SLEEP_NANOS);
             long stall = timeline.between(SECOND, 2 * SECOND);
-            struck.forEach(node -> faults.strike(Fault.DISK_STALL, List.of(node), stall, node.drive()::stall));
+            boolean noLogSaves = timeline.chance(0.5);
+            for (MemberHost node : cluster.nodes) {
+                if (noLogSaves ? node != owner(spared) : struck.contains(node)) {
+                    faults.strike(Fault.DISK_STALL, List.of(node), stall, node.drive()::stall);
+                }
+            }
+            faults.after(
+                    900 * MILLI,
+                    () -> expect(
+                            outside.succeeded != noLogSaves, "P3", outside + " must wake just when some log can save"));
             faults.after(100 * MILLI, () -> workload.writeAndInterrupt(spared, written, inside, origin));
             faults.after(105 * MILLI, () -> workload.writeAndInterrupt(spared, written, outside, origin));
         });
@@ -399,7 +418,7 @@ public final class Scripts {
     }
 
     /** The primary comes first. */
-    private List<MemberHost> copiesOf(Ref ref) {
+    List<MemberHost> copiesOf(Ref ref) {
         Layout layout = (Layout) view().shards();
         Entry entry = layout.entry(ref.shard(layout.count()));
         return IntStream.concat(IntStream.of(entry.primary()), entry.voters().intStream())

@@ -2,6 +2,7 @@ package dev.weft.sim.load;
 
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
+import java.util.SplittableRandom;
 
 /** A shared object's state: for each of its two fields the number of the last write, and a count of permits. */
 final class Body {
@@ -13,6 +14,9 @@ final class Body {
     int permits;
     int unguarded;
 
+    /** How many bytes of noise go with the guarded field. Each write changes them all. */
+    int noiseBytes;
+
     Body(int object) {
         guarded = 2 * object;
         unguarded = 2 * object + 1;
@@ -21,20 +25,24 @@ final class Body {
     static Body read(byte[] state) {
         Body body = new Body(0);
         In in = new In(state);
-        body.guarded = in.i32();
+        body.guarded = Integer.reverseBytes(in.i32());
         body.permits = in.count();
         in.skip(PADDING);
         body.unguarded = in.count();
+        body.noiseBytes = in.remaining();
         return body;
     }
 
     /** Padded, so that the store makes patches and not only whole values. */
     byte[] toBytes() {
+        byte[] noise = new byte[noiseBytes];
+        new SplittableRandom(guarded).nextBytes(noise);
         return new Out()
-                .i32(guarded)
+                .i32(Integer.reverseBytes(guarded)) // so it never begins as an intent does
                 .varint(permits)
                 .raw(new byte[PADDING], 0, PADDING)
                 .varint(unguarded)
+                .raw(noise, 0, noiseBytes)
                 .toBytes();
     }
 
@@ -42,6 +50,7 @@ final class Body {
         if ((fields & GUARDED) != 0) {
             guarded = from.guarded;
             permits = from.permits;
+            noiseBytes = from.noiseBytes;
         }
         if ((fields & UNGUARDED) != 0) {
             unguarded = from.unguarded;

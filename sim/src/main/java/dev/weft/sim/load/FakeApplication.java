@@ -10,11 +10,13 @@ import dev.weft.thread.api.Invoking;
 import dev.weft.thread.api.Lifecycle;
 import dev.weft.thread.api.Undoing;
 import dev.weft.thread.base.Retention;
+import dev.weft.thread.message.Reply;
 import dev.weft.thread.state.Frame;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +54,14 @@ final class FakeApplication implements Invoking, Lifecycle, Encoding, Undoing {
 
     @Override
     public byte[] invoke(Frame frame, byte[] request) {
-        new Interpreter(workload, stack, frame).body(step(request));
+        if (!frame.isRewinding()) {
+            frame.setCode(step(request));
+        }
+        new Interpreter(workload, stack, frame).body((Step) Objects.requireNonNull(frame.code()));
+        if (frame.isUnwinding()) {
+            frame.endUnwinding();
+            return Reply.UNWOUND.payload();
+        }
         return new byte[0];
     }
 

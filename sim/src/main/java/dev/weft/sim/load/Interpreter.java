@@ -6,9 +6,12 @@ import dev.weft.model.Ref;
 import dev.weft.sim.cluster.Stack;
 import dev.weft.sim.world.Timeline;
 import dev.weft.thread.api.Threads;
+import dev.weft.thread.message.Reply;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.FramePath;
 import dev.weft.thread.state.FrameReports;
 import dev.weft.wire.In;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -34,16 +37,27 @@ final class Interpreter {
         this.frame = frame;
     }
 
-    /** What is inside the step's braces. */
+    /** What is inside the step's braces. It unwinds and rewinds as a woven method does. */
     void body(Step step) {
-        observer.began(step, place);
+        int first = 0;
+        if (frame != null && frame.isRewinding()) {
+            first = frame.takeLocals().site();
+        } else {
+            observer.began(step, place);
+        }
         try {
-            if (step.hold == step) {
+            if (step.hold == step && !isRewinding()) {
                 observer.entered(step, place);
             }
-            for (Step child : step.children) {
-                poll(step);
-                run(child);
+            for (int child = first; child < step.children.size(); child++) {
+                if (!isRewinding()) {
+                    poll(step);
+                }
+                run(step.children.get(child));
+                if (frame != null && frame.isUnwinding()) {
+                    frame.saveLocals(child, 0, 0, null, null);
+                    return;
+                }
             }
             poll(step);
             if (step.hold == step) {
@@ -53,8 +67,53 @@ final class Interpreter {
             handle(step);
             throw e;
         } finally {
-            observer.finished(step, place);
+            if (!isUnwinding()) {
+                observer.finished(step, place);
+            }
         }
+    }
+
+    private boolean isUnwinding() {
+        return frame != null && frame.isUnwinding();
+    }
+
+    private boolean isRewinding() {
+        return frame != null && frame.isRewinding();
+    }
+
+    /** A third of the steps stand for code that the weaver cannot unwind. */
+    private static boolean canUnwind(Frame frame, Step step) {
+        frame.offerPath(FramePath.FIRST_PATH | ((step.plan.id + step.id) % 3 == 0 ? FramePath.NEEDS_STACK : 0), 1);
+        return frame.canUnwind();
+    }
+
+    private byte[] call(Step step) {
+        byte[] reply;
+        if (frame != null && frame.isRewinding()) {
+            frame.endRewinding();
+            reply = threads.resumeCall(frame);
+        } else if (frame != null && canUnwind(frame, step)) {
+            reply = threads.callOrUnwind(ref(step), FakeApplication.request(step));
+        } else {
+            return threads.call(ref(step), FakeApplication.request(step));
+        }
+        if (Reply.isUnwound(reply)) {
+            frame.beginUnwinding(List::of);
+        }
+        return reply;
+    }
+
+    /** False if the frame is to unwind. */
+    private boolean await(Frame waiter, Step step) throws InterruptedException {
+        if (waiter.isRewinding()) {
+            waiter.endRewinding();
+            return threads.resumeWait(waiter);
+        }
+        if (canUnwind(waiter, step)) {
+            return threads.awaitOrUnwind(ref(step), step.nanos);
+        }
+        threads.await(ref(step), step.nanos);
+        return true;
     }
 
     private void run(Step step) {
@@ -79,17 +138,22 @@ final class Interpreter {
             case INTERRUPT -> interrupt(step.plan, Objects.requireNonNull(step.plan.target));
             case ASK -> ask(Objects.requireNonNull(step.plan.target));
             case WRITE -> write(step, 0);
+            case WAKE_UP -> threads.keepWakeUp(Workload.wakeUpOf(ref(step)));
             case MARK -> mark(step);
             case READ -> {
                 read(step);
                 observer.read(step, place, workload.writes.get(state().unguarded));
             }
             case TAKE -> {
-                observer.began(step, place);
+                if (!isRewinding()) {
+                    observer.began(step, place);
+                }
                 try {
                     take(step);
                 } finally {
-                    observer.finished(step, place);
+                    if (!isUnwinding()) {
+                        observer.finished(step, place);
+                    }
                 }
             }
             case GIVE -> give(step);
@@ -98,25 +162,37 @@ final class Interpreter {
     }
 
     private void enter(Step step) {
+        if (!isRewinding()) {
+            beginEntering(step);
+        }
+        if (step.kind == Step.Kind.BLOCK) {
+            try {
+                body(step);
+            } finally {
+                if (!isUnwinding()) {
+                    threads.exit(ref(step));
+                }
+            }
+        } else {
+            byte[] reply = call(step);
+            if (reply.length > 0) {
+                throw new ThreadFailedError(new In(reply).string());
+            }
+        }
+        if (!isUnwinding()) {
+            released(step);
+            observer.returned(step, place);
+        }
+    }
+
+    private void beginEntering(Step step) {
         if (threads.holds(ref(step)) != (step.hold != null && step.hold != step)) {
             timeline.fail("P2", "holdsLock is wrong before " + step);
         }
         observer.calling(step, place);
         if (step.kind == Step.Kind.BLOCK) {
             threads.enter(ref(step));
-            try {
-                body(step);
-            } finally {
-                threads.exit(ref(step));
-            }
-        } else {
-            byte[] reply = threads.call(ref(step), FakeApplication.request(step));
-            if (reply.length > 0) {
-                throw new ThreadFailedError(new In(reply).string());
-            }
         }
-        released(step);
-        observer.returned(step, place);
     }
 
     private void leaving(Step hold) {
@@ -150,6 +226,7 @@ final class Interpreter {
         FrameReports.assigning(Objects.requireNonNull(frame), Body.GUARDED);
         state().guarded = write.id;
         state().permits += permits;
+        state().noiseBytes = workload.noiseBytes();
     }
 
     private void mark(Step step) {
@@ -175,14 +252,22 @@ final class Interpreter {
 
     private void take(Step step) {
         Step hold = hold(step);
-        read(step);
-        while (state().permits == 0) {
-            // An interrupt that is already here makes wait throw without releasing.
-            poll(step);
-            leaving(hold);
-            hold.waiting = true;
+        Frame waiter = Objects.requireNonNull(frame);
+        if (!isRewinding()) {
+            read(step);
+        }
+        while (isRewinding() || state().permits == 0) {
+            if (!isRewinding()) {
+                // An interrupt that is already here makes wait throw without releasing.
+                poll(step);
+                leaving(hold);
+                hold.waiting = true;
+            }
             try {
-                threads.await(ref(step), step.nanos);
+                if (!await(waiter, step)) {
+                    waiter.beginUnwinding(List::of);
+                    return;
+                }
                 released(hold);
             } catch (InterruptedException e) {
                 foundInterrupt(step.plan);

@@ -31,6 +31,8 @@ public final class Step {
         /** A write to the field that no monitor guards. */
         MARK,
         READ,
+        /** Stores a wake-up, as setting a timer does. It never falls due. */
+        WAKE_UP,
         /** Waits until the object has a permit, and takes it. */
         TAKE,
         /** Adds a permit if there is none, and notifies. */

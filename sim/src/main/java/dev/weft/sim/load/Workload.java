@@ -7,18 +7,21 @@ import dev.weft.sim.cluster.Cluster;
 import dev.weft.sim.cluster.MemberHost;
 import dev.weft.sim.cluster.Stack;
 import dev.weft.sim.world.Timeline;
+import dev.weft.spi.TimerTable.WakeUp;
 import dev.weft.thread.api.Application;
 import dev.weft.thread.state.Outcome;
+import dev.weft.timers.WakeUpKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Starts plans on nodes and clients, and keeps track of them and of every write. */
 public final class Workload {
     private static final long GIVE_AGAIN_NANOS = 1_500 * Timeline.MILLI;
 
-    private static final Loop.Gate OPEN = new Loop.Gate() {
+    public static final Loop.Gate OPEN = new Loop.Gate() {
         @Override
         public boolean tryMount() {
             return true;
@@ -40,6 +43,8 @@ public final class Workload {
 
     private List<MemberHost> origins = List.of();
     private boolean flowing;
+    private boolean hasLargeWrites;
+    private LongConsumer otherBursts = _ -> {};
 
     /** New takers bring new notifications, which would make up for a lost one. So only some runs have them all along. */
     private final boolean steadyTakers;
@@ -78,8 +83,23 @@ public final class Workload {
         flowing = false;
     }
 
+    /** From now on, some writes make records that are near or over each bound on a set. */
+    public void addLargeWrites() {
+        hasLargeWrites = true;
+    }
+
+    int noiseBytes() {
+        return hasLargeWrites ? timeline.any(List.of(0, 0, 0, 0, 300, 300, 900, 1_500, 7_000, 17_000)) : 0;
+    }
+
+    /** Another load has a burst with each of this one's. */
+    public void burstWith(LongConsumer other) {
+        otherBursts = other;
+    }
+
     /** Starts many plans within the next few milliseconds, for a fault to land among. */
     public void burst(long nanos) {
+        otherBursts.accept(nanos);
         for (int i = timeline.random.nextInt(4, 16); i > 0; i--) {
             later(timeline.between(0, nanos), () -> newPlan(0.85));
         }
@@ -296,6 +316,69 @@ public final class Workload {
         mark(call, written);
         launch(plan, origin);
         return plan;
+    }
+
+    /** Starts a thread that holds the target's monitor, and writes first to the cause and then to the target. */
+    public Plan writeAfter(Ref cause, Ref target, MemberHost origin) {
+        Plan plan = blank();
+        Step call = plan.root.add(Step.Kind.CALL, objects().indexOf(target));
+        write(call, cause);
+        call.add(Step.Kind.WRITE, call.object);
+        launch(plan, origin);
+        return plan;
+    }
+
+    /** Starts a thread that writes from the end of the chain, and on its way back sleeps that long in each object. */
+    public void writeAndReturnSlowly(List<Ref> chain, Ref written, long nanos, MemberHost origin) {
+        Plan plan = blank();
+        List<Step> visits = new ArrayList<>();
+        Step at = plan.root;
+        for (Ref ref : chain) {
+            at = at.add(Step.Kind.VISIT, objects().indexOf(ref));
+            visits.add(at);
+        }
+        write(at, written);
+        visits.forEach(visit -> visit.add(Step.Kind.SLEEP, -1).nanos = nanos);
+        launch(plan, origin);
+    }
+
+    /** Starts a thread that goes from one object to each of the others and writes it, and then sleeps that long in the first. */
+    public void writeEachAndSleep(Ref from, List<Ref> written, long nanos, MemberHost origin) {
+        Plan plan = blank();
+        Step visit = plan.root.add(Step.Kind.VISIT, objects().indexOf(from));
+        written.forEach(ref -> write(visit, ref));
+        visit.add(Step.Kind.SLEEP, -1).nanos = nanos;
+        launch(plan, origin);
+    }
+
+    /** Starts a thread that calls from one object into another, and there stores a wake-up and writes. */
+    public Plan setTimer(Ref from, Ref object, MemberHost origin) {
+        Plan plan = blank();
+        Step call = plan.root
+                .add(Step.Kind.VISIT, objects().indexOf(from))
+                .add(Step.Kind.CALL, objects().indexOf(object));
+        call.add(Step.Kind.WAKE_UP, call.object);
+        call.add(Step.Kind.WRITE, call.object);
+        launch(plan, origin);
+        return plan;
+    }
+
+    public static WakeUpKey wakeUpOf(Ref object) {
+        return new WakeUpKey(object, new WakeUp(Long.MAX_VALUE, "", 1));
+    }
+
+    /** The last write to each field of a stored value. A relay has none, nor has a key that is no object. */
+    public List<Write> writesIn(Ref ref, byte @Nullable [] value) {
+        if (value == null || !lockedObjects().contains(ref)) {
+            return List.of();
+        }
+        Body body = Body.read(value);
+        return List.of(writes.get(body.guarded), writes.get(body.unguarded));
+    }
+
+    private void write(Step at, Ref ref) {
+        int object = objects().indexOf(ref);
+        at.add(Step.Kind.CALL, object).add(Step.Kind.WRITE, object);
     }
 
     /** Offers the gate a permit now, and again until the taker is over. */

@@ -40,6 +40,7 @@ public final class SimProcess implements Loop {
     private final List<Thread> made = new ArrayList<>();
     private boolean turnDue;
     private boolean alive = true;
+    private long diedAt;
     private int pauses;
     private boolean overloaded;
 
@@ -54,6 +55,11 @@ public final class SimProcess implements Loop {
 
     public boolean isAlive() {
         return alive;
+    }
+
+    /** On the timeline. Only for a process that is not alive. */
+    public long diedAt() {
+        return diedAt;
     }
 
     public boolean isRunning() {
@@ -86,6 +92,7 @@ public final class SimProcess implements Loop {
 
     void die() {
         alive = false;
+        diedAt = timeline.now();
         network.die();
     }
 

@@ -10,6 +10,7 @@ import dev.weft.model.Ref;
 import dev.weft.model.SavedState;
 import dev.weft.tests.harness.Command;
 import dev.weft.tests.harness.TestCluster;
+import dev.weft.tests.transactions.Payroll;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -19,6 +20,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class BackupTest {
+    private static final int OBJECTS = 105 + Payroll.OBJECTS;
+
     @TempDir
     Path folder;
 
@@ -28,12 +31,16 @@ class BackupTest {
         try (TestCluster source = TestCluster.start("backup-source", 3)) {
             source.run(Keepsake.class, "keep").awaitSuccess();
             Command load = source.run(Relay.Run.class);
+            Command payroll = source.run(Payroll.class);
             load.awaitLine("running");
-            assertThat(weft("backup", file, source.dir()).awaitSuccess()).contains("Backed up 105 objects");
+            payroll.awaitLine("running");
+            assertThat(weft("backup", file, source.dir()).awaitSuccess()).contains("Backed up " + OBJECTS + " objects");
             assertRefused(weft("backup", file, source.dir()), "exists");
             assertRefused(weft("restore", file, source.dir()), "has objects");
             load.send("stop");
+            payroll.send("stop");
             load.awaitSuccess();
+            payroll.awaitSuccess();
         }
         Path target = folder.resolve("target");
         try (Ports ports = new Ports();
@@ -51,7 +58,9 @@ class BackupTest {
                             .forEach(type -> sink.accept(new SavedState(Ref.of(type, "north"), new byte[] {1}))));
             assertRefused(weft("restore", renamed, target), "objects of com.acme.OldName, and");
 
-            assertThat(weft("restore", file, target).awaitSuccess()).contains("Restored 105 objects");
+            assertThat(weft("restore", file, target).awaitSuccess()).contains("Restored " + OBJECTS + " objects");
+            Command.weft("run", "--dir", target, "--app", TestCluster.APP, Payroll.class.getName(), "check")
+                    .awaitSuccess();
             Command.weft("run", "--dir", target, "--app", TestCluster.APP, Relay.Inspect.class.getName())
                     .awaitSuccess();
             Command.weft("run", "--dir", target, "--app", TestCluster.APP, Keepsake.class.getName(), "check")

@@ -8,8 +8,10 @@ import dev.weft.local.LocalCluster;
 import dev.weft.tests.harness.Command;
 import dev.weft.tests.harness.TestApps;
 import dev.weft.tests.harness.TestCluster;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -33,9 +35,7 @@ class FixturesTest {
         "cluster-0.4.0-final,true"
     })
     void opensTheFolderOfACluster(String name, boolean hasTimers) throws Exception {
-        String archive = FIXTURES.resolve(name + ".tar.gz").toString();
-        Command.start(new ProcessBuilder("tar", "--no-same-owner", "-xzf", archive, "-C", dir.toString()))
-                .awaitSuccess();
+        unpack(name);
         try (LocalCluster _ = up(3)) {
             checkEveryValue(hasTimers);
         }
@@ -62,6 +62,27 @@ class FixturesTest {
         }
     }
 
+    /** The expected laps are those that 0.4.0 itself reads from the folder. */
+    @Test
+    void undoesExactlyTheWritesThatAPowerCutMadeVoid() throws Exception {
+        unpack("cluster-0.4.0-power-cut");
+        try (LocalCluster _ = up(3)) {
+            assertThat(run(Runner.Print.class).lines())
+                    .containsExactlyElementsOf(Files.readAllLines(FIXTURES.resolve("cluster-0.4.0-power-cut.txt")));
+        }
+        StringBuilder logs = new StringBuilder();
+        for (int number = 1; number <= 3; number++) {
+            logs.append(Files.readString(dir.resolve("logs/node-" + number + ".log")));
+        }
+        assertThat(logs).containsPattern("Objects kept: [1-9]").containsPattern("were undone: [1-9]");
+    }
+
+    private void unpack(String name) throws InterruptedException {
+        String archive = FIXTURES.resolve(name + ".tar.gz").toString();
+        Command.start(new ProcessBuilder("tar", "--no-same-owner", "-xzf", archive, "-C", dir.toString()))
+                .awaitSuccess();
+    }
+
     private LocalCluster up(int nodes) throws InterruptedException {
         return LocalCluster.up(dir, ClusterSpec.of(nodes, List.of(APP)), Lifetime.OWNED, _ -> {});
     }
@@ -77,7 +98,7 @@ class FixturesTest {
         run(Heirloom.Check.class);
     }
 
-    private void run(Class<?> main) throws InterruptedException {
-        Command.weft("run", "--dir", dir, "--app", APP, main.getName()).awaitSuccess();
+    private String run(Class<?> main) throws InterruptedException {
+        return Command.weft("run", "--dir", dir, "--app", APP, main.getName()).awaitSuccess();
     }
 }

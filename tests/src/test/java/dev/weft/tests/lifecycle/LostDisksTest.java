@@ -33,7 +33,7 @@ class LostDisksTest {
     void aWriteThatFollowedAnotherShardsIsServedWhileThatShardIsNot() throws Exception {
         try (TestCluster cluster = TestCluster.start("old-dependencies", 6)) {
             cluster.run(Followers.class, "write").awaitSuccess();
-            // The versions are decided at once, and the sweep begins half a second after a write.
+            // Each log drops its guests within seconds of the last write.
             Thread.sleep(Duration.ofSeconds(5));
             cluster.restart(List.of(TestCluster.APP));
             Command reader = cluster.run(Followers.class, "read");

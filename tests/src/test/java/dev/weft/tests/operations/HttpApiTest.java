@@ -190,6 +190,12 @@ class HttpApiTest {
     }
 
     @Test
+    void anAtomicMethodThatThrowsIsUndone() throws Exception {
+        assertThat(web.call(key, 60, body("overload", "")).text()).contains("load 1 is too heavy");
+        assertThat(loads()).isZero();
+    }
+
+    @Test
     void retriesThatRaceThroughTwoConsolesRunOnce() throws Exception {
         try (Web second = Web.start(cluster);
                 ExecutorService callers = Executors.newVirtualThreadPerTaskExecutor()) {

@@ -83,6 +83,17 @@ class InspectionTest {
     }
 
     @Test
+    void aTransactionShowsInItsStackAndItsLocks() throws Exception {
+        try (Scene scene = Scene.play(cluster, "transaction", "booking")) {
+            Await.until(() -> threads("booking", ThreadState.PARKED, ""), list -> list.matching() == 1);
+
+            assertThat(weft("stack", scene.thread()).awaitSuccess())
+                    .contains("It is in a transaction.", "Holds " + YARD);
+            assertThat(weft("locks").awaitSuccess()).contains(scene.thread() + " (transaction)");
+        }
+    }
+
+    @Test
     void aRetrysStackGoesOnInItsPresentAttempt() throws Exception {
         try (Scene scene = Scene.play(cluster, "retry", "again")) {
             Await.until(() -> threads("again", ThreadState.WAITING, ""), list -> list.matching() == 1);

@@ -58,6 +58,14 @@ public final class Scenes {
                         b.hang();
                     }
                 });
+            case "transaction" ->
+                start(
+                        name,
+                        () -> Weft.atomically(() -> {
+                            a.load();
+                            Thread.sleep(Long.MAX_VALUE);
+                            return true;
+                        }));
             case "deadlock" -> {
                 Yard meeting = Weft.get(Yard.class, name + "/meeting");
                 start(name, () -> a.swap(meeting, 3, b));

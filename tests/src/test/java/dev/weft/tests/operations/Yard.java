@@ -1,5 +1,6 @@
 package dev.weft.tests.operations;
 
+import dev.weft.Atomic;
 import dev.weft.Exposed;
 import dev.weft.Shared;
 import dev.weft.Weft;
@@ -75,6 +76,12 @@ public class Yard {
 
     public void log(String text) {
         LoggerFactory.getLogger(Yard.class).warn(text);
+    }
+
+    @Exposed
+    @Atomic
+    public int overload() {
+        throw new IllegalStateException("load " + load() + " is too heavy");
     }
 
     @Exposed

@@ -3,6 +3,7 @@ package dev.weft.tests.timers;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weft.Action;
 import dev.weft.LogicalThread;
 import dev.weft.OnLoad;
 import dev.weft.RefusedError;
@@ -15,6 +16,7 @@ import dev.weft.local.Installation;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Command;
 import dev.weft.tests.harness.TestCluster;
+import dev.weft.tests.transactions.Purse;
 import java.io.File;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -39,6 +41,10 @@ class InProcessTimersTest {
         try (TestSession session = Weft.runInProcess()) {
             timePasses(session);
             assertThatThrownBy(() -> session.failBefore(Box.class, "add")).hasMessageContaining("-javaagent");
+            assertThatThrownBy(() -> Weft.atomically(() -> 1))
+                    .isInstanceOf(RefusedError.class)
+                    .hasMessageContaining("-javaagent");
+            assertThatThrownBy(() -> Weft.get(Purse.class, "plain")).hasMessageContainingAll("@Atomic", "-javaagent");
         }
     }
 
@@ -85,6 +91,7 @@ class InProcessTimersTest {
             try (TestSession session = Weft.runInProcess()) {
                 copiesAndRefuses();
                 failsAndUndoes(session);
+                transactionsAreUndoneAndTheirIdsExpire(session);
                 aThreadThatFailsInAHookLeavesTheObjectToTheNext(session);
                 timePasses(session);
                 Everywhere.main(args);
@@ -125,6 +132,19 @@ class InProcessTimersTest {
             gate.add(1);
             assertThatThrownBy(first::join).hasCauseInstanceOf(ThreadFailedError.class);
             assertThat(next.join(Duration.ofSeconds(20))).isEqualTo(1);
+        }
+
+        private static void transactionsAreUndoneAndTheirIdsExpire(TestSession session) throws InterruptedException {
+            Purse purse = Weft.get(Purse.class, "purse");
+            Box box = Box.fresh();
+            Action<Long, RuntimeException> both = () -> purse.add(1) + box.add(1);
+            session.failBefore(Box.class, "add");
+            assertThatThrownBy(() -> Weft.atomically("both", both)).isInstanceOf(ThreadFailedError.class);
+            assertThat(Weft.atomically("both", both)).isEqualTo(2);
+            session.advanceTimers(Duration.ofHours(23));
+            assertThat(Weft.atomically("both", both)).isEqualTo(2);
+            session.advanceTimers(Duration.ofHours(2));
+            assertThat(Weft.atomically("both", both)).isEqualTo(4);
         }
 
         private static void copiesAndRefuses() throws Exception {

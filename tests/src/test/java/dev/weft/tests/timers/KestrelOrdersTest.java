@@ -4,13 +4,17 @@ import static dev.weft.tests.harness.Promises.EVENTUALLY;
 import static dev.weft.tests.harness.Promises.retrying;
 import static dev.weft.tests.harness.Promises.since;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.LogicalThread;
 import dev.weft.Weft;
+import dev.weft.kestrel.Booking;
+import dev.weft.kestrel.Customer;
 import dev.weft.kestrel.Depot;
 import dev.weft.kestrel.Order;
 import dev.weft.kestrel.Plan;
 import dev.weft.kestrel.Quote;
+import dev.weft.kestrel.Resource;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Faults;
 import dev.weft.tests.harness.OnCluster;
@@ -75,6 +79,18 @@ class KestrelOrdersTest {
                         .sum())
                 .as("slots taken")
                 .isEqualTo(finished);
+    }
+
+    @Test
+    void aBookingTakesAllOrNothingAndOnce() throws Exception {
+        Booking booking = new Booking(17, "truck", "dock", "Ada", 30);
+        assertThatThrownBy(booking.place()::join).hasRootCauseMessage("Ada has a credit of only 0");
+        assertThat(Resource.named("truck").isFree()).isTrue();
+
+        Customer.named("Ada").deposit(100);
+        assertThat(booking.place().join()).isEqualTo(70);
+        assertThat(booking.place().join()).isEqualTo(70);
+        assertThat(Resource.named("dock").isFree()).isFalse();
     }
 
     /** Plays the carriers, and returns the orders that are still open. */

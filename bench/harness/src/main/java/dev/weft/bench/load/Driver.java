@@ -11,9 +11,10 @@ public final class Driver {
     private Driver() {}
 
     /** Returns when standard input ends. */
-    public static void serve(Planner planner) throws IOException, InterruptedException {
+    public static void serve(Planner plain) throws IOException, InterruptedException {
         Channel channel = new Channel(System.in, System.out);
         Setup setup = channel.receive(Setup.class).orElseThrow();
+        Planner planner = setup.atomic() ? plain.atomic() : plain;
         Trips trips = new Trips(setup, new SplittableRandom());
         Tally tally = new Tally(setup.region());
         DispatcherLink dispatcher =

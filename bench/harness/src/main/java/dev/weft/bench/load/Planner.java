@@ -10,6 +10,11 @@ public interface Planner {
     /** Returns the price, once every write is acknowledged and every lock released. */
     int plan(Trip trip) throws InterruptedException;
 
+    /** A planner that makes each plan one transaction. A system whose plans always are one is its own. */
+    default Planner atomic() {
+        return this;
+    }
+
     /** The object's counter. Makes the object if it does not exist. */
     long visits(Region region, int object);
 

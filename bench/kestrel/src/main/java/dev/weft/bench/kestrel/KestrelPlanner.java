@@ -16,10 +16,14 @@ import java.util.function.Supplier;
 
 /** The client that starts plans. */
 public final class KestrelPlanner implements Planner {
-    private KestrelPlanner() {}
+    private final boolean isAtomic;
+
+    private KestrelPlanner(boolean isAtomic) {
+        this.isAtomic = isAtomic;
+    }
 
     public static void main(String[] args) throws IOException, InterruptedException {
-        Driver.serve(new KestrelPlanner());
+        Driver.serve(new KestrelPlanner(false));
     }
 
     @Override
@@ -29,14 +33,14 @@ public final class KestrelPlanner implements Planner {
 
     @Override
     public int plan(Trip trip) throws InterruptedException {
-        return new Plan(
-                        trip.id(),
-                        trip.shipment(),
-                        trip.facilities(),
-                        trip.holdsFacilities(),
-                        trip.callsBack(),
-                        trip.quote())
-                .run();
+        Plan plan = new Plan(
+                trip.id(), trip.shipment(), trip.facilities(), trip.holdsFacilities(), trip.callsBack(), trip.quote());
+        return isAtomic ? Weft.atomically(plan::run) : plan.run();
+    }
+
+    @Override
+    public Planner atomic() {
+        return new KestrelPlanner(true);
     }
 
     @Override

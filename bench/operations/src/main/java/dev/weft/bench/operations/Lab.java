@@ -74,6 +74,17 @@ final class Lab {
         return String.format(Locale.ROOT, "%.2f s", (System.nanoTime() - startNanos) / 1e9);
     }
 
+    static void printRatio(String name, double wovenMillis, double plainMillis) {
+        print(
+                name,
+                String.format(
+                        Locale.ROOT,
+                        "woven %.1f ms, unwoven %.1f ms, ratio %.2f",
+                        wovenMillis,
+                        plainMillis,
+                        wovenMillis / plainMillis));
+    }
+
     static void print(String name, String figure) {
         System.out.printf("%-30s %s%n", name, figure);
     }

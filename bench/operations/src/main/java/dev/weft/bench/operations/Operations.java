@@ -34,6 +34,7 @@ public final class Operations {
         all.put("calls", () -> Lab.on(Lab.spec(3), Operations::calls));
         all.put("changes", () -> Lab.on(Lab.spec(3), Operations::changes));
         all.put("dijkstra", () -> Lab.on(Lab.spec(1), Operations::dijkstra));
+        all.put("solvers", Solvers::run);
         all.put("static-graph", Operations::staticGraph);
         all.put("cores", Operations::cores);
         all.put("crash", () -> Lab.on(Lab.spec(8), Operations::crash));
@@ -135,10 +136,10 @@ public final class Operations {
         return used;
     }
 
-    /** Waits for the slowest copy and the last acknowledgement. */
+    /** Waits for the slowest copy, and for the probes by which links ask for their last acknowledgements. Those take turns. */
     private static Traffic quiet(LocalCluster cluster) throws IOException, InterruptedException {
         for (Traffic last = Traffic.of(cluster); ; ) {
-            Thread.sleep(300);
+            Thread.sleep(1_500);
             Traffic now = Traffic.of(cluster);
             if (now.sentBytes() == last.sentBytes() && now.dirtiedBytes() == last.dirtiedBytes()) {
                 return now;
@@ -163,14 +164,7 @@ public final class Operations {
                 wovenBest = Math.min(wovenBest, Long.parseLong(wovenRun[0]) / 1e6);
                 plainBest = Math.min(plainBest, Long.parseLong(plainRun[0]) / 1e6);
             }
-            Lab.print(
-                    "Dijkstra",
-                    String.format(
-                            Locale.ROOT,
-                            "woven %.1f ms, unwoven %.1f ms, ratio %.2f",
-                            wovenBest,
-                            plainBest,
-                            wovenBest / plainBest));
+            Lab.printRatio("Dijkstra", wovenBest, plainBest);
         }
     }
 

@@ -35,9 +35,11 @@ record Operation(String client, Event.Began began, List<Event.OfOperation> event
         return events.stream().filter(type::isInstance).map(type::cast).findFirst();
     }
 
-    /** A plan or a sweep reads cells whose last write may follow another thread's unsaved release, on any node. */
+    /** A plan, a sweep or a transfer reads objects whose last write may follow another thread's unsaved release, on any node. */
     boolean dependsOnEveryNode() {
-        return began.kind() == Event.Kind.PLAN || began.kind() == Event.Kind.SWEEP;
+        return began.kind() == Event.Kind.PLAN
+                || began.kind() == Event.Kind.SWEEP
+                || began.kind() == Event.Kind.TRANSFER;
     }
 
     long[] objects() {

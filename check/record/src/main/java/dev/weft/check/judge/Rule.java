@@ -16,6 +16,7 @@ public enum Rule {
     QUEUED("P6 holds also for callers that queue for locks", "failure error"),
     TOLD("nobody is told of a release that is then lost", ""),
     CAUSE("no write outlives what it saw or followed", ""),
+    ATOMIC("a transaction counts whole and once, or not at all", ""),
     PROGRESS("untouched threads finish, and every lock is freed", ""),
     HEALTH("no healthy node is evicted", ""),
     RECORD("the record is complete", "");

@@ -35,6 +35,12 @@ final class ThreadRules {
                 case Event.Raised raised -> raised(op, raised);
                 case Event.Parked parked -> parked(op, parked);
                 case Event.Notified notified -> notified(op, notified);
+                case Event.Counted(long _, String what, long least, long most, long found) ->
+                    verdict.check(
+                            Rule.ATOMIC,
+                            least <= found && found <= most,
+                            () -> "%s came to %d, not %d to %d, in %s"
+                                    .formatted(what, found, least, most, touches.describe(op)));
                 case Event.WokeSpuriously _ ->
                     verdict.check(
                             Rule.P8,

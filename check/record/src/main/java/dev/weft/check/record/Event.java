@@ -36,7 +36,9 @@ public sealed interface Event {
         /** A chain that holds a lock while its head is stuck in library code. */
         GUARD,
         /** Taking one lock after everything else has ended. */
-        SWEEP
+        SWEEP,
+        /** A transaction: a transfer among accounts, or an audit of them all. */
+        TRANSFER
     }
 
     enum Outcome {
@@ -120,6 +122,9 @@ public sealed interface Event {
 
     /** A cell at the very end, with the {@link Ids#digest} of all its writes. */
     record Swept(long op, int cell, long version, long digest) implements OfOperation {}
+
+    /** A transaction has returned a number that had to lie between those two. */
+    record Counted(long op, String what, long least, long most, long found) implements OfOperation {}
 
     /** A node lost its membership. */
     record Evicted(String node, long at, String reason) implements OfCluster {}

@@ -32,7 +32,8 @@ final class EventCodec {
             Event.Owners.class,
             Event.Calls.class,
             Event.Visited.class,
-            Event.InterrupterFailed.class);
+            Event.InterrupterFailed.class,
+            Event.Counted.class);
     private static final List<RecordComponent[]> COMPONENTS =
             TYPES.stream().map(Class::getRecordComponents).toList();
     private static final List<Constructor<?>> CONSTRUCTORS = TYPES.stream()

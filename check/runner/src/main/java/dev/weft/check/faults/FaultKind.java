@@ -34,8 +34,8 @@ public enum FaultKind {
      */
     LAG_THEN_OLD_DISK(Needs.NOTHING, Scope.DISK_CONTENTS),
     /**
-     * A node's two backups pause, and all three are killed. The node comes back on an empty disk, so its last records
-     * are lost, though threads have gone on from them to write elsewhere.
+     * A node's two backups pause, and all three are killed. The node comes back on an empty disk, so its logs lose their
+     * last records, though threads have gone on from them to write elsewhere.
      */
     LOST_TAIL(Needs.NOTHING, Scope.DISK_CONTENTS),
     /** One process is cut off from all others. */

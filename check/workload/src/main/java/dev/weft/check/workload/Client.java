@@ -20,6 +20,7 @@ public final class Client {
 
     private static final int RAMP_MILLIS = 3_000;
     private static final int PROBED_OBJECTS = 64;
+    private static final int TELLERS = 2;
 
     private final Session session;
     private final SplittableRandom seeds;
@@ -51,6 +52,9 @@ public final class Client {
         for (int i = 0; i < Guards.COUNT; i++) {
             int number = i;
             repeat(random -> Guards.run(session, random, number));
+        }
+        for (int i = 0; i < TELLERS; i++) {
+            repeat(new Teller(session, i)::work);
         }
         while (!Files.exists(load.stopFile())) {
             Thread.sleep(100);

@@ -14,6 +14,7 @@ record Keys(long seed) {
 
     static final int CELLS = TIERS * CELLS_PER_TIER + BLOCK_CELLS;
     static final int RELAYS = 256;
+    static final int ACCOUNTS = 24;
 
     Cell cell(int number) {
         return Weft.get(Cell.class, key(number));
@@ -25,6 +26,10 @@ record Keys(long seed) {
 
     List<Relay> someRelays(int count, RandomGenerator random) {
         return random.ints(count, 0, RELAYS).mapToObj(this::relay).toList();
+    }
+
+    Account account(Object name) {
+        return Weft.get(Account.class, key(name));
     }
 
     Booth booth(String name) {

@@ -20,6 +20,7 @@ public final class Sweep {
                     session.record(new Event.Swept(op, number, view.version(), view.digest()));
                 });
             }
+            visit(session, "the accounts", op -> Teller.audit(session, op));
             for (String key : Weft.keys(Booth.class)) {
                 if (key.startsWith(session.keys.key(""))) {
                     visit(

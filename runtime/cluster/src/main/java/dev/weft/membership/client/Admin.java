@@ -93,10 +93,23 @@ public final class Admin implements AutoCloseable {
         ask(new Ask(Verb.EVICT, Long.toString(incarnation), "an operator asked for it"), limit);
     }
 
-    /** Lets every shard that is not served go on from whatever copy is left. Saved writes may be lost. */
-    public void acceptDataLoss(Duration limit) {
-        long fence = status(limit).fenceEpoch();
-        ask(new Ask(Verb.ACCEPT_DATA_LOSS, Long.toString(fence), ""), limit);
+    /**
+     * Lets every shard whose log cannot start go on from whatever copy is left. Saved writes may be lost. It is refused if a
+     * member has been evicted since that status.
+     */
+    public void acceptDataLoss(ClusterStatus seen, Duration limit) {
+        ask(new Ask(Verb.ACCEPT_DATA_LOSS, Long.toString(seen.fenceEpoch()), ""), limit);
+    }
+
+    /** Has a majority of the controllers go on without the others, and returns once they have a leader. */
+    public void goOnWithMajority(Duration limit) {
+        long deadline = deadline(limit);
+        for (Survey survey = survey(deadline); survey.status.leader() < 0; survey = survey(deadline)) {
+            try (Round round = new Round(List.of(survey.controller), new Ask(Verb.GO_ON_WITH_MAJORITY, "", ""))) {
+                var _ = round.next(LEADER_GRACE);
+            }
+            pauseOrFail(deadline, "the controllers did not go on: " + String.join("; ", survey.status.whyNotReady()));
+        }
     }
 
     /**

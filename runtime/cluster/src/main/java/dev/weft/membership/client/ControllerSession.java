@@ -15,6 +15,8 @@ import dev.weft.membership.protocol.FromController.Welcome;
 import dev.weft.membership.protocol.FromController.Whole;
 import dev.weft.membership.protocol.ToController;
 import dev.weft.membership.protocol.ViewDelta;
+import dev.weft.model.Horizon;
+import dev.weft.model.Round;
 import dev.weft.wire.In;
 import java.util.Collections;
 import java.util.Comparator;
@@ -39,6 +41,11 @@ final class ControllerSession {
         void leased(long end, ClusterView newest);
 
         void noticedByAll();
+
+        List<ToController.Claim> claims();
+
+        /** The view has reached the epoch of the grant that brought these. */
+        void heard(long round, Horizon horizon);
 
         void evicted(String reason);
 
@@ -82,7 +89,8 @@ final class ControllerSession {
         this.owner = owner;
         lease = new Lease(controllers.size());
         clocks = new ControllerClocks(controllers.size());
-        requests = new PendingRequests(loop, this::sendToBest);
+        requests =
+                new PendingRequests(loop, this::sendToBest, () -> view.shards().isAnyClosed());
         deadline = clock.getAsLong() + FIRST_LEASE_LIMIT;
     }
 
@@ -112,8 +120,8 @@ final class ControllerSession {
 
     void renew(ControllerConnection controller) {
         long grantTick = controller.grant == null ? 0 : controller.grant.tick();
-        controller.request(
-                new ToController.Renew(number, session, clock.getAsLong(), grantTick, view.epoch(), noticedHere));
+        controller.request(new ToController.Renew(
+                number, session, clock.getAsLong(), grantTick, view.epoch(), noticedHere, owner.claims()));
     }
 
     /** Errors wait for this news, so it does not wait for the next tick. */
@@ -192,6 +200,10 @@ final class ControllerSession {
         clocks.granted(controller.index, grant.time(), grant.sentAt(), clock.getAsLong());
         lease.add(controller.index, grant.sentAt(), grant.epoch());
         requests.placed(grant.placed());
+        // A horizon passes lost records too. If this member holds one, the view that is missing evicts it.
+        if (grant.epoch() <= view.epoch()) {
+            owner.heard(Round.of(grant.epoch(), grant.count()), grant.horizon());
+        }
         if (!grant.counted()) {
             hurry(controller);
         }

@@ -19,11 +19,16 @@ import dev.weft.membership.protocol.Profile;
 import dev.weft.membership.protocol.Ticket;
 import dev.weft.membership.protocol.ToController;
 import dev.weft.model.Address;
+import dev.weft.model.Horizon;
+import dev.weft.model.Round;
 import dev.weft.net.Network;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
@@ -85,6 +90,10 @@ public final class MembershipClient implements Membership {
 
     /** The newest epoch that every node had noticed while this process was no member. */
     private long noticedWhileOut;
+
+    private long grantedRound;
+    private Horizon horizon = Horizon.NONE;
+    private Supplier<long[]> claims = () -> new long[0];
 
     /** Read without the lock. */
     private volatile long leaseEnd = Lease.NEVER;
@@ -242,6 +251,26 @@ public final class MembershipClient implements Membership {
         ask(requests -> requests.place(report));
     }
 
+    @Override
+    public long round() {
+        return Math.max(grantedRound, Round.of(view.epoch(), 0));
+    }
+
+    @Override
+    public Horizon horizon() {
+        return horizon;
+    }
+
+    @Override
+    public void claimFrom(Supplier<long[]> shardsAndRounds) {
+        claims = shardsAndRounds;
+    }
+
+    @Override
+    public void rescued(long nodeFence, IntList owed, IntList read) {
+        ask(requests -> requests.rescued(nodeFence, owed, read));
+    }
+
     private void ask(Consumer<PendingRequests> request) {
         if (phase == Phase.MEMBER && held != null) {
             request.accept(held.requests);
@@ -375,6 +404,27 @@ public final class MembershipClient implements Membership {
         public void noticedByAll() {
             if (phase == Phase.MEMBER) {
                 listeners.forEach(Listener::noticed);
+            }
+        }
+
+        @Override
+        public List<ToController.Claim> claims() {
+            long[] pairs = phase == Phase.MEMBER ? claims.get() : new long[0];
+            return IntStream.range(0, pairs.length / 2)
+                    .mapToObj(i -> new ToController.Claim((int) pairs[2 * i], pairs[2 * i + 1]))
+                    .toList();
+        }
+
+        /** Each controller has its own horizon. One that cannot hear some node must not hide another's that can. */
+        @Override
+        public void heard(long round, Horizon offered) {
+            if (phase != Phase.MEMBER) {
+                return;
+            }
+            grantedRound = Math.max(grantedRound, round);
+            if (offered.passesMoreThan(horizon)) {
+                horizon = offered;
+                listeners.forEach(Listener::horizonMoved);
             }
         }
 

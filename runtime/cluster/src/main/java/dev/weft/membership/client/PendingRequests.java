@@ -7,10 +7,14 @@ import dev.weft.membership.protocol.ClusterView;
 import dev.weft.membership.protocol.ToController;
 import dev.weft.membership.protocol.ToController.Place;
 import dev.weft.membership.protocol.ToController.Report;
+import dev.weft.membership.protocol.ToController.Rescued;
+import it.unimi.dsi.fastutil.ints.IntImmutableList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -23,8 +27,11 @@ final class PendingRequests {
 
     private final Loop loop;
     private final Consumer<ToController> sender;
+    private final BooleanSupplier isAnyShardClosed;
 
     private Report report = new Report(0, 0, List.of());
+    private Rescued rescued = new Rescued(0, 0, IntList.of(), IntList.of());
+    private boolean rescuedIsDue;
 
     /** The shard map's reports from number {@code placed} on. Those below {@code placesSent} have gone out. */
     private final List<byte[]> places = new ArrayList<>();
@@ -40,15 +47,28 @@ final class PendingRequests {
     /** When {@link #saySparingly} last sent each message. */
     private final Map<ToController, Long> saidAt = new HashMap<>();
 
-    PendingRequests(Loop loop, Consumer<ToController> sender) {
+    PendingRequests(Loop loop, Consumer<ToController> sender, BooleanSupplier isAnyShardClosed) {
         this.loop = loop;
         this.sender = sender;
+        this.isAnyShardClosed = isAnyShardClosed;
     }
 
     void report(long epoch, List<View.Stuck> stuck) {
         if (epoch > report.epoch() || !stuck.equals(report.stuck())) {
             report = new Report(report.serial() + 1, Math.max(epoch, report.epoch()), List.copyOf(stuck));
             sender.accept(report);
+        }
+    }
+
+    /** Many logs are often read in one batch, and only the last report of it is sent. */
+    void rescued(long nodeFence, IntList owed, IntList read) {
+        if (nodeFence == rescued.nodeFence() && owed.equals(rescued.owed()) && read.equals(rescued.read())) {
+            return;
+        }
+        rescued = new Rescued(rescued.serial() + 1, nodeFence, new IntImmutableList(owed), new IntImmutableList(read));
+        if (!rescuedIsDue) {
+            rescuedIsDue = true;
+            loop.atBatchEnd(this::sendRescued);
         }
     }
 
@@ -90,6 +110,15 @@ final class PendingRequests {
     void repeat(ClusterView view, long self) {
         if (!shows(view, self)) {
             sender.accept(report);
+        }
+        sendRescued();
+    }
+
+    /** No report is needed while every shard is open. Whatever closes one is a node fence, which brings a new report. */
+    private void sendRescued() {
+        rescuedIsDue = false;
+        if (rescued.serial() > 0 && isAnyShardClosed.getAsBoolean()) {
+            sender.accept(rescued);
         }
     }
 

@@ -3,10 +3,13 @@ package dev.weft.membership.protocol;
 import dev.weft.membership.Restoration;
 import dev.weft.membership.View;
 import dev.weft.model.Address;
+import dev.weft.placement.Health;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import dev.weft.wire.Writable;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The cluster as one controller sees it.
@@ -15,6 +18,7 @@ import java.util.List;
  * @param unfitNodes names those that are absent or can take no copies, whether or not it is ready
  * @param leader the leading controller's index, or -1
  * @param absentNodes those that the cluster expects back. One that was drained and holds no copy is retired, not absent
+ * @param shardsThatMayLackWrites those that went on without a lost log that may have had their last writes
  * @param evictions the most recent ones, oldest first
  */
 public record ClusterStatus(
@@ -30,6 +34,7 @@ public record ClusterStatus(
         int shards,
         int shardsServed,
         int shardsFullyCopied,
+        IntList shardsThatMayLackWrites,
         List<View.Stuck> stuck,
         List<Departure> evictions)
         implements Writable {
@@ -41,6 +46,35 @@ public record ClusterStatus(
     /** Whether all that keeps it from being ready is a restore that has not ended. */
     public boolean awaitsOnlyRestore() {
         return whyNotReady.equals(List.of(Restoration.UNDER_WAY));
+    }
+
+    /** Whether the controllers have no leader, and those that answer could go on without the others. */
+    public boolean awaitsAbsentControllers() {
+        return leader < 0 && adviceOnAbsent(controllers).isPresent();
+    }
+
+    /** What an operator can do for controllers that have no leader. Empty unless a minority of them is absent. */
+    public static Optional<String> adviceOnAbsent(List<ControllerInfo> controllers) {
+        List<String> absent = controllers.stream()
+                .filter(controller -> !controller.reachable())
+                .map(controller ->
+                        "machine " + controller.address().host() + " (controller-" + (controller.index() + 1) + ")")
+                .toList();
+        if (absent.isEmpty() || 2 * absent.size() >= controllers.size()) {
+            return Optional.empty();
+        }
+        return Optional.of(
+                "start " + String.join(" and ", absent) + ", or if that is gone for good, go on without it with"
+                        + " `weft accept-data-loss --yes`, which loses nothing if the other disks are sound");
+    }
+
+    /** Words for {@link #shardsThatMayLackWrites}, if there are any. */
+    public Optional<String> lossWarning() {
+        if (shardsThatMayLackWrites.isEmpty()) {
+            return Optional.empty();
+        }
+        return Optional.of("shards that may have lost their last writes, if two copies of one shard were lost: "
+                + Health.listed(shardsThatMayLackWrites));
     }
 
     public static ClusterStatus read(In in) {
@@ -57,6 +91,7 @@ public record ClusterStatus(
                 in.count(),
                 in.count(),
                 in.count(),
+                Encodings.counts(in),
                 Encodings.stuck(in),
                 Encodings.list(in, Departure::read));
     }
@@ -70,6 +105,7 @@ public record ClusterStatus(
         Encodings.list(out, members);
         Encodings.list(out, absentNodes);
         out.varint(shards).varint(shardsServed).varint(shardsFullyCopied);
+        Encodings.counts(out, shardsThatMayLackWrites);
         Encodings.stuck(out, stuck);
         Encodings.list(out, evictions);
     }

@@ -33,6 +33,7 @@ public final class ClusterView implements View, Writable {
 
     private final long epoch;
     private final long fenceEpoch;
+    private final long nodeFence;
     private final long stableEpoch;
     private final Roster roster;
     private final List<Departure> departures;
@@ -47,6 +48,7 @@ public final class ClusterView implements View, Writable {
     private ClusterView() {
         epoch = 0;
         fenceEpoch = 0;
+        nodeFence = 0;
         stableEpoch = 0;
         roster = new Roster(new long[0], new Peer[0]);
         departures = List.of();
@@ -61,6 +63,7 @@ public final class ClusterView implements View, Writable {
     private ClusterView(ClusterView base, ViewDelta delta) {
         epoch = delta.to();
         fenceEpoch = delta.fenceEpoch();
+        nodeFence = delta.nodeFence();
         stableEpoch = delta.stableEpoch();
         roster = base.roster.apply(delta);
         departures = delta.evicted().isEmpty()
@@ -100,6 +103,7 @@ public final class ClusterView implements View, Writable {
                         0,
                         epoch,
                         fenceEpoch,
+                        nodeFence,
                         stableEpoch,
                         List.of(roster.peers),
                         List.of(),
@@ -126,6 +130,11 @@ public final class ClusterView implements View, Writable {
     @Override
     public long fenceEpoch() {
         return fenceEpoch;
+    }
+
+    @Override
+    public long nodeFence() {
+        return nodeFence;
     }
 
     @Override

@@ -6,6 +6,9 @@ import dev.weft.model.ThreadId;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import dev.weft.wire.Writable;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntCollection;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -16,7 +19,7 @@ import java.util.function.Function;
 /** Encodings that the membership protocol's messages and states share. */
 public final class Encodings {
     /** Of the messages to, from and between controllers. */
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
 
     private Encodings() {}
 
@@ -59,6 +62,19 @@ public final class Encodings {
 
     public static List<Long> numbers(In in) {
         return list(in, In::varint);
+    }
+
+    public static void counts(Out out, IntCollection counts) {
+        out.varint(counts.size());
+        counts.forEach((int count) -> out.varint(count));
+    }
+
+    public static IntList counts(In in) {
+        IntList counts = new IntArrayList();
+        for (int left = in.count(); left > 0; left--) {
+            counts.add(in.count());
+        }
+        return counts;
     }
 
     public static void address(Out out, Address address) {

@@ -1,9 +1,12 @@
 package dev.weft.membership.protocol;
 
 import dev.weft.membership.process.ProcessId;
+import dev.weft.model.Horizon;
+import dev.weft.model.Round;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import dev.weft.wire.Writable;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.List;
 
 /** What a controller sends to members and tools. */
@@ -16,7 +19,16 @@ public sealed interface FromController extends Writable {
             case 3 -> new Refuse(in.string());
             case 4 ->
                 new Grant(
-                        in.varint(), in.i64(), in.varint(), in.varint(), in.varint(), in.bool(), in.bool(), in.bool());
+                        in.varint(),
+                        in.i64(),
+                        in.varint(),
+                        in.varint(),
+                        in.varint(),
+                        in.bool(),
+                        in.bool(),
+                        in.bool(),
+                        in.count(),
+                        new Horizon(in.varint(), new IntOpenHashSet(Encodings.counts(in))));
             case 5 -> new Evicted(in.string());
             case 6 -> new Whole(in.bytes());
             case 7 -> new Changes(Encodings.list(in, In::bytes));
@@ -61,9 +73,20 @@ public sealed interface FromController extends Writable {
      * @param placed how many of the member's reports the shard map has applied
      * @param counted false if the renewal acknowledged no recent grant, so that the member still counts as silent
      * @param overdue whether some member should have been evicted for its silence by now
+     * @param count with the epoch, the controller's {@link Round}
+     * @param horizon it rests on no claim that was made after the epoch
      */
     record Grant(
-            long sentAt, long time, long tick, long epoch, long placed, boolean leads, boolean counted, boolean overdue)
+            long sentAt,
+            long time,
+            long tick,
+            long epoch,
+            long placed,
+            boolean leads,
+            boolean counted,
+            boolean overdue,
+            int count,
+            Horizon horizon)
             implements FromController {
         @Override
         public void write(Out out) {
@@ -75,7 +98,10 @@ public sealed interface FromController extends Writable {
                     .varint(placed)
                     .bool(leads)
                     .bool(counted)
-                    .bool(overdue);
+                    .bool(overdue)
+                    .varint(count)
+                    .varint(horizon.round());
+            Encodings.counts(out, horizon.excepted());
         }
     }
 

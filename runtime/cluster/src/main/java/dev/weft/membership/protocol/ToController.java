@@ -6,6 +6,7 @@ import dev.weft.membership.process.ProcessId;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import dev.weft.wire.Writable;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 
 /**
@@ -17,7 +18,15 @@ public sealed interface ToController extends Writable {
     static ToController read(int tag, In in) {
         return switch (tag) {
             case 1 -> Join.read(in);
-            case 2 -> new Renew(in.varint(), in.i64(), in.varint(), in.varint(), in.varint(), in.varint());
+            case 2 ->
+                new Renew(
+                        in.varint(),
+                        in.i64(),
+                        in.varint(),
+                        in.varint(),
+                        in.varint(),
+                        in.varint(),
+                        Encodings.list(in, Claim::read));
             case 3 -> new Fetch(in.varint(), in.varint());
             case 4 -> Report.read(in);
             case 5 -> new Complain(in.varint());
@@ -26,6 +35,7 @@ public sealed interface ToController extends Writable {
             case 9 -> new Place(in.varint(), Encodings.list(in, In::bytes));
             case 10 -> new Leave(in.bool());
             case 11 -> new Ask(Ask.Verb.of(in.u8()), in.string(), in.string());
+            case 12 -> Rescued.read(in);
             default -> throw new IllegalArgumentException("malformed input: message type " + tag);
         };
     }
@@ -62,7 +72,8 @@ public sealed interface ToController extends Writable {
      * @param epoch of the member's view
      * @param noticed see {@link Membership#notice}
      */
-    record Renew(long incarnation, long session, long sentAt, long grantTick, long epoch, long noticed)
+    record Renew(
+            long incarnation, long session, long sentAt, long grantTick, long epoch, long noticed, List<Claim> claims)
             implements ToController {
         @Override
         public void write(Out out) {
@@ -73,6 +84,19 @@ public sealed interface ToController extends Writable {
                     .varint(grantTick)
                     .varint(epoch)
                     .varint(noticed);
+            Encodings.list(out, claims);
+        }
+    }
+
+    /** See {@link Membership#claimFrom}. */
+    record Claim(int shard, long round) implements Writable {
+        static Claim read(In in) {
+            return new Claim(in.count(), in.varint());
+        }
+
+        @Override
+        public void write(Out out) {
+            out.varint(shard).varint(round);
         }
     }
 
@@ -97,6 +121,23 @@ public sealed interface ToController extends Writable {
 
         public void writeFields(Out out) {
             Encodings.stuck(out.varint(serial).varint(epoch), stuck);
+        }
+    }
+
+    /** See {@link Membership#rescued}. Of two, the one with the higher serial is the later. */
+    record Rescued(long serial, long nodeFence, IntList owed, IntList read) implements ToController {
+        public static Rescued read(In in) {
+            return new Rescued(in.varint(), in.varint(), Encodings.counts(in), Encodings.counts(in));
+        }
+
+        @Override
+        public void write(Out out) {
+            writeFields(Encodings.tag(out, 12));
+        }
+
+        public void writeFields(Out out) {
+            Encodings.counts(out.varint(serial).varint(nodeFence), owed);
+            Encodings.counts(out, read);
         }
     }
 
@@ -149,7 +190,9 @@ public sealed interface ToController extends Writable {
             EVICT,
             ACCEPT_DATA_LOSS,
             CONDEMN,
-            RESTORE;
+            RESTORE,
+            /** Needs no leader: it lets a majority of the controllers choose one without the others. */
+            GO_ON_WITH_MAJORITY;
 
             static Verb of(int ordinal) {
                 if (ordinal >= values().length) {

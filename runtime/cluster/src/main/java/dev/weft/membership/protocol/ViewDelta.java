@@ -20,6 +20,7 @@ public record ViewDelta(
         long from,
         long to,
         long fenceEpoch,
+        long nodeFence,
         long stableEpoch,
         List<Peer> joined,
         List<Long> left,
@@ -30,15 +31,19 @@ public record ViewDelta(
         Restoration restoration)
         implements Writable {
     public static ViewDelta read(In in) {
-        return read(in, true);
+        return read(in, true, true);
     }
 
-    /** The controllers' stored state has no restoration before its format 3. */
-    public static ViewDelta read(In in, boolean hasRestoration) {
+    /** The controllers' stored state has no restoration before its format 3, and no node fence before 5. */
+    public static ViewDelta read(In in, boolean hasRestoration, boolean hasNodeFence) {
+        long from = in.varint();
+        long to = in.varint();
+        long fenceEpoch = in.varint();
         return new ViewDelta(
-                in.varint(),
-                in.varint(),
-                in.varint(),
+                from,
+                to,
+                fenceEpoch,
+                hasNodeFence ? in.varint() : fenceEpoch,
                 in.varint(),
                 Encodings.list(in, Peer::read),
                 Encodings.numbers(in),
@@ -51,7 +56,7 @@ public record ViewDelta(
 
     @Override
     public void write(Out out) {
-        out.varint(from).varint(to).varint(fenceEpoch).varint(stableEpoch);
+        out.varint(from).varint(to).varint(fenceEpoch).varint(nodeFence).varint(stableEpoch);
         Encodings.list(out, joined);
         Encodings.numbers(out, left);
         Encodings.list(out, evicted);

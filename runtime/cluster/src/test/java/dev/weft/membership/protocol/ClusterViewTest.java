@@ -22,6 +22,7 @@ class ClusterViewTest {
             0,
             3,
             3,
+            2,
             0,
             List.of(peer(1), peer(2), peer(3)),
             List.of(3L),
@@ -34,6 +35,7 @@ class ClusterViewTest {
             3,
             5,
             5,
+            4,
             3,
             List.of(peer(5)),
             List.of(),
@@ -70,7 +72,7 @@ class ClusterViewTest {
     void aMemberIsFencedOnceItsOwnEvictionIsStable() {
         ClusterView evicted = first.apply(next);
         ClusterView inLaterBarrier = evicted.apply(new ViewDelta(
-                5, 6, 6, 5, List.of(), List.of(), List.of(), List.of(), List.of(), NO_SHARDS, Restoration.NEVER));
+                5, 6, 6, 4, 5, List.of(), List.of(), List.of(), List.of(), List.of(), NO_SHARDS, Restoration.NEVER));
 
         assertThat(evicted.isFenced(2)).isFalse();
         assertThat(inLaterBarrier.isFenced(2)).isTrue();
@@ -105,6 +107,7 @@ class ClusterViewTest {
                 view.epoch(),
                 view.epoch() + 1,
                 view.fenceEpoch(),
+                view.nodeFence(),
                 stable,
                 List.of(),
                 List.of(),

@@ -1,43 +1,13 @@
 package dev.weft.objects.barrier;
 
-import dev.weft.loop.SpinLock;
-import dev.weft.values.identity.IdentityHashes;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
+import dev.weft.thread.jvm.Fences;
 import java.lang.ref.WeakReference;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The table of {@link Parts}: for each watched object, who has it. It keeps no object alive. A look-up takes no lock and
- * allocates nothing, since woven code makes one for a single store.
- */
+/** The table of {@link Parts}: for each watched object, who has it. */
 final class Claims {
-    private static final VarHandle HASHES = MethodHandles.arrayElementVarHandle(int[].class);
-    private static final int LEAST_SLOTS = 1 << 10;
-
-    /** Open addressing, at most half full. A slot is filled once, its hash last; a hash of 0 marks it as empty. */
-    private static final class Table {
-        final int[] hashes;
-        final Claim[] claims;
-        int used;
-
-        Table(int slots) {
-            hashes = new int[slots];
-            claims = new Claim[slots];
-        }
-
-        void add(int hash, Claim claim) {
-            int slot = hash & (hashes.length - 1);
-            while (hashes[slot] != 0) {
-                slot = (slot + 1) & (hashes.length - 1);
-            }
-            claims[slot] = claim;
-            HASHES.setVolatile(hashes, slot, hash);
-            used++;
-        }
-    }
-
     /** One owner's claim on one object. */
     static final class Claim extends WeakReference<Object> {
         private static final AtomicReferenceFieldUpdater<Claim, Parts.Owner> OWNER =
@@ -83,60 +53,34 @@ final class Claims {
         }
     }
 
-    private final SpinLock adding = new SpinLock();
+    private final WeakTable<Claim> table = new WeakTable<>();
 
-    private volatile Table table = new Table(LEAST_SLOTS);
+    /** How many claims have been made, and how many of those all threads are known to see. */
+    private final AtomicLong added = new AtomicLong();
+
+    private volatile long published;
+
+    /**
+     * Woven code passes over an object that has no identity hash, and takes no fence for that. After this call, its change to an
+     * object that has a claim by now is either visible to the caller, or its second look finds the hash.
+     */
+    void publish() {
+        long count = added.get();
+        if (published != count) {
+            Fences.atOnce();
+            published = count;
+        }
+    }
 
     @Nullable
     Claim get(Object part) {
-        return IdentityHashes.mayHaveOne(part) ? find(part) : null;
-    }
-
-    private @Nullable Claim find(Object part) {
-        Table now = table;
-        int hash = hash(part);
-        int mask = now.hashes.length - 1;
-        for (int slot = hash & mask, found; (found = (int) HASHES.getVolatile(now.hashes, slot)) != 0; ) {
-            if (found == hash && now.claims[slot].refersTo(part)) {
-                return now.claims[slot];
-            }
-            slot = (slot + 1) & mask;
-        }
-        return null;
+        return table.get(part);
     }
 
     /** Returns the claim that the part has, which is a new one unless another thread was first. */
     Claim add(Object part, Parts.Owner owner, long walk, long fields) {
-        Claim made = new Claim(part, owner, walk, fields);
-        int hash = hash(part);
-        try (var _ = adding.lock()) {
-            Claim first = find(part);
-            if (first != null) {
-                return first;
-            }
-            if (2 * table.used >= table.hashes.length) {
-                table = withoutCollected(table);
-            }
-            table.add(hash, made);
-            return made;
-        }
-    }
-
-    private static Table withoutCollected(Table old) {
-        int live = 0;
-        for (Claim claim : old.claims) {
-            live += claim == null || claim.refersTo(null) ? 0 : 1;
-        }
-        Table table = new Table(Math.max(LEAST_SLOTS, Integer.highestOneBit(3 * live) << 1));
-        for (int slot = 0; slot < old.claims.length; slot++) {
-            if (old.hashes[slot] != 0 && !old.claims[slot].refersTo(null)) {
-                table.add(old.hashes[slot], old.claims[slot]);
-            }
-        }
-        return table;
-    }
-
-    private static int hash(Object part) {
-        return System.identityHashCode(part) | Integer.MIN_VALUE;
+        var _ = System.identityHashCode(part); // the hash must be there before the claim is counted
+        added.incrementAndGet();
+        return table.add(part, new Claim(part, owner, walk, fields));
     }
 }

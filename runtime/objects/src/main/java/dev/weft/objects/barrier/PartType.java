@@ -3,11 +3,12 @@ package dev.weft.objects.barrier;
 import dev.weft.jdk.JdkClass;
 import dev.weft.jdk.JdkField;
 import dev.weft.objects.shared.Immutables;
+import dev.weft.thread.jvm.Fences;
 import dev.weft.thread.jvm.WriteBarrier;
 import dev.weft.values.identity.IdentityHashes;
+import dev.weft.values.reflect.Classes;
 import dev.weft.values.reflect.Fields;
 import java.lang.foreign.MemorySegment;
-import java.lang.invoke.VarHandle;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.net.DatagramPacket;
@@ -19,6 +20,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
@@ -48,6 +50,7 @@ public final class PartType {
     final List<Function<Object, @Nullable Object>> backings;
 
     private final boolean isView;
+    private final boolean hasJdkFields;
 
     /** Whether reflection has set a final field of one, so that its objects need claims though they seem fixed. */
     private volatile boolean forced;
@@ -73,6 +76,8 @@ public final class PartType {
                 || (!isReadOnly && fields.stream().anyMatch(field -> !Modifier.isFinal(field.getModifiers())));
         backings =
                 fields.stream().filter(PartType::isBacking).map(Fields::getter).toList();
+        hasJdkFields = Stream.<Class<?>>iterate(type, Objects::nonNull, Class::getSuperclass)
+                .anyMatch(each -> Classes.isJdk(each) && !fields(each).isEmpty());
         isView = !isReadOnly && !backings.isEmpty();
     }
 
@@ -90,26 +95,24 @@ public final class PartType {
         return found;
     }
 
-    /** Whether the value is known to be neither a part nor a view of one. */
-    public static boolean isIgnored(Object value) {
-        Class<?> type = value.getClass();
-        PartType cached = CACHE[slot(type)];
-        return cached != null
-                && cached.type == type
-                && !cached.isView
-                && !(cached.claimed && IdentityHashes.mayHaveOne(value));
+    /** Whether the value has fields of a class of the JDK's, which that class's methods may change. */
+    public static boolean hasJdkFields(Object value) {
+        return of(value).hasJdkFields;
     }
 
-    /** As {@link #isIgnored}, after a change. The fence keeps the look at the object from passing the change. */
-    static boolean isStillIgnored(Object value) {
-        Class<?> type = value.getClass();
-        PartType cached = CACHE[slot(type)];
-        boolean known = cached != null && cached.type == type && !cached.isView;
-        if (known && !cached.claimed) {
-            return true;
+    /** Whether the value is known to be neither a part nor a view of one. */
+    public static boolean isIgnored(Object value) {
+        PartType type = of(value);
+        if (IdentityHashes.mayHaveOne(value) && (type.claimed || type.isView)) {
+            return false;
         }
-        VarHandle.fullFence();
-        return known && !IdentityHashes.mayHaveOne(value);
+        for (int i = 0; type.isView && i < type.backings.size(); i++) {
+            Object backing = type.backings.get(i).apply(value);
+            if (backing != null && backing != value && !isIgnored(backing)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Whether only reflection can change the value, so that no marks or claims lead to it. */
@@ -142,7 +145,7 @@ public final class PartType {
             forced = true;
             claimed = true;
             WriteBarrier.switchOn();
-            WriteBarrier.fenceAllThreads();
+            Fences.atSafepoints();
             claimAll.run(); // threads that come together each do it
             forcedAll = true;
         }
@@ -163,7 +166,7 @@ public final class PartType {
             }
             WriteBarrier.switchOn();
             if (isChangeable) {
-                WriteBarrier.fenceAllThreads();
+                Fences.atSafepoints();
             }
             announced = true;
         }

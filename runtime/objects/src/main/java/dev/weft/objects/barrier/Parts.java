@@ -9,21 +9,25 @@ import dev.weft.objects.shared.Identity;
 import dev.weft.objects.shared.Immutables;
 import dev.weft.objects.shared.SharedType;
 import dev.weft.thread.api.Threads;
+import dev.weft.thread.jvm.FrameMemo;
 import dev.weft.thread.state.Frame;
 import dev.weft.values.Values;
 import dev.weft.values.graph.ObjectTable;
 import dev.weft.values.identity.IdentityHashes;
 import dev.weft.values.object.Reachable;
 import dev.weft.values.reflect.Fields;
+import dev.weft.values.reflect.IdentityIndex;
 import dev.weft.values.reflect.JdkValues;
 import java.lang.ref.WeakReference;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.IdentityHashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -48,7 +52,7 @@ import org.jspecify.annotations.Nullable;
  *       parts are claimed before that step, each later one before it is attached, and all again before each save reads
  *       them. So each part that outside code can hold has a claim.
  *   <li>Woven code looks for a claim before each change, and again after it if it found none. If neither look finds one,
- *       the change came before the claim, and so before the save that first has the part.
+ *       the change came before the claim, and so before the save that first has the part; see {@link Claims#publish}.
  *   <li>A change by the owner marks the fields that lead to the part, so it is saved as any other write.
  *   <li>A claim outlasts its body and an undoing, so a change to the object that was left behind is refused. It ends only
  *       when the owner is deleted, or has been saved whole without the part, or has it in its state again.
@@ -165,6 +169,15 @@ public final class Parts {
         } else if (LOADS.get() > 0) {
             CurrentThreads.tell(Threads::expose);
         }
+        memoiseFrame();
+    }
+
+    /** Spares the calling thread further looks at its frame. One that is loading must go on reporting its steps. */
+    public static void memoiseFrame() {
+        Threads threads = CurrentThreads.maybe();
+        if (threads != null && LOADS.get() == 0) {
+            threads.memoiseFrame();
+        }
     }
 
     // Claiming
@@ -186,6 +199,7 @@ public final class Parts {
     /** Runs a load, whose initialisers and hooks are in no frame of the body, and may reach outside it all the same. */
     public static void loading(Identity identity, Runnable load) {
         LOADS.incrementAndGet();
+        FrameMemo.forget(Thread.currentThread());
         try {
             int before = EXPOSURES.get();
             load.run();
@@ -419,9 +433,11 @@ public final class Parts {
         owner.walking.incrementAndGet();
         try {
             owner.changed = false;
+            CLAIMS.publish();
             for (Root root : ROOTS.get(body.getClass())) {
                 walk.claimFrom(root.getter.apply(body), root.mask);
             }
+            walk.finish();
         } finally {
             owner.walking.decrementAndGet();
         }
@@ -439,14 +455,21 @@ public final class Parts {
 
         private Set<Object> others = Set.of();
 
+        /** The claims that it has made, and that other threads may not see yet. */
+        private List<Claim> fresh = new ArrayList<>();
+
         Walk(Owner owner, long number) {
             this.owner = owner;
             this.number = number;
         }
 
         void claimFrom(@Nullable Object root, long mask) {
+            claimFrom(root, mask, value -> !Immutables.isAtom(value));
+        }
+
+        private void claimFrom(@Nullable Object root, long mask, Predicate<Object> enters) {
             Reachable.walk(root, value -> {
-                if (Immutables.isAtom(value)) {
+                if (!enters.test(value)) {
                     return false;
                 }
                 if (PartType.of(value).needsClaims()) {
@@ -456,18 +479,54 @@ public final class Parts {
             });
         }
 
+        /** Another thread may have stored into an object just before its claim, too late for this walk to see. So it reads those again. */
+        void finish() {
+            while (!fresh.isEmpty()) {
+                List<Claim> unread = fresh;
+                fresh = new ArrayList<>();
+                CLAIMS.publish();
+                IdentityIndex passed = new IdentityIndex();
+                for (Claim claim : unread) {
+                    Object part = claim.get();
+                    for (Object link : part == null ? new Object[0] : Reachable.linksOf(part)) {
+                        claimUnmet(link, claim.fields, passed);
+                    }
+                }
+            }
+            CLAIMS.publish(); // for the claims that it has only met
+        }
+
+        private void claimUnmet(@Nullable Object root, long mask, IdentityIndex passed) {
+            if (root != null && isUnmet(root, passed)) {
+                claimFrom(root, mask, value -> isUnmet(value, passed) && passed.numberOrAdd(value) < 0);
+            }
+        }
+
+        private boolean isUnmet(Object value, IdentityIndex passed) {
+            Claim claim = CLAIMS.get(value);
+            return claim == null
+                    ? !Immutables.isAtom(value) && passed.find(value) < 0
+                    : claim.rival == null && (claim.owner != owner || claim.walk < number);
+        }
+
         void claim(Object part, long mask) {
             if (part.getClass().isArray() && Array.getLength(part) == 0) {
                 return;
             }
             Claim claim = CLAIMS.get(part);
             if (claim == null) {
-                any = true;
+                if (!any) {
+                    any = true;
+                }
                 if (PartType.isChangedByReads(part)) {
                     anyChangedByReads = true;
                 }
+                if (part instanceof Iterator) {
+                    ClaimedIterators.claiming();
+                }
                 PartType.of(part).claiming();
                 claim = CLAIMS.add(part, owner, number, mask);
+                fresh.add(claim);
             }
             Owner last = claim.owner;
             if (claim.rival != null) {
@@ -565,11 +624,7 @@ public final class Parts {
 
     /** Whether it has a claim, or shows something that has. */
     public static boolean isClaimed(Object value) {
-        return any
-                && (CLAIMS.get(value) != null
-                        || PartType.of(value).backings.stream()
-                                .map(getter -> getter.apply(value))
-                                .anyMatch(backing -> backing != null && backing != value && isClaimed(backing)));
+        return any && PartType.behind(value, one -> CLAIMS.get(one) != null) != null;
     }
 
     /** False if the object is no longer a part. */
@@ -641,7 +696,7 @@ public final class Parts {
     }
 
     /** Saving and restoring run a key's {@code hashCode}, which may keep its result in a field. A callback's change is no such store. */
-    private static boolean isInCodec() {
+    static boolean isInCodec() {
         String codec = Values.class.getPackageName() + ".";
         return StackWalker.getInstance()
                 .walk(frames -> frames.anyMatch(frame -> frame.getClassName().startsWith(codec)

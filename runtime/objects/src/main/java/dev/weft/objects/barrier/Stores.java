@@ -1,35 +1,89 @@
 package dev.weft.objects.barrier;
 
 import dev.weft.thread.jvm.WriteBarrier;
+import dev.weft.values.identity.IdentityHashes;
+import java.lang.invoke.VarHandle;
 import org.jspecify.annotations.Nullable;
 
-/** What happens around a change while the write barrier is on. It serves {@link Parts} and {@link ChangeReports}. */
+/** What happens around a change while the write barrier is on. It serves {@link Parts}, {@link KeptCopies}, {@link LateStores} and {@link ChangeReports}. */
 public final class Stores {
     /** Stands for a target whose change the thread has taken on, and had no need to report. */
     private static final Object ADMITTED = new Object();
 
     private Stores() {}
 
+    /** Spares the slow path a store into an object's own fields or elements that has come here only because another thread is armed. */
+    private static boolean mayConcern(Object target) {
+        return IdentityHashes.mayHaveOne(target) || WriteBarrier.isArmed();
+    }
+
+    /** As {@link #attaching} and {@link #before}, for such a store. The value is null if it can be no part. */
+    public static @Nullable Object beforeStore(Object target, @Nullable Object value) {
+        if (!mayConcern(target)) {
+            return target;
+        }
+        if (value != null) {
+            attaching(target, value);
+        }
+        return before(target);
+    }
+
+    public static void afterStore(Object target) {
+        if (mayConcern(target)) {
+            after(target);
+        }
+    }
+
+    /** Comes before the value is stored in the target. */
+    public static void attaching(@Nullable Object target, @Nullable Object value) {
+        if (Parts.any() && target != null && value != null && !PartType.isIgnored(target)) {
+            Parts.attaching(value, target, -1);
+        }
+    }
+
+    /** A look-up changes a map that keeps its entries in order of use. */
+    public static void beforeLookUp(Object map) {
+        if (Parts.anyChangedByReads()) {
+            Parts.reading(map);
+        }
+        ChangeReports.reading(map);
+    }
+
     /** Returns what to give {@link #after}. */
     public static @Nullable Object before(@Nullable Object target) {
-        boolean admitted = Parts.any() && target != null && !PartType.isIgnored(target) && Parts.changing(target);
-        if (WriteBarrier.armed != 0) {
+        boolean admitted = false;
+        if (target != null && !PartType.isIgnored(target)) {
+            if (KeptCopies.any()) {
+                KeptCopies.changing(target);
+            }
+            checkLateStores(target);
+            admitted = Parts.any() && Parts.changing(target);
+        }
+        if (WriteBarrier.isArmed()) {
             ChangeReports.changing(target);
         }
-        return admitted && !WriteBarrier.isArmed() ? ADMITTED : target;
+        return admitted && !WriteBarrier.isArmed() && !LateStores.any() ? ADMITTED : target;
     }
 
     @SuppressWarnings("ReferenceEquality") // it is a sentinel
     public static void after(@Nullable Object target) {
         if (target == ADMITTED) {
             ChangeReports.changedAdmitted();
-            return;
-        }
-        if (Parts.any() && target != null && !PartType.isStillIgnored(target)) {
-            Parts.changing(target);
-        }
-        if (WriteBarrier.armed != 0) {
+        } else if (target == null || PartType.isIgnored(target)) {
             ChangeReports.changed(target);
+        } else {
+            VarHandle.fullFence(); // it keeps the look at the claim from passing the change
+            if (Parts.any()) {
+                Parts.changing(target);
+            }
+            ChangeReports.changed(target);
+            checkLateStores(target);
+        }
+    }
+
+    private static void checkLateStores(Object target) {
+        if (LateStores.any()) {
+            LateStores.changing(target);
         }
     }
 }

@@ -1,6 +1,7 @@
 package dev.weft.objects.hooks;
 
 import dev.weft.objects.barrier.ChangeReports;
+import dev.weft.objects.barrier.ClaimedIterators;
 import dev.weft.objects.barrier.PartType;
 import dev.weft.objects.barrier.Parts;
 import dev.weft.objects.barrier.Stores;
@@ -12,12 +13,14 @@ import dev.weft.thread.jvm.WriteBarrier;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FrameReports;
 import dev.weft.thread.state.FrameUpdates;
+import dev.weft.values.identity.ObjectHeaders;
 import dev.weft.values.object.Reachable;
 import dev.weft.values.reflect.Classes;
-import dev.weft.values.reflect.Fields;
 import dev.weft.values.reflect.QueueLocks;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.DoubleSummaryStatistics;
+import java.util.HashMap;
 import java.util.IntSummaryStatistics;
 import java.util.Iterator;
 import java.util.List;
@@ -34,21 +37,36 @@ import org.jspecify.annotations.Nullable;
 
 /** The hooks that woven code calls around whatever may change an object. They feed the write barrier. */
 public final class BarrierHooks {
-    private static final ClassValue<Boolean> EXTENDS_JDK = new ClassValue<>() {
-        @Override
-        protected Boolean computeValue(Class<?> type) {
-            return Fields.of(type).stream().anyMatch(field -> Classes.isJdk(field.getDeclaringClass()));
-        }
-    };
-
     private BarrierHooks() {}
+
+    // The quick tests. They are inlined at each change in the application, so each further step here costs compile time
+    // everywhere.
+
+    /** For a store into the target's own fields or elements; see {@link WriteBarrier#threshold}. */
+    private static boolean mayConcern(Object target, long threshold) {
+        return threshold != WriteBarrier.OFF && ObjectHeaders.HASH_AND_LOCK.applyAsLong(target) > threshold;
+    }
+
+    /** For a call of the JDK's, whose target may be a view of another object. The two commonest classes never are. */
+    private static boolean mayConcernCall(Object target, long threshold) {
+        return threshold != WriteBarrier.OFF
+                && ((target.getClass() != ArrayList.class && target.getClass() != HashMap.class)
+                        || ObjectHeaders.HASH_AND_LOCK.applyAsLong(target) > threshold);
+    }
 
     // Values that become parts
 
-    /** Before the value is stored in the target. */
+    /** Before the value is stored in a field or an element of the target. */
+    public static void attachingByStore(@Nullable Object target, @Nullable Object value) {
+        if (target != null && mayConcern(target, WriteBarrier.threshold)) {
+            Stores.attaching(target, value);
+        }
+    }
+
+    /** Before a call stores the value in the target. */
     public static void attaching(@Nullable Object target, @Nullable Object value) {
-        if (Parts.any() && target != null && value != null && !PartType.isIgnored(target)) {
-            Parts.attaching(value, target, -1);
+        if (target != null && mayConcernCall(target, WriteBarrier.threshold)) {
+            Stores.attaching(target, value);
         }
     }
 
@@ -92,14 +110,29 @@ public final class BarrierHooks {
         }
     }
 
-    /** Before a store into the target. Gives what to pass to {@link #changed}. */
+    /** Before a store into a field or an element of the target. Gives what to pass to {@link #stored}. */
     public static @Nullable Object changing(@Nullable Object target) {
-        return WriteBarrier.isOn() ? Stores.before(target) : target;
+        return target != null && mayConcern(target, WriteBarrier.threshold) ? Stores.beforeStore(target, null) : target;
+    }
+
+    /** Both {@link #attachingByStore} and {@link #changing}. */
+    public static @Nullable Object changingTo(@Nullable Object target, @Nullable Object value) {
+        return target != null && mayConcern(target, WriteBarrier.threshold)
+                ? Stores.beforeStore(target, value)
+                : target;
+    }
+
+    public static void stored(@Nullable Object target) {
+        if (target != null && mayConcern(target, WriteBarrier.thresholdNow)) {
+            Stores.afterStore(target);
+        }
     }
 
     /** Before a call that may change the target. The thread may stop inside, so it always looks again. */
     public static @Nullable Object changingByCall(@Nullable Object target) {
-        changing(target);
+        if (target != null && mayConcernCall(target, WriteBarrier.threshold)) {
+            Stores.before(target);
+        }
         return target;
     }
 
@@ -155,7 +188,7 @@ public final class BarrierHooks {
 
     /** As {@link #changing}, for a getter that stores the value, which may only be a view that it keeps at hand. */
     public static @Nullable Object changingUnlessView(Object target, @Nullable Object value) {
-        if (WriteBarrier.isOn() && value != null && PartType.isViewOf(target, value)) {
+        if (value != null && mayConcern(target, WriteBarrier.threshold) && PartType.isViewOf(target, value)) {
             ChangeReports.caching(target);
             return null;
         }
@@ -175,22 +208,23 @@ public final class BarrierHooks {
         return old == null ? caching(target) : changingTransient(target);
     }
 
+    /** After a call that may have changed the target. */
     public static void changed(@Nullable Object target) {
-        if (WriteBarrier.isOnNow()) {
+        if (target != null && mayConcernCall(target, WriteBarrier.thresholdNow)) {
             Stores.after(target);
         }
     }
 
-    /** Takes and gives the last target of this store, which is passed to {@link #changed} when the loop ends. */
+    /** Takes and gives the last target of this store, which is passed to {@link #stored} when the loop ends. */
     public static @Nullable Object changingInLoop(@Nullable Object target, @Nullable Object last) {
-        changed(last);
+        stored(last);
         changing(target);
         return target;
     }
 
     public static @Nullable Object changingTransient(@Nullable Object target) {
         return target != null
-                        && ((Parts.any() && !PartType.isIgnored(target)) || WriteBarrier.isArmed())
+                        && mayConcern(target, WriteBarrier.threshold)
                         && Reachable.savesTransients(target.getClass())
                 ? changing(target)
                 : null;
@@ -212,7 +246,7 @@ public final class BarrierHooks {
 
     /** Before a call on an interface of the application's, whose method the target may have from a class of the JDK's. */
     public static @Nullable Object changingIfInherited(@Nullable Object target) {
-        return target != null && EXTENDS_JDK.get(target.getClass()) ? changingByCall(target) : null;
+        return target != null && PartType.hasJdkFields(target) ? changingByCall(target) : null;
     }
 
     /** Before a {@code Method} or a {@code MethodHandle} is invoked with this argument. Place -1 has none. */
@@ -261,13 +295,17 @@ public final class BarrierHooks {
                 || value instanceof DoubleSummaryStatistics;
     }
 
-    /** Before a map's {@code get} or an iterator's {@code next}. */
-    public static void reading(@Nullable Object target) {
-        if (Parts.anyChangedByReads() && target != null) {
-            Parts.reading(target);
+    /** Before a map's {@code get}. */
+    public static void reading(@Nullable Object map) {
+        if (map != null && (Parts.anyChangedByReads() || WriteBarrier.armed != 0) && map.getClass() != HashMap.class) {
+            Stores.beforeLookUp(map);
         }
-        if (WriteBarrier.armed != 0) {
-            ChangeReports.reading(target);
+    }
+
+    /** Before an iterator's {@code next}. */
+    public static void advancing(@Nullable Object iterator) {
+        if (Parts.anyChangedByReads() && ClaimedIterators.any() && iterator != null) {
+            Parts.reading(iterator);
         }
     }
 

@@ -6,6 +6,7 @@ import dev.weft.objects.OwnCall;
 import dev.weft.objects.shared.FieldMarks;
 import dev.weft.objects.shared.Identity;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.FramePath;
 import java.lang.invoke.MethodHandle;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,34 @@ public final class CallHooks {
     public static @Nullable Object call(Object target, String key, @Nullable Object[] arguments) throws Throwable {
         Identity identity = Identity.require(target);
         return ObjectSpace.currentDispatch().call(identity, identity.type.operation(key), arguments);
+    }
+
+    /** Begins a method that hands a {@link FramePath} on, and returns the path to it. */
+    public static long pathTo(@Nullable Frame frame, int method) {
+        return frame == null ? FramePath.UNKNOWN_PATH : frame.takePath(method);
+    }
+
+    /** Such a method is about to call one of its class's helpers. */
+    public static void callingHelper(@Nullable Frame frame, long path, long site, int helper) {
+        if (frame != null) {
+            frame.offerPath(FramePath.extend(path, site), helper);
+        }
+    }
+
+    /** Such a method is about to call what may be a handle. */
+    public static void callingShared(
+            @Nullable Object target, @Nullable Frame frame, long path, long site, int signature) {
+        Identity identity = Identity.of(target);
+        if (frame != null && identity != null && identity.body() == null) {
+            frame.offerPath(FramePath.extend(path, site), signature, identity);
+        }
+    }
+
+    /** Begins a handler of such a method. The exception may have kept a callee from taking its path. */
+    public static void withdrawPath(@Nullable Frame frame) {
+        if (frame != null) {
+            var _ = frame.endPath();
+        }
     }
 
     /** Before a lambda or an inner object calls a method of its own object. */

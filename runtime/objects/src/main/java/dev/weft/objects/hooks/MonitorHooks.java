@@ -1,6 +1,7 @@
 package dev.weft.objects.hooks;
 
 import dev.weft.model.Ref;
+import dev.weft.objects.barrier.LateStores;
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Identity;
 import dev.weft.objects.shared.SharedObject;
@@ -37,10 +38,18 @@ public final class MonitorHooks {
         if (identity.isScratch()) {
             return lock; // no other thread has it
         }
+        return enterShared(identity);
+    }
+
+    /** Compiled apart, as {@link #exitShared} is, so that the frame of the application's method stays small. */
+    private static Hold enterShared(Identity identity) {
         ClassInits.requireNone();
-        LockWatch.lockingShared(identity.ref.hash());
         Hold hold = new Hold(CurrentThreads.require(), identity.ref);
         hold.threads().enter(identity.ref);
+        if (LockWatch.any()) {
+            LockWatch.lockingShared(LateStores.nameOf(identity.ref));
+        }
+        LateStores.entered(identity.ref);
         return hold;
     }
 
@@ -59,10 +68,15 @@ public final class MonitorHooks {
 
     public static void exited(Object locked) {
         if (locked instanceof Hold hold) {
-            hold.threads().exit(hold.ref());
+            exitShared(hold);
         } else if (Identity.of(locked) == null) {
             LockHooks.countPlainMonitors(-1);
         }
+    }
+
+    private static void exitShared(Hold hold) {
+        LateStores.exiting(hold.ref());
+        hold.threads().exit(hold.ref());
     }
 
     public static void exitedAbruptly(Object locked) {

@@ -2,6 +2,7 @@ package dev.weft.objects.hooks;
 
 import dev.weft.ThreadFailedError;
 import dev.weft.model.ThreadId;
+import dev.weft.objects.ObjectSpace;
 import dev.weft.objects.shared.Constructions;
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Identity;
@@ -60,8 +61,10 @@ public final class Substitutes {
     }
 
     public static void wait(Object monitor, long millis, int nanos) throws InterruptedException {
+
         Identity identity = Identity.of(monitor);
         if (identity == null) {
+            CallHooks.withdrawPath(CurrentThreads.frame());
             MonitorHooks.awaitingOn(monitor);
             monitor.wait(millis, nanos);
             woke(monitor::notify);
@@ -72,7 +75,7 @@ public final class Substitutes {
         } else {
             long total = TimeUnit.MILLISECONDS.toNanos(millis) + nanos;
             // A wait of over a century has no limit, and no deadline that could overflow.
-            threads().await(identity.ref, total < 0 || total > Long.MAX_VALUE / 2 ? 0 : total);
+            ObjectSpace.currentDispatch().await(identity.ref, total < 0 || total > Long.MAX_VALUE / 2 ? 0 : total);
         }
     }
 

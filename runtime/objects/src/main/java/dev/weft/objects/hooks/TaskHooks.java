@@ -8,7 +8,6 @@ import dev.weft.thread.state.TaskGroup;
 import java.lang.invoke.MethodHandle;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.concurrent.Callable;
 import java.util.concurrent.ForkJoinTask;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +54,7 @@ public final class TaskHooks {
     public static @Nullable Object tasks(@Nullable Object runner, Class<?> type, @Nullable Object tasks) {
         Collection<?> all = tasks instanceof Object[] array ? Arrays.asList(array) : (Collection<?>) tasks;
         if (all != null && !type.isArray() && !all.stream().allMatch(ForkJoinTask.class::isInstance)) {
-            return all.stream().map(task -> task(runner, Callable.class, task)).toList();
+            return Tasks.giveAll(runner, all);
         } else if (all != null) {
             all.forEach(task -> task(runner, ForkJoinTask.class, task));
         }

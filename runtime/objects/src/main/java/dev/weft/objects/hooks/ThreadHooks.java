@@ -5,27 +5,38 @@ import dev.weft.objects.barrier.Parts;
 import dev.weft.objects.shared.Constructions;
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.task.TaskSignals;
+import dev.weft.thread.ThreadPolls;
+import dev.weft.thread.jvm.FrameMemo;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FrameLocks;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.concurrent.locks.StampedLock;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** What woven code calls where its thread may be stopped, may block, or may be seen from outside. */
 public final class ThreadHooks {
+    private static final BooleanSupplier IS_WELL = ThreadPolls::isWell;
+
     private ThreadHooks() {}
 
     /** Before a call on that object, or some other step, may tell another thread or the outside that this went on. */
     public static void publishing(@Nullable Object via) {
-        if (via instanceof StampedLock lock) {
-            Frame frame = CurrentThreads.frame();
-            if (frame != null) {
-                Constructions.identityIn(frame).using(lock);
-                FrameLocks.useStamps(frame);
-            }
-        }
-        if (TaskSignals.any()) {
+        boolean isSilent = via != null && (via.getClass() == ArrayList.class || via.getClass() == HashMap.class);
+        if (!isSilent && TaskSignals.any()) {
             TaskSignals.publishing(via);
         }
+    }
+
+    /** The same before a call on such a lock. */
+    public static void usingStamps(@Nullable Object via) {
+        Frame frame = CurrentThreads.frame();
+        if (frame != null && via instanceof StampedLock lock) {
+            Constructions.identityIn(frame).using(lock);
+            FrameLocks.useStamps(frame);
+        }
+        publishing(via);
     }
 
     /** Before a store into a volatile field of that object. */
@@ -37,14 +48,21 @@ public final class ThreadHooks {
 
     public static void poll() {
         if (Attention.wanted()) {
-            CurrentThreads.tell(CurrentThreads.POLL);
+            attend();
+        }
+    }
+
+    private static void attend() {
+        if (!Attention.isExcused()) {
+            woke();
+            Attention.excuseIf(IS_WELL);
         }
     }
 
     /** The compilers would give each frame of the recursion room for all that {@link #poll} inlines. */
     public static void pollInRecursion() {
         if (Attention.wantedLately()) {
-            woke();
+            attend();
         }
     }
 
@@ -73,9 +91,16 @@ public final class ThreadHooks {
 
     /** Takes and gives whether this run of the calling method has been exposed. */
     public static boolean expose(boolean already) {
-        if (!already) {
-            Parts.expose();
+        if (!(already || FrameMemo.isExposed()) || Attention.wanted()) {
+            attendBeforeExposure(already);
         }
         return true;
+    }
+
+    private static void attendBeforeExposure(boolean already) {
+        if (!(already || FrameMemo.isExposed())) {
+            Parts.expose();
+        }
+        LeaseHooks.pollLease();
     }
 }

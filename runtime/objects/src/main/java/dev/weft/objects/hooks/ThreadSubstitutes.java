@@ -9,6 +9,10 @@ import org.jspecify.annotations.Nullable;
 public final class ThreadSubstitutes {
     private ThreadSubstitutes() {}
 
+    public static Thread currentThread() {
+        return JavaThreads.current();
+    }
+
     public static Thread.State getState(Thread thread) {
         ThreadStatus status = overrides(thread, "getState") ? null : JavaThreads.status(thread);
         return status == null ? thread.getState() : status.state();

@@ -3,6 +3,7 @@ package dev.weft.objects.hooks;
 import dev.weft.objects.shared.Caches;
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Identity;
+import dev.weft.thread.jvm.ClassInits;
 import dev.weft.thread.state.Frame;
 import dev.weft.values.object.Births;
 import dev.weft.values.object.UnsetFields;
@@ -30,7 +31,7 @@ public final class TransientHooks {
 
     /** Gives what the constructor must keep, and pass to {@link #birthTurnsTo} and {@link #birthEnds}. */
     public static Object birthBegins(Object target) {
-        return Births.begin(target);
+        return Births.begin(target, ClassInits.isRunning(Thread.currentThread()));
     }
 
     /** A constructor itself is about to read the field. */

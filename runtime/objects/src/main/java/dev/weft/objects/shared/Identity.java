@@ -20,6 +20,7 @@ import java.util.WeakHashMap;
 import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.StampedLock;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,9 +46,6 @@ public final class Identity {
 
     /** Whether this handle is the receiver in a copy of a reference such as {@code this::method}. */
     private boolean isBoundToOwnMethod;
-
-    /** The copy of a callback in which this handle stands for the maker, unless a running call has borrowed that copy. */
-    private volatile @Nullable Object keptCallback;
 
     /** Whether a thread has lent values from this body. Only that thread needs to see it. */
     private boolean hasLent;
@@ -94,6 +92,12 @@ public final class Identity {
     private byte @Nullable [] tableState;
 
     private @Nullable ObjectTable table;
+
+    /** The table of the state that a transaction would go back to. */
+    @SuppressWarnings("ArrayRecordComponent") // never compared
+    private record Committed(byte[] state, @Nullable ObjectTable table) {}
+
+    private @Nullable Committed committed;
 
     /** The objects of a table, by identity. */
     private record Listed(ObjectTable table, Set<Object> objects) {}
@@ -151,14 +155,6 @@ public final class Identity {
 
     public void markBoundToOwnMethod() {
         isBoundToOwnMethod = true;
-    }
-
-    public @Nullable Object maybeKeptCallback() {
-        return keptCallback;
-    }
-
-    public void setKeptCallback(@Nullable Object callback) {
-        keptCallback = callback;
     }
 
     public boolean hasLent() {
@@ -230,6 +226,7 @@ public final class Identity {
     public void putTable(byte[] state, @Nullable ObjectTable objects) {
         tableState = state;
         table = objects;
+        committed = null;
         listed = null;
         UsedCaches used = usedCaches;
         if (used != null) {
@@ -237,15 +234,29 @@ public final class Identity {
         }
     }
 
-    /** Null unless the last table was for this state. */
+    /** Runs a transaction's save, after which the table of the committed state is still known. */
+    public byte[] keepingTableOf(byte[] state, Supplier<byte[]> save) {
+        Committed kept = new Committed(state, maybeTable(state));
+        try {
+            return save.get();
+        } finally {
+            committed = kept;
+        }
+    }
+
+    /** Null unless the last table, or the one that was kept, was for this state. */
     public @Nullable ObjectTable maybeTable(byte[] state) {
-        return Arrays.equals(tableState, state) ? table : null;
+        if (Arrays.equals(tableState, state)) {
+            return table;
+        }
+        Committed kept = committed;
+        return kept != null && Arrays.equals(kept.state, state) ? kept.table : null;
     }
 
     /** Whether the object was in the body when it was last written as that state, or read from it. */
     public boolean wasPart(byte[] state, Object object) {
         Listed listed = this.listed;
-        if (listed == null || listed.table() != this.table) {
+        if (listed == null || listed.table() != this.table || committed != null) {
             ObjectTable table = maybeTable(state);
             if (table == null) {
                 return false;

@@ -1,5 +1,6 @@
 package dev.weft.objects.shared;
 
+import dev.weft.Atomic;
 import dev.weft.inspect.MethodName;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FrameReports;
@@ -9,9 +10,11 @@ import dev.weft.values.reflect.JdkValues;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
+import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,10 +36,16 @@ public final class Operation {
     /** Names it in measurements and traces, by the shared class, which need not be the one that declares it. */
     public final MethodName method;
 
+    /** The hash codes of a method's {@link #methodKey} and of its signature. They name it as the callee of a path. */
+    public final int keyHash;
+
+    public final int signatureHash;
+
     public final String argumentsName;
     public final String resultName;
 
     public final boolean isSynchronized;
+    public final boolean isAtomic;
 
     /** Whether it is the body of a lambda. */
     public final boolean isLambda;
@@ -45,18 +54,29 @@ public final class Operation {
     public final boolean exposes;
 
     private final java.lang.reflect.Member member;
+    private final boolean isMethod;
     private final boolean writes;
     private final long mask;
     private final long reaches;
     private final long looksAt;
+    /** What a method is given when it is rewound, and what it gives when it unwinds. Nothing reads them, but they must be of its types. */
+    private final @Nullable Object[] blankArguments;
+
+    public final @Nullable Object blankResult;
+
     private @Nullable MethodHandle handle;
 
     Operation(Class<?> shared, java.lang.reflect.Member member, boolean writes, String wireName) {
         this.id = Fingerprints.hash(wireName);
         this.member = member;
+        this.isMethod = member instanceof Method;
         this.writes = writes;
         this.name = member.getDeclaringClass().getName() + "." + member.getName();
         this.method = new MethodName(shared.getName(), member.getName());
+        String signature = member instanceof Method declared ? signatureOf(declared) : member.getName();
+        this.signatureHash = signature.hashCode();
+        this.keyHash = methodKey(member.getDeclaringClass().getName().replace('.', '/'), signature)
+                .hashCode();
         this.argumentsName = (isMethod() ? "the arguments of " : "the new value of ") + name;
         this.resultName = (isMethod() ? "the result of " : "the value of ") + name;
         long bit = isMethod() || Modifier.isTransient(member.getModifiers()) ? 0 : 1L << SharedType.bit((Field) member);
@@ -65,7 +85,18 @@ public final class Operation {
         this.looksAt = writes ? 0 : bit;
         this.reaches = mayHoldParts() ? mask : 0;
         this.isSynchronized = member instanceof Method declared && declared.isAnnotationPresent(WasSynchronized.class);
+        this.isAtomic = member instanceof Method declared && declared.isAnnotationPresent(Atomic.class);
+        Class<?>[] parameters = member instanceof Method declared ? declared.getParameterTypes() : new Class<?>[0];
+        this.blankArguments = new Object[parameters.length];
+        for (int i = 0; i < parameters.length; i++) {
+            blankArguments[i] = blank(parameters[i]);
+        }
+        this.blankResult = member instanceof Method declared ? blank(declared.getReturnType()) : null;
         this.isLambda = isMethod() && Modifier.isPrivate(member.getModifiers()) && isLambda(member.getName());
+    }
+
+    private static @Nullable Object blank(Class<?> type) {
+        return type.isPrimitive() && type != void.class ? Array.get(Array.newInstance(type, 1), 0) : null;
     }
 
     /** A method of an inner object. Its arguments are two values that name it, the inner object, and then the method's own. */
@@ -76,6 +107,12 @@ public final class Operation {
     /** How woven code names a method, given its class's internal name, and its own name and descriptor. */
     public static String methodKey(String owner, String signature) {
         return owner + "." + signature;
+    }
+
+    static String signatureOf(Method method) {
+        return method.getName()
+                + MethodType.methodType(method.getReturnType(), method.getParameterTypes())
+                        .descriptorString();
     }
 
     /** Whether a method of this name and these modifiers is a static lambda body, as Kotlin makes them. */
@@ -108,7 +145,7 @@ public final class Operation {
     }
 
     public boolean isMethod() {
-        return member instanceof Method;
+        return isMethod;
     }
 
     /** Whether its result may be, or lead to, one of its arguments' objects. */
@@ -141,7 +178,7 @@ public final class Operation {
                 return assign(frame, target, arguments);
             }
         }
-        return target.invoke(frame.body(), arguments);
+        return (Object) target.invokeExact(frame.body(), arguments);
     }
 
     /** Apart, so that {@link #run} is small enough to be inlined, and takes no room of its own on a parked stack. */
@@ -163,6 +200,11 @@ public final class Operation {
         }
         frame.reach(reaches);
         return target;
+    }
+
+    /** Calls the method of a frame that {@linkplain Frame#isRewinding is being rewound}. */
+    public @Nullable Object rewind(Frame frame) throws Throwable {
+        return Objects.requireNonNull(handle).invokeExact(frame.body(), blankArguments);
     }
 
     private @Nullable Object assign(Frame frame, MethodHandle setter, @Nullable Object[] arguments) throws Throwable {

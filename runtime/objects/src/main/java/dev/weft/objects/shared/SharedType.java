@@ -16,7 +16,6 @@ import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -26,6 +25,7 @@ import java.util.Set;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One shared class: makes its instances, and knows its operations. */
@@ -59,8 +59,8 @@ public final class SharedType {
     private final MethodHandle blank;
     private final Map<String, Operation> byKey = new HashMap<>();
     private final Long2ObjectOpenHashMap<Operation> byId = new Long2ObjectOpenHashMap<>();
-    private final List<Field> transients = new ArrayList<>();
-    private final List<Field> stampedLocks = new ArrayList<>();
+    private Field[] transients = {};
+    private Field[] stampedLocks = {};
 
     /** An instance whose fields stay blank, to compare with. */
     private final Object unused;
@@ -155,9 +155,7 @@ public final class SharedType {
             if ((method.getModifiers() & (Modifier.STATIC | Modifier.ABSTRACT)) == 0
                     || (Operation.isKotlinLambda(method.getName(), method.getModifiers())
                             && List.of(method.getParameterTypes()).contains(owner))) {
-                String signature = method.getName()
-                        + MethodType.methodType(method.getReturnType(), method.getParameterTypes())
-                                .descriptorString();
+                String signature = Operation.signatureOf(method);
                 names.add(Operation.methodKey(internal, signature), method, false, signature);
             }
         }
@@ -168,13 +166,17 @@ public final class SharedType {
                 names.add(Operation.setterKey(internal, field.getName()), field, true, signature + "=");
                 if (Modifier.isTransient(field.getModifiers())) {
                     field.setAccessible(true);
-                    transients.add(field);
+                    transients = with(transients, field);
                 } else if (field.getType() == StampedLock.class) {
                     field.setAccessible(true);
-                    stampedLocks.add(field);
+                    stampedLocks = with(stampedLocks, field);
                 }
             }
         }
+    }
+
+    private static Field[] with(Field[] fields, Field next) {
+        return Stream.concat(Stream.of(fields), Stream.of(next)).toArray(Field[]::new);
     }
 
     public Operation operation(String key) {
@@ -193,7 +195,7 @@ public final class SharedType {
     }
 
     public boolean hasTransients() {
-        return !transients.isEmpty();
+        return transients.length > 0;
     }
 
     Object construct() throws Throwable {

@@ -8,6 +8,7 @@ import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FrameFailure;
 import dev.weft.thread.state.FrameReports;
 import dev.weft.thread.state.FrameTasks;
+import dev.weft.thread.state.StreamStep;
 import dev.weft.thread.state.TaskGroup;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -36,8 +37,8 @@ public final class BodyFrames {
 
     /** A failed call's step may not come into the object once that call or its body has gone, since nobody could judge its stores. */
     private static void refuseLateStep(Threads threads, Identity target, boolean mayBeLive) {
-        Frame waiting = Tasks.anyForks() && threads.frame() == null ? TaskRun.current().scope.waiting : null;
-        if (waiting == null) {
+        Frame waiting = StreamStep.waiting();
+        if (waiting == null || threads.frame() != null) {
             return;
         }
         Frame call = FrameTasks.callOf(waiting);

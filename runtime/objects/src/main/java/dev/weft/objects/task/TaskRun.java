@@ -6,6 +6,7 @@ import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Identity;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FrameTasks;
+import dev.weft.thread.state.StreamStep;
 import dev.weft.thread.state.TaskGroup;
 import dev.weft.thread.state.TaskGroup.Ties;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,8 @@ final class TaskRun {
     boolean changesUnseen;
 
     private Ties outerTies = Ties.NONE;
+    private @Nullable StreamStep step;
+    private @Nullable Runnable endOfGuard;
 
     /** The frame that it has entered, and that frame's body. */
     private @Nullable Frame frame;
@@ -96,7 +99,13 @@ final class TaskRun {
         run.outerTies = member.ties();
         member.setTies(next.ties);
         lowest.top = run;
+        run.endOfGuard = next.guardKeptCopies();
         Frame around = CurrentThreads.frame();
+        // A function may have been kept from an earlier call, so the JDK's piece or the thread's own frame knows
+        // better.
+        if (next.stream == null || (around == null && StreamStep.waiting() == null)) {
+            run.step = StreamStep.begin(next.stream);
+        }
         if (around != null || next.borrowed != 0) {
             run.enterAtOnce(around);
         }
@@ -124,6 +133,12 @@ final class TaskRun {
             }
         } finally {
             lowest.top = outer;
+            StreamStep.end(step);
+            step = null;
+            if (endOfGuard != null) {
+                endOfGuard.run();
+                endOfGuard = null;
+            }
             member.setTies(outerTies);
             scope = TaskScope.FOR_NOBODY;
             task = null;

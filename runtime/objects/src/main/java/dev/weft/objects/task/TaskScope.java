@@ -1,11 +1,15 @@
 package dev.weft.objects.task;
 
+import dev.weft.objects.barrier.KeptCopies;
 import dev.weft.objects.barrier.Parts;
 import dev.weft.objects.shared.Constructions;
 import dev.weft.objects.shared.Identity;
 import dev.weft.thread.api.Threads;
+import dev.weft.thread.jvm.ClassInits;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FrameTasks;
+import dev.weft.thread.state.StreamStep;
+import dev.weft.thread.state.StreamWorkers;
 import dev.weft.thread.state.TaskGroup;
 import dev.weft.thread.state.TaskGroup.Ties;
 import java.util.List;
@@ -13,9 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Whom a task works for: its owner, and the holds that it stems from. {@link TaskRun} runs it. */
 final class TaskScope {
-    static final TaskScope FOR_NOBODY = new TaskScope(null, Ties.NONE, 0, null);
+    static final TaskScope FOR_NOBODY = new TaskScope(null, Ties.NONE, 0);
 
-    /** Each claim is a pass over the state. A call that gives out more tasks has the later ones enter at once. */
+    /** Each claim is a pass over the state. A call that hands parts to more tasks has the later ones enter at once. */
     private static final int MOST_CLAIMS_BY_ONE_CALL = 16;
 
     /** The task owner: the body whose code gave the task to another thread. The task may change its parts. */
@@ -32,20 +36,32 @@ final class TaskScope {
     /** For a function of a parallel stream: the frame that waits for it. */
     final @Nullable Frame waiting;
 
+    /** For such a function: the frame whose stream it belongs to, even if a step that has no frame has given it out. */
+    final @Nullable Frame stream;
+
+    /** The copies that a kept callback has handed the task, which may no more change them than that callback. */
+    private List<Object> keptCopies = List.of();
+
     /** Whether the owner's parts are claimed. A stream puts that off, since it may never leave the thread that began it. */
     private volatile boolean claimed;
 
-    private TaskScope(@Nullable Identity owner, Ties ties, long borrowed, @Nullable Frame waiting) {
-        this(owner, ties, borrowed, false, waiting);
+    private TaskScope(@Nullable Identity owner, Ties ties, long borrowed) {
+        this(owner, ties, borrowed, false, null, null);
     }
 
     private TaskScope(
-            @Nullable Identity owner, Ties ties, long borrowed, boolean borrowedAreClaimed, @Nullable Frame waiting) {
+            @Nullable Identity owner,
+            Ties ties,
+            long borrowed,
+            boolean borrowedAreClaimed,
+            @Nullable Frame waiting,
+            @Nullable Frame stream) {
         this.borrowedAreClaimed = borrowedAreClaimed;
         this.owner = owner;
         this.ties = ties;
         this.borrowed = borrowed;
         this.waiting = waiting;
+        this.stream = stream;
         this.claimed = waiting == null;
     }
 
@@ -54,21 +70,29 @@ final class TaskScope {
      *
      * @param captured the changeable objects that the task refers to
      */
-    static TaskScope ofTask(Threads threads, List<Object> captured) {
-        Frame frame = threads.frame();
-        Ties ties = Ties.ofTask(threads.groupsForTask(!captured.isEmpty()));
+    static TaskScope ofTask(@Nullable Frame frame, Ties ties, List<Object> captured) {
         if (frame == null) {
             return outsideFrames(ties);
         }
         Identity owner = Constructions.identityIn(frame);
         long borrowed = !captured.isEmpty() && frame.hasBody() ? frame.held() : 0;
-        boolean claims = borrowed != 0 && FrameTasks.countTask(frame) <= MOST_CLAIMS_BY_ONE_CALL;
+        boolean claims =
+                borrowed != 0 && (!anyIsClaimed(captured) || FrameTasks.countTask(frame) <= MOST_CLAIMS_BY_ONE_CALL);
         if (claims) {
             Parts.claimNew(owner);
             // A task that is handed a part has a frame from start to end, so that comparing finds even unwoven changes.
-            borrowed = captured.stream().anyMatch(Parts::isClaimed) ? borrowed : 0;
+            borrowed = anyIsClaimed(captured) ? borrowed : 0;
         }
-        return new TaskScope(owner, ties, borrowed, claims, null);
+        return new TaskScope(owner, ties, borrowed, claims, null, null);
+    }
+
+    private static boolean anyIsClaimed(List<Object> objects) {
+        for (Object object : objects) {
+            if (Parts.isClaimed(object)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** For a function of a stream, which counts as the calling thread's own code. Null unless the stream may be parallel. */
@@ -78,17 +102,39 @@ final class TaskScope {
             return null;
         }
         Ties ties = new Ties(threads.groupsForTask(true), TaskGroup.current().startedBy());
-        return frame == null ? outsideFrames(ties) : new TaskScope(Constructions.identityIn(frame), ties, 0, frame);
+        Frame stream = frame != null ? frame : StreamStep.waiting();
+        if (stream == null) {
+            return outsideFrames(ties);
+        }
+        Identity owner = frame != null ? Constructions.identityIn(frame) : TaskRun.current().scope.owner;
+        return new TaskScope(
+                owner, ties, 0, false, frame, ClassInits.isRunning(Thread.currentThread()) ? null : stream);
     }
 
     private static TaskScope outsideFrames(Ties ties) {
         Identity owner = TaskRun.current().scope.owner;
-        return owner == null && ties.isEmpty() ? FOR_NOBODY : new TaskScope(owner, ties, 0, null);
+        return owner == null && ties.isEmpty() ? FOR_NOBODY : new TaskScope(owner, ties, 0);
     }
 
     /** The same, but for no hold. */
     TaskScope outsideHolds() {
-        return new TaskScope(owner, ties.withoutHolds(), borrowed, null);
+        return new TaskScope(owner, ties.withoutHolds(), borrowed).with(keptCopies);
+    }
+
+    /** The same, for a task that has these copies from a kept callback. */
+    TaskScope with(List<Object> copies) {
+        if (copies.isEmpty()) {
+            return this;
+        }
+        TaskScope scope = new TaskScope(owner, ties, borrowed, borrowedAreClaimed, waiting, stream);
+        scope.keptCopies = copies;
+        return scope;
+    }
+
+    /** Guards those copies on the calling thread, until that runs the result. Null if there are none. */
+    @Nullable
+    Runnable guardKeptCopies() {
+        return keptCopies.isEmpty() ? null : KeptCopies.borrow(List.of(), keptCopies);
     }
 
     boolean isUndone() {
@@ -100,6 +146,9 @@ final class TaskScope {
         if (!claimed && owner != null) {
             Parts.claimNew(owner); // threads that begin together each do it
             claimed = true;
+            if (waiting != null) {
+                StreamWorkers.markClaimed(waiting);
+            }
         }
     }
 }

@@ -4,6 +4,7 @@ import dev.weft.objects.barrier.Parts;
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Identity;
 import dev.weft.thread.api.Threads;
+import dev.weft.thread.jvm.FrameMemo;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FrameTasks;
 import dev.weft.thread.state.TaskGroup;
@@ -48,12 +49,14 @@ public final class TaskSignals {
     }
 
     static void enable() {
-        any = true;
+        if (!any) {
+            any = true; // each store would take the flag out of every worker's cache
+        }
     }
 
     /** Before the thread signals by a call on that object, or in a way that is not known. */
     public static void publishing(@Nullable Object via) {
-        if (via == null || SIGNALS.get(via.getClass())) {
+        if (!FrameMemo.isInNoTask() && (via == null || SIGNALS.get(via.getClass()))) {
             publishingIn(via);
         }
     }
@@ -61,7 +64,7 @@ public final class TaskSignals {
     /** As {@link #publishing}, whatever the object's class. A change to a part is saved by whoever reads it. */
     public static void publishingIn(@Nullable Object via) {
         Threads threads = CurrentThreads.maybe();
-        if (threads == null) {
+        if (threads == null || FrameMemo.isInNoTask()) {
             return;
         }
         Frame frame = threads.frame();
@@ -94,6 +97,8 @@ public final class TaskSignals {
             }
             CurrentThreads.tell(
                     CurrentThreads.POLL); // a dead thread has saved nothing, and the checkpoint does not say so
+        } else {
+            Parts.memoiseFrame();
         }
     }
 }

@@ -4,6 +4,7 @@ import dev.weft.RefusedError;
 import dev.weft.ThreadFailedError;
 import dev.weft.jdk.JdkClass;
 import dev.weft.loop.SpinLock;
+import dev.weft.objects.barrier.KeptCopies;
 import dev.weft.objects.barrier.Parts;
 import dev.weft.objects.shared.Constructions;
 import dev.weft.objects.shared.CurrentThreads;
@@ -12,17 +13,21 @@ import dev.weft.objects.shared.Immutables;
 import dev.weft.objects.shared.SharedObject;
 import dev.weft.thread.api.Threads;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.TaskGroup.Ties;
+import dev.weft.values.reflect.FieldSlot;
 import dev.weft.values.reflect.Fields;
 import dev.weft.values.reflect.WeakIdentityMap;
 import java.io.Serializable;
 import java.lang.invoke.MethodHandle;
 import java.lang.reflect.Proxy;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TimerTask;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ForkJoinPool;
@@ -76,6 +81,20 @@ public final class Tasks {
      * @param queues whether the runner puts the very object into a queue, which may order it or give it back
      */
     public static @Nullable Object give(@Nullable Object runner, Class<?> type, @Nullable Object task, boolean queues) {
+        return give(runner, type, task, queues, new Ties[2]);
+    }
+
+    /** As {@link #give}, for each of an executor's tasks. */
+    public static List<@Nullable Object> giveAll(@Nullable Object runner, Collection<?> tasks) {
+        @Nullable Ties[] ties = new Ties[2];
+        List<@Nullable Object> given = new ArrayList<>(tasks);
+        given.replaceAll(task -> give(runner, Callable.class, task, false, ties));
+        return given;
+    }
+
+    /** To find ties takes the loop lock, so tasks that are given together share them: those that hold nothing changeable, and the others. */
+    private static @Nullable Object give(
+            @Nullable Object runner, Class<?> type, @Nullable Object task, boolean queues, @Nullable Ties[] known) {
         Threads threads = CurrentThreads.maybe();
         if (threads == null || task == null || task instanceof TaskWrapper) {
             return task;
@@ -84,18 +103,33 @@ public final class Tasks {
         if (!isLambda && task.getClass().getClassLoader() == null) {
             return task; // what it holds was handed over when it was made
         }
-        any = true;
+        if (!any) {
+            any = true;
+        }
         Frame frame = threads.frame();
-        List<Object> held = frame == null ? List.of() : held(task);
-        List<Object> changeable =
-                held.stream().filter(it -> !Immutables.isAtom(it)).toList();
-        if (frame != null
-                && (!changeable.isEmpty()
-                        || held.stream().map(Identity::of).anyMatch(it -> it != null && it.mayBeLive()))) {
+        List<Object> changeable = new ArrayList<>();
+        boolean holdsBody = false;
+        for (Object value : frame == null ? List.of() : held(task)) {
+            Identity identity = Identity.of(value);
+            holdsBody |= identity != null && identity.mayBeLive();
+            if (!Immutables.isAtom(value)) {
+                changeable.add(value);
+            }
+        }
+        if (frame != null && (holdsBody || !changeable.isEmpty())) {
             tie(Constructions.identityIn(frame));
         }
+        int kind = changeable.isEmpty() ? 0 : 1;
+        Ties ties = known[kind];
+        if (ties == null) {
+            ties = Ties.ofTask(threads.groupsForTask(!changeable.isEmpty()));
+            known[kind] = ties;
+        }
         // A task that works for nobody is wrapped too, since the JDK may run it in the middle of a holder's task.
-        TaskScope scope = TaskScope.ofTask(threads, changeable);
+        TaskScope scope = TaskScope.ofTask(frame, ties, changeable);
+        if (KeptCopies.any()) {
+            scope = scope.with(KeptCopies.handedOnAmong(frame == null ? held(task) : changeable));
+        }
         if (!scope.ties.startedBy().isEmpty() && isMakingAWorker(runner)) {
             scope = scope.outsideHolds();
         }
@@ -165,11 +199,14 @@ public final class Tasks {
         if (task instanceof SharedObject) {
             return List.of(task);
         }
-        return Fields.of(task.getClass()).stream()
-                .filter(field -> field.getDeclaringClass().getClassLoader() != null)
-                .<Object>map(field -> Fields.read(field, task))
-                .filter(Objects::nonNull)
-                .toList();
+        List<Object> values = new ArrayList<>();
+        for (FieldSlot slot : Fields.references(task.getClass())) {
+            Object value = slot.field().getDeclaringClass().getClassLoader() == null ? null : slot.get(task);
+            if (value != null) {
+                values.add(value);
+            }
+        }
+        return values;
     }
 
     /** Whether the task's method must run through {@link #perform}. */

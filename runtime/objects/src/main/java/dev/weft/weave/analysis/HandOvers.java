@@ -22,6 +22,11 @@ public final class HandOvers {
                 && SPAWNERS.stream().anyMatch(type -> hierarchy.isSubtype(owner, type));
     }
 
+    /** Whether all that the method does with its arguments is to have them run. */
+    public static boolean onlyRunsTasks(String owner, String name) {
+        return owner.startsWith("java/util/concurrent/") && (SPAWNING.contains(name) || name.endsWith("Async"));
+    }
+
     /** Whether the call keeps its argument for another thread to run later. */
     public static boolean takesTask(String owner, String name) {
         return keepsCallbacks(owner)

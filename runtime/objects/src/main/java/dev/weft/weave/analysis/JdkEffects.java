@@ -129,7 +129,8 @@ public final class JdkEffects {
         if (ACCESSOR.matcher(owner).matches()) {
             return method.equals("copyMemory")
                     ? index == 2
-                    : index == 0 && method.matches("(set|put|getAnd|compareAnd|weakCompare|lazySet|\\w+AndGet).*");
+                    : index == 0
+                            && Names.matches(method, "(set|put|getAnd|compareAnd|weakCompare|lazySet|\\w+AndGet).*");
         }
         if (owner.equals("java/lang/foreign/MemorySegment")) {
             return method.equals("copy")
@@ -147,7 +148,7 @@ public final class JdkEffects {
         }
         if (parameter.isArray()) {
             // Of these two, the array is the output.
-            if ((method + type.descriptorString()).matches("digest\\(\\[BII\\)I|doFinal\\(\\[BI\\).")) {
+            if (Names.matches(method + type.descriptorString(), "digest\\(\\[BII\\)I|doFinal\\(\\[BI\\).")) {
                 return true;
             }
             return parameter.componentType().isPrimitive()
@@ -179,14 +180,14 @@ public final class JdkEffects {
         return owner.startsWith("java/nio/channels/Asynchronous")
                 ? method.equals("read")
                         && BUFFER.matcher(parameter.descriptorString()).matches()
-                : owner.matches("java/awt/image/(DataBuffer\\w+|PixelGrabber)")
+                : Names.matches(owner, "java/awt/image/(DataBuffer\\w+|PixelGrabber)")
                         && method.equals(Names.CONSTRUCTOR)
                         && parameter.isArray();
     }
 
     /** For a method that changes something: whether it may store this argument there. */
     public static boolean keepsArgument(String method, ClassDesc parameter) {
-        return !method.matches("remove.*|retain.*|sort|drainTo|toArray")
+        return !Names.matches(method, "remove.*|retain.*|sort|drainTo|toArray")
                 && !parameter.descriptorString().startsWith("Ljava/util/function/");
     }
 
@@ -223,7 +224,8 @@ public final class JdkEffects {
 
     /** Whether the method takes a supplier of containers to fill, which need not be new nor become its result. */
     public static boolean fillsSupplied(String owner, MethodTypeDesc type) {
-        return owner.startsWith("java/util/stream/") && type.descriptorString().matches(".*/function/Supplier;.*\\).*");
+        return owner.startsWith("java/util/stream/")
+                && Names.matches(type.descriptorString(), ".*/function/Supplier;.*\\).*");
     }
 
     /**
@@ -277,7 +279,8 @@ public final class JdkEffects {
     /** Whether all that a method outside the JDK's plain classes does to its arguments is told by {@link #changesArgument}. */
     public static boolean isKnown(String owner, String method) {
         return ACCESSOR.matcher(owner).matches()
-                || owner.matches("java/lang/(Inheritable)?ThreadLocal|java/util/logging/.*|java/lang/System\\$Logger")
-                || (owner.startsWith("java/io/") && method.matches("(write|print|append|format).*"));
+                || Names.matches(
+                        owner, "java/lang/(Inheritable)?ThreadLocal|java/util/logging/.*|java/lang/System\\$Logger")
+                || (owner.startsWith("java/io/") && Names.matches(method, "(write|print|append|format).*"));
     }
 }

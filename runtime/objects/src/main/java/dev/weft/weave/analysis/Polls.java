@@ -159,7 +159,8 @@ public final class Polls {
             if ((element instanceof StoreInstruction store && store.slot() == step.slot())
                     || (element instanceof IncrementInstruction other && other.slot() == step.slot())
                     || (element instanceof InvokeInstruction call
-                            && !call.owner().asInternalName().matches("java/lang/(Math|Integer|Long|Float|Double)"))) {
+                            && !Names.matches(
+                                    call.owner().asInternalName(), "java/lang/(Math|Integer|Long|Float|Double)"))) {
                 return false;
             }
         }

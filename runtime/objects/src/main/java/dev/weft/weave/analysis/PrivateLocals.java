@@ -80,7 +80,7 @@ public final class PrivateLocals {
                         true;
                     case NewObjectInstruction made ->
                         isPlainCollection(made.className().asInternalName())
-                                || made.className().asInternalName().matches("java/util/\\w*Random");
+                                || Names.matches(made.className().asInternalName(), "java/util/\\w*Random");
                     case null, default -> false;
                 };
     }
@@ -138,7 +138,7 @@ public final class PrivateLocals {
             case OperatorInstruction operator -> operator.opcode() == Opcode.ARRAYLENGTH;
             case InvokeInstruction call
             when call.opcode() == Opcode.INVOKESTATIC ->
-                call.owner().asInternalName().matches("java/(util/Arrays|lang/System)")
+                Names.matches(call.owner().asInternalName(), "java/(util/Arrays|lang/System)")
                         && KEEP_NO_ARRAY.contains(call.name().stringValue())
                         && (isOnlyFirst(consumer, value) || call.name().equalsString("arraycopy"));
             case InvokeInstruction call -> {

@@ -1,5 +1,6 @@
 package dev.weft.weave.analysis;
 
+import dev.weft.Atomic;
 import dev.weft.OnLoad;
 import dev.weft.OnTimer;
 import dev.weft.PerProcess;
@@ -17,6 +18,7 @@ import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.ConstantInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.constant.ClassDesc;
+import java.lang.reflect.AccessFlag;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,13 +26,20 @@ import org.jspecify.annotations.Nullable;
 
 /** What a shared class may not do, as far as its class file shows. {@link dev.weft.objects.barrier.Statics} checks the rest. */
 public final class SharedRules {
-    public static final List<Class<?>> HOOKS = List.of(OnLoad.class, OnTimer.class);
+    public static final List<Class<?>> HOOKS = List.of(OnLoad.class, OnTimer.class, Atomic.class);
 
     private SharedRules() {}
 
     /** For any class: the cause and the fix if it has a hook that Weft would never call, and otherwise null. */
     public static @Nullable String strayHook(Hierarchy hierarchy, ClassModel model) {
         for (MethodModel method : model.methods()) {
+            if (ClassInfo.hasAnnotation(method, Atomic.class)
+                    && (method.code().isEmpty()
+                            || method.flags().has(AccessFlag.STATIC)
+                            || !hierarchy.isShareable(model.thisClass().asInternalName()))) {
+                return "its method " + method.methodName().stringValue()
+                        + " has @Atomic, which works only on an instance method of a shared class, and is not inherited by an override. Move it there, or call Weft.atomically.";
+            }
             for (Class<?> hook : HOOKS) {
                 if (ClassInfo.hasAnnotation(method, hook)
                         && !hierarchy.isShareable(model.thisClass().asInternalName())) {

@@ -1,5 +1,6 @@
 package dev.weft.weave.code;
 
+import dev.weft.objects.hooks.AtomicHooks;
 import dev.weft.objects.hooks.BarrierHooks;
 import dev.weft.objects.hooks.CallHooks;
 import dev.weft.objects.hooks.ClassHooks;
@@ -12,6 +13,7 @@ import dev.weft.objects.hooks.MonitorHooks;
 import dev.weft.objects.hooks.TaskHooks;
 import dev.weft.objects.hooks.ThreadHooks;
 import dev.weft.objects.hooks.TransientHooks;
+import dev.weft.objects.hooks.UnwindHooks;
 import dev.weft.objects.shared.Identity;
 import dev.weft.objects.shared.SharedObject;
 import java.lang.classfile.CodeBuilder;
@@ -26,6 +28,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 
 /** The names that woven code uses, and how it calls hooks. Class names in this package are internal ones. */
 public final class Names {
@@ -45,6 +49,8 @@ public final class Names {
     private static final Set<String> WEFT_PACKAGES =
             Set.of("", "/spi", "/objects", "/weave", "/thread", "/values", "/model", "/loop", "/wire");
 
+    private static final Map<String, Pattern> PATTERNS = new ConcurrentHashMap<>();
+
     private record Hook(ClassDesc owner, MethodTypeDesc type) {}
 
     static {
@@ -52,6 +58,8 @@ public final class Names {
                 ClassHooks.class,
                 IdentityHooks.class,
                 CallHooks.class,
+                AtomicHooks.class,
+                UnwindHooks.class,
                 FieldHooks.class,
                 MonitorHooks.class,
                 ThreadHooks.class,
@@ -104,6 +112,13 @@ public final class Names {
 
     public static String dotted(String name) {
         return name.replace('/', '.');
+    }
+
+    /** As {@link String#matches}, but compiles the expression only once. It must be a constant. */
+    public static boolean matches(String text, String expression) {
+        return PATTERNS.computeIfAbsent(expression, Pattern::compile)
+                .matcher(text)
+                .matches();
     }
 
     public static Set<String> words(String text) {

@@ -150,6 +150,11 @@ public final class ClassPath {
         return root == null ? null : root.read(name);
     }
 
+    /** All its jars and folders. */
+    public List<Path> paths() {
+        return List.copyOf(roots.keySet());
+    }
+
     public URL[] urls() {
         return roots.values().stream().map(Root::url).toArray(URL[]::new);
     }

@@ -20,6 +20,7 @@ import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +41,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Hierarchy implements ClassHierarchyResolver {
     private static final String ANNOTATION = Shared.class.descriptorString();
+    private static final String SCAN = "scan";
     private static final String RENAMED = RenamedFrom.class.descriptorString();
 
     private final Function<String, byte @Nullable []> wovenClasses;
@@ -65,9 +68,25 @@ public final class Hierarchy implements ClassHierarchyResolver {
 
     /** Finds the shared classes, so that their ancestors are known even if those load first. Returns their names. */
     public List<String> scan(ClassPath classPath) {
+        return scan(classPath, classPath.names());
+    }
+
+    /** The same, but reads only the classes that mattered when an earlier JVM scanned this class path. */
+    public void scan(ClassPath classPath, WovenCache cache) {
+        byte[] known = cache.get(SCAN);
+        if (known != null) {
+            scan(classPath, new String(known, StandardCharsets.UTF_8).lines().toList());
+            return;
+        }
+        Set<String> found = new TreeSet<>(scan(classPath));
+        formerNames.keySet().forEach(name -> found.add(name.replace('.', '/')));
+        cache.put(SCAN, String.join("\n", found).getBytes(StandardCharsets.UTF_8));
+    }
+
+    private List<String> scan(ClassPath classPath, Collection<String> names) {
         List<String> shared = new ArrayList<>();
         Map<String, String> superclasses = new TreeMap<>();
-        for (String name : classPath.names()) {
+        for (String name : names) {
             byte[] bytes = Objects.requireNonNull(classPath.read(name));
             String text = new String(bytes, StandardCharsets.ISO_8859_1);
             maybeSuperclass(bytes).ifPresent(parent -> superclasses.put(name, parent));
@@ -236,7 +255,17 @@ public final class Hierarchy implements ClassHierarchyResolver {
         if (isShared(name)) {
             homes.add(home(name)); // its loader may not have been scanned
         }
-        return homes.contains(home(name)) || isShareable(name);
+        return isInHome(name) || isShareable(name);
+    }
+
+    /** Whether its package begins as that of a shared class that is known so far. */
+    public boolean isInHome(String name) {
+        return homes.contains(home(name));
+    }
+
+    /** For a woven class that is not shared. The answer is final. */
+    public boolean isAncestor(String name) {
+        return ancestors.contains(name);
     }
 
     private static String home(String name) {
@@ -245,7 +274,7 @@ public final class Hierarchy implements ClassHierarchyResolver {
     }
 
     public boolean isShareable(String name) {
-        return isWoven(name) && (isShared(name) || ancestors.contains(name));
+        return isWoven(name) && (isShared(name) || isAncestor(name));
     }
 
     /** Whether a value of this static type can be a shared object. Null stands for an unknown type. */
@@ -268,9 +297,16 @@ public final class Hierarchy implements ClassHierarchyResolver {
     }
 
     public boolean isSubtype(String name, String ancestor) {
-        return name.equals(ancestor)
-                || (!name.startsWith("[")
-                        && parents(info(name)).stream().anyMatch(parent -> isSubtype(parent, ancestor)));
+        if (name.equals(ancestor) || name.startsWith("[")) {
+            return name.equals(ancestor);
+        }
+        ClassInfo info = info(name);
+        for (String face : info.interfaces()) {
+            if (isSubtype(face, ancestor)) {
+                return true;
+            }
+        }
+        return info.superclass() != null && isSubtype(info.superclass(), ancestor);
     }
 
     /** Whether a lambda can have this interface, and the method is then the lambda's body. */

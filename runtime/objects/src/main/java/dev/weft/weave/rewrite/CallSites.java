@@ -64,7 +64,7 @@ final class CallSites {
                 && !name.equals("equals")
                 && type.parameterCount() > 0
                 && type.parameterType(0).isClassOrInterface();
-        boolean swaps = reflects && name.matches("(weakC|c)ompareAndSet.*");
+        boolean swaps = reflects && Names.matches(name, "(weakC|c)ompareAndSet.*");
         boolean reads = reflects && name.startsWith("get") && !name.startsWith("getAnd");
         int accessor = reflects ? checkReflection(site, type, !swaps && !reads) : -1;
         // Object.wait has a checkpoint of its own.
@@ -98,6 +98,12 @@ final class CallSites {
             site.code.dup().aload(accessor).swap().aload(accessor + 1).swap();
             site.hook("reflecting");
         }
+    }
+
+    /** Follows the call, once it is known not to unwind. */
+    static void after(WovenMethod site, InvokeInstruction call) {
+        String owner = call.owner().asInternalName();
+        String name = call.name().stringValue();
         // A lock, an item or a place in a queue that has been taken must reach its try block, so nothing is thrown
         // after those.
         if (blocks(owner, name)) {
@@ -139,7 +145,8 @@ final class CallSites {
                 ? owner.startsWith("java/util/concurrent/") || owner.equals("java/lang/Thread")
                 : (name.equals("wait") && owner.equals(Names.OBJECT))
                         || (BLOCKING_IN_QUEUES.contains(name)
-                                && owner.matches(
+                                && Names.matches(
+                                        owner,
                                         "java/util/concurrent/\\w*(Blocking|Transfer|Synchronous|Delay|Future)\\w*"));
     }
 

@@ -2,6 +2,7 @@ package dev.weft.weave.rewrite;
 
 import dev.weft.weave.analysis.CacheStores;
 import dev.weft.weave.analysis.Constructors;
+import dev.weft.weave.analysis.HandOvers;
 import dev.weft.weave.analysis.JdkEffects;
 import dev.weft.weave.code.Listing;
 import dev.weft.weave.code.Names;
@@ -38,7 +39,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Weaves the write barrier of {@code objects.barrier.Parts} around each instruction that may change an object: a store into a
- * field or an array, and a call that {@link JdkEffects} names. One hook comes before, and gives what {@code changed}
+ * field or an array, and a call that {@link JdkEffects} names. One hook comes before, and gives what the other
  * must look at afterwards.
  *
  * <p>A tight loop looks at an object only before its first store there and after its last, so that the JIT can still
@@ -50,13 +51,14 @@ final class ChangeSites {
     private static final String CACHING_IF_FIRST = "cachingIfFirst";
     private static final String ARGUMENT = "changingArgument";
     private static final String READING = "reading";
+    private static final String ADVANCING = "advancing";
     private static final String LENDING = "lending";
     private static final String COMPOSING = "composing";
 
     private static final ClassDesc SUPPLIER = Names.desc(Supplier.class);
 
     /** These hooks give nothing to pass on after the call. */
-    private static final Set<String> ONLY_BEFORE = Set.of(READING, LENDING, COMPOSING);
+    private static final Set<String> ONLY_BEFORE = Set.of(READING, ADVANCING, LENDING, COMPOSING);
 
     /** An operand of a call, -1 being the receiver, and its hook. */
     private record Operand(int index, String hook) {}
@@ -100,7 +102,7 @@ final class ChangeSites {
     void before(int index) {
         for (InLoop store : loopExits.getOrDefault(index, List.of())) {
             site.code.aload(store.last).aconst_null().astore(store.last);
-            site.hook("changed");
+            site.hook("stored");
         }
         for (InLoop store : loopEntries.getOrDefault(index, List.of())) {
             if (store.source < 0) {
@@ -131,6 +133,11 @@ final class ChangeSites {
                     site.hook(CACHING_IF_FIRST);
                     site.code.dup_x2().pop();
                     onStack = true;
+                } else if (attachesAndChanges(index, access)) {
+                    site.code.dup2();
+                    site.hook("changingTo");
+                    site.code.dup_x2().pop();
+                    onStack = true;
                 } else {
                     store(index, TypeKind.from(access.typeSymbol()), false);
                 }
@@ -138,7 +145,13 @@ final class ChangeSites {
             case ArrayStoreInstruction store -> {
                 if (store.typeKind() == TypeKind.REFERENCE && !isNew(index) && mayBePart(index, 2)) {
                     site.code.dup2_x1().pop2().dup2().swap();
-                    site.hook("attaching");
+                    if (!inLoops.containsKey(index)) {
+                        site.hook("changingTo");
+                        site.code.swap().dup2_x2().pop2();
+                        onStack = true;
+                        return;
+                    }
+                    site.hook("attachingByStore");
                     site.code.dup_x2().pop();
                 }
                 store(index, store.typeKind().asLoadable(), true);
@@ -149,7 +162,7 @@ final class ChangeSites {
 
     void after(int index) {
         if (onStack) {
-            site.hook("changed");
+            site.hook("stored");
         }
         if (keepsResult) {
             site.code.dup().aload(inLocals.getFirst()).swap();
@@ -260,10 +273,19 @@ final class ChangeSites {
             site.code.dup2().loadConstant(site.owner.hierarchy.mask(field));
             site.hook("attachingToField");
         }
-        if (CHANGING.equals(hookOfStore(index))) {
+        if (CHANGING.equals(hookOfStore(index)) && !attachesAndChanges(index, access)) {
             site.code.dup2();
-            site.hook("attaching");
+            site.hook("attachingByStore");
         }
+    }
+
+    /** Whether one hook can do both for this store into a field. */
+    private boolean attachesAndChanges(int index, FieldInstruction access) {
+        return !access.typeSymbol().isPrimitive()
+                && mayBePart(index, 1)
+                && CHANGING.equals(hookOfStore(index))
+                && !inLoops.containsKey(index)
+                && !mayKeepView(index, access);
     }
 
     private void store(int index, TypeKind kind, boolean isElement) {
@@ -397,7 +419,7 @@ final class ChangeSites {
             if (JdkEffects.changesReceiver(name)) {
                 operands.add(new Operand(-1, BY_CALL));
             } else if (JdkEffects.changesSomeReceivers(jdk, name)) {
-                operands.add(new Operand(-1, READING));
+                operands.add(new Operand(-1, jdk.endsWith("Iterator") ? ADVANCING : READING));
             }
         }
         for (int i = 0; i < type.parameterCount(); i++) {
@@ -419,6 +441,7 @@ final class ChangeSites {
         String name = call.name().stringValue();
         return reachesOutside(call)
                 && !JdkEffects.isKnown(owner, name)
+                && !HandOvers.onlyRunsTasks(owner, name)
                 && !call.typeSymbol().parameterList().stream()
                         .allMatch(parameter -> parameter.isPrimitive() || site.owner.hierarchy.isImmutable(parameter));
     }
@@ -495,6 +518,7 @@ final class ChangeSites {
     private String hookOfCall(InvokeInstruction call, Operand operand) {
         boolean fills = operand.hook.equals(ARGUMENT)
                 && (reachesOutside(call)
+                        || TaskSites.forks(call)
                         || site.owner.hierarchy.isWoven(call.owner().asInternalName())
                         || call.type().stringValue().contains("Ljava/util/function/"));
         return fills ? "readingInto" : operand.hook;

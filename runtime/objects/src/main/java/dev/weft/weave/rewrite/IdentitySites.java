@@ -56,15 +56,18 @@ final class IdentitySites {
         }
     }
 
-    /** Called for each class before it is woven, and so before it can hash anything. */
-    static void prepare(ClassModel model) {
+    /** Called for each class before it is woven, and so before it can hash anything. Returns whether it had a hash to fix. */
+    static boolean prepare(ClassModel model) {
+        boolean any = false;
         for (PoolEntry entry : model.constantPool()) {
             if (entry instanceof ClassEntry type && type.name().equalsString("java/util/Currency")) {
                 IdentityHashes.fixCurrencies();
+                any = true;
             } else if (entry instanceof MemberRefEntry member && givesOwnType(member)) {
-                fixIfEnum(member.owner().asInternalName());
+                any |= fixIfEnum(member.owner().asInternalName());
             }
         }
+        return any;
     }
 
     /** As a JDK enum's constants, {@code values} and {@code valueOf} do. */
@@ -76,14 +79,15 @@ final class IdentitySites {
                 && member.type().stringValue().endsWith("L" + owner + ";");
     }
 
-    private static void fixIfEnum(String name) {
+    private static boolean fixIfEnum(String name) {
         try {
             Class<?> type = Class.forName(Names.dotted(name), false, ClassLoader.getPlatformClassLoader());
             if (type.isEnum()) {
                 IdentityHashes.fixJdkEnum(type);
             }
+            return type.isEnum();
         } catch (ClassNotFoundException _) {
-            // Whoever uses the class is told.
+            return false; // whoever uses the class is told
         }
     }
 

@@ -87,6 +87,8 @@ final class MethodWeaver {
         site.begin();
         Label initialiser = beginInitialiser();
         Prologues.write(site);
+        PathSites paths = new PathSites(site);
+        paths.begin();
         TaskSites.begin(site);
         if (site.isNamed("$deserializeLambda$")) {
             owner.lambdas.unbridge(site);
@@ -101,6 +103,7 @@ final class MethodWeaver {
         UpdateSites updates = new UpdateSites(site);
         HandlerSites guards = new HandlerSites(site);
         MonitorSites monitors = new MonitorSites(site);
+        Label atomic = AtomicSites.begin(site);
         monitors.begin();
         SignalSites signals = new SignalSites(site);
         MergeSites merges = new MergeSites(site);
@@ -111,6 +114,9 @@ final class MethodWeaver {
                 FieldSites.noteReads(site, i, loopEnd);
             }
             site.readsNoted = i <= loopEnd;
+            if (handlers.get(i) || paths.beginsCatch(i)) {
+                paths.inHandler();
+            }
             if (handlers.get(i)) {
                 site.hook("pollInHandler");
             }
@@ -126,11 +132,16 @@ final class MethodWeaver {
             if (listing.at(i) instanceof InvokeInstruction call) {
                 CallSites.before(site, i, call);
                 Prologues.beforeCall(site, i, call);
+                paths.before(i, call);
             }
             guards.before(i);
             updates.before(i);
             if (!monitors.weave(i)) {
                 weave(i);
+            }
+            if (listing.at(i) instanceof InvokeInstruction call) {
+                paths.after(i, call);
+                CallSites.after(site, call);
             }
             updates.after(i);
             guards.after(i);
@@ -138,6 +149,7 @@ final class MethodWeaver {
             merges.after(i);
         }
         monitors.end();
+        AtomicSites.end(site, atomic);
         if (initialiser != null) {
             Label handler = code.newBoundLabel();
             site.hook("initialiserEnds");

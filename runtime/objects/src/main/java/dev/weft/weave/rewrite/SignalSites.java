@@ -91,7 +91,7 @@ final class SignalSites {
         } else if (isContainer
                 ? signals(owner, name) && !site.locals.isPrivate(index, 0)
                 : hasReceiver && OUTPUT.matcher(owner).matches()) {
-            showReceiver(call, "publishing");
+            showReceiver(call, owner.endsWith("/StampedLock") ? "usingStamps" : "publishing");
         } else if (!isContainer
                 && site.owner.purity.exposes(owner, name, call.typeSymbol())
                 && !CallSites.blocks(owner, name)) {

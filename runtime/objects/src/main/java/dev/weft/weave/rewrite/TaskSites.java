@@ -47,7 +47,7 @@ final class TaskSites {
         }
     }
 
-    private static boolean forks(InvokeInstruction call) {
+    static boolean forks(InvokeInstruction call) {
         String owner = call.owner().asInternalName();
         return call.name().stringValue().startsWith("parallel")
                 || owner.equals("java/util/stream/StreamSupport")
@@ -89,7 +89,7 @@ final class TaskSites {
     }
 
     private static boolean isFunction(ClassDesc type) {
-        return type.descriptorString().matches("Ljava/util/(function/\\w+|Comparator);");
+        return Names.matches(type.descriptorString(), "Ljava/util/(function/\\w+|Comparator);");
     }
 
     private static @Nullable String hookForTask(InvokeInstruction call, ClassDesc parameter) {

@@ -62,7 +62,9 @@ final class UpdateSites {
         if (call.opcode() == Opcode.INVOKESTATIC) {
             boolean ofObjects = call.typeSymbol().parameterCount() > 0
                     && call.typeSymbol().parameterType(0).descriptorString().contains("L");
-            return ofObjects && owner.matches("java/util/\\w+") && STATIC_BULK.contains(name) ? "updating" : null;
+            return ofObjects && Names.matches(owner, "java/util/\\w+") && STATIC_BULK.contains(name)
+                    ? "updating"
+                    : null;
         }
         String jdk = name.equals(Names.CONSTRUCTOR) ? null : jdkOwner(call);
         if (jdk == null || !JdkEffects.isChangeable(jdk) || !JdkEffects.changesReceiver(name)) {
@@ -86,7 +88,7 @@ final class UpdateSites {
         }
         boolean waits =
                 name.equals("take") || (name.equals("poll") && call.typeSymbol().parameterCount() > 0);
-        return !jdk.matches(".*(Queue|BlockingDeque|/Collection|/Iterator)")
+        return !Names.matches(jdk, ".*(Queue|BlockingDeque|/Collection|/Iterator)")
                 ? null
                 : waits ? "takingFromHeap" : "updatingHeap";
     }

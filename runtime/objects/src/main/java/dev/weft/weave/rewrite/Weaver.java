@@ -1,5 +1,6 @@
 package dev.weft.weave.rewrite;
 
+import dev.weft.objects.task.StreamPieces;
 import dev.weft.values.identity.IdentityHashes;
 import dev.weft.weave.analysis.Polls;
 import dev.weft.weave.analysis.SharedRules;
@@ -22,6 +23,8 @@ import java.lang.constant.MethodTypeDesc;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Weaves one class at a time. Safe for many threads.
@@ -42,9 +45,12 @@ public final class Weaver {
 
     private final Hierarchy hierarchy;
     private final ClassFile classFile;
+    private final Set<String> fixedHashesFor = ConcurrentHashMap.newKeySet();
+    private final Set<String> failed = ConcurrentHashMap.newKeySet();
 
     public Weaver(Hierarchy hierarchy) {
         IdentityHashes.prepare();
+        StreamPieces.prepare();
         this.hierarchy = hierarchy;
         this.classFile = ClassFile.of(ClassFile.ClassHierarchyResolverOption.of(hierarchy));
     }
@@ -63,13 +69,26 @@ public final class Weaver {
             if (strayHook != null) {
                 return refusing(model, strayHook);
             }
-            IdentitySites.prepare(model);
+            if (IdentitySites.prepare(model)) {
+                fixedHashesFor.add(model.thisClass().asInternalName());
+            }
             return build(model, false);
         } catch (RuntimeException e) {
+            failed.add(model.thisClass().asInternalName());
             return refusing(
                     model,
                     "Weft could not adapt it (" + e + "). If a method is near the JVM's limit of 64 KB, split it.");
         }
+    }
+
+    /** Whether weaving that class had to {@linkplain IdentitySites#prepare prepare} this JVM for it. */
+    boolean hasFixedHashesFor(String name) {
+        return fixedHashesFor.contains(name);
+    }
+
+    /** The cause may have been a passing one, such as a failed read. */
+    boolean hasFailedOn(String name) {
+        return failed.contains(name);
     }
 
     private byte[] build(ClassModel model, boolean castsAtMerges) {
@@ -84,11 +103,10 @@ public final class Weaver {
                     model.forEach(element -> copy(owner, builder, element));
                     addMembers(owner, builder);
                 });
-        return !castsAtMerges
-                        && merged.stream()
-                                .anyMatch(type -> hierarchy.info(Names.of(type)).isMissing())
-                ? build(model, true)
-                : woven;
+        if (merged.stream().anyMatch(type -> hierarchy.info(Names.of(type)).isMissing())) {
+            return castsAtMerges ? woven : build(model, true);
+        }
+        return owner.mayUnwind && !castsAtMerges ? UnwindSites.weave(classFile, hierarchy, woven) : woven;
     }
 
     private static void copy(WovenClass owner, ClassBuilder builder, ClassElement element) {

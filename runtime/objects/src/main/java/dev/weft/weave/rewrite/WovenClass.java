@@ -38,7 +38,14 @@ final class WovenClass {
 
     final Map<MethodModel, Listing> listings = new LinkedHashMap<>();
     final Set<String> recursive;
+
+    /** See {@link PathSites#helpersOf}. */
+    final Set<String> helpers;
+
     final LambdaSites lambdas = new LambdaSites(this);
+
+    /** Whether a method that has been woven has work for {@link UnwindSites}. */
+    boolean mayUnwind;
 
     /** Why this shared class must not be used, if so. */
     final @Nullable String refusal;
@@ -62,7 +69,12 @@ final class WovenClass {
             method.code().ifPresent(code -> listings.put(method, new Listing(code)));
         }
         this.recursive = Polls.recursive(listings);
+        this.helpers = PathSites.helpersOf(this);
         this.refusal = shared ? SharedRules.refusal(hierarchy, model, listings) : null;
+    }
+
+    Listing listingOf(MethodModel method) {
+        return Objects.requireNonNull(listings.get(method));
     }
 
     String superclass() {

@@ -95,7 +95,6 @@ final class WovenMethod {
         code.iload(exposedSlot);
         hook("expose");
         code.istore(exposedSlot);
-        hook("pollLease");
     }
 
     /** Moves a call's arguments from the stack to new locals, and returns those. */

@@ -20,17 +20,6 @@ public final class Patch {
         out = SCRATCH.take().varint(length);
     }
 
-    /** What {@link #apply} needs to turn {@code from} into {@code to}. */
-    public static byte[] between(byte[] from, byte[] to) {
-        Patch patch = new Patch(to.length);
-        if (lineUp(from, to)) {
-            patch.changeInPlace(from, to);
-        } else {
-            new Delta().write(from, 0, from.length, to, patch.out, Integer.MAX_VALUE);
-        }
-        return patch.finish();
-    }
-
     /** Whether {@link #changeInPlace} suits the two. */
     public static boolean lineUp(byte[] from, byte[] to) {
         return from.length == to.length && to.length <= SMALL_BYTES;
@@ -63,13 +52,6 @@ public final class Patch {
     /** The new value goes on with this number, as {@link Out#i32} writes it. */
     public void addI32(int value) {
         out.varint(Integer.BYTES).i32(value).varint(0);
-    }
-
-    /** The new value goes on with this range of the old one. */
-    public void keep(int offset, int length) {
-        if (length > 0) {
-            out.varint(0).varint(length).varint(offset);
-        }
     }
 
     /** The patch's bytes. It takes no more steps. */

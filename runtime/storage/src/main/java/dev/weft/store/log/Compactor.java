@@ -10,13 +10,20 @@ import org.jspecify.annotations.Nullable;
 /**
  * Bounds the log by appending a snapshot of whichever copy reaches furthest back, so that the oldest files can go.
  *
- * <p>It writes one chunk for each commit, which costs no commit of its own under load and keeps it going when idle. If
- * others write more than that, it matches them twice over, in short steps between the loop's other work.
+ * <p>A snapshot misses the processor's cache at every entry, so a busy log gets some <em>headroom</em>. Within that, the compactor
+ * writes half as much as the others do. Past it, it writes twice as much and at least one chunk for each commit, in short steps
+ * between the loop's other work. While nobody else writes, it goes on with commits of its own.
  */
 final class Compactor {
     private static final long LOOK_AGAIN_NANOS = 1_000_000_000;
 
     private static final int STEP_BYTES = 256 << 10;
+
+    /** The headroom is at most this many files, whose size follows the rate of writing. */
+    private static final int HEADROOM_SEGMENTS = 32;
+
+    /** Within the headroom, the longest time between chunks. */
+    private static final long REST_NANOS = 250_000_000;
 
     private final Loop loop;
     private final Log log;
@@ -37,6 +44,10 @@ final class Compactor {
 
     private long creditBytes;
     private boolean stepDue;
+    private boolean resting;
+
+    /** The log position at which the headroom is used up. */
+    private long headroomEnd;
 
     private record Snapshot(int shard, CopyState copy, TableScan scan, long base) {}
 
@@ -54,14 +65,35 @@ final class Compactor {
         if (seen < quietUntil && loop.nanoTime() - quietUntilNanos < 0) {
             return;
         }
-        creditBytes = Math.max(creditBytes, 0) + 2 * others;
+        boolean hasHeadroom = seen < headroomEnd;
+        creditBytes =
+                hasHeadroom ? Math.max(creditBytes, -chunkBytes) + others / 2 : Math.max(creditBytes, 0) + 2 * others;
+        if (others == 0) {
+            stepAndCommit();
+        } else if (hasHeadroom && creditBytes < 0) {
+            rest();
+        } else if (!stepDue) {
+            step();
+        }
+    }
+
+    /** The others may stop writing, and then no commit would come. */
+    private void rest() {
+        if (!resting) {
+            resting = true;
+            loop.schedule(REST_NANOS, () -> {
+                resting = false;
+                stepAndCommit();
+            });
+        }
+    }
+
+    private void stepAndCommit() {
         if (!stepDue) {
             step();
         }
-        if (others == 0) {
-            log.commit();
-            log.awaitCommits();
-        }
+        log.commit();
+        log.awaitCommits();
     }
 
     private void step() {
@@ -101,10 +133,12 @@ final class Compactor {
 
     private @Nullable Snapshot maybeBegin() {
         long floor = contents.floor(log.appended());
-        long allowed = contents.imageBytes() * 7 / 4 + 3 * log.segments.segmentSize();
-        if (log.segments.closedBytesAfter(floor) <= allowed) {
+        long image = contents.imageBytes();
+        long excess = log.segments.closedBytesAfter(floor) - image * 7 / 4 - 3 * log.segments.segmentSize();
+        if (excess <= 0) {
             return null;
         }
+        headroomEnd = log.appended() - excess + Math.min(image, HEADROOM_SEGMENTS * log.segments.segmentSize());
         if (contents.metaBase() == floor) {
             contents.setMeta(contents.meta(), log.append(RecordType.NODE_META, 0, 0, Slice.of(contents.meta())));
             return maybeBegin();

@@ -1,5 +1,6 @@
 package dev.weft.store.log;
 
+import dev.weft.store.memory.MemoryBudget.Amount;
 import dev.weft.store.table.Pages;
 import dev.weft.store.table.TableBuilder;
 import dev.weft.wire.Bytes;
@@ -33,12 +34,23 @@ final class Contents {
         return Collections.unmodifiableMap(copies);
     }
 
-    /** About what the keys and values take, those of staged copies too. */
-    long bytes() {
-        return copies.values().stream().mapToLong(copy -> copy.table.bytes()).sum()
-                + staged.values().stream()
-                        .mapToLong(image -> image.table.bytes())
-                        .sum();
+    /** What the tables take, those of staged copies too. */
+    Amount memory() {
+        long heap = pages.heapBytes();
+        for (TableBuilder image : staged.values()) {
+            heap += image.pendingBytes();
+        }
+        return new Amount(heap, pages.bytesInUse());
+    }
+
+    /** About how much of that the staged copies take. */
+    Amount stagedMemory() {
+        Amount sum = Amount.NONE;
+        for (TableBuilder image : staged.values()) {
+            long heap = image.table.heapBytes();
+            sum = sum.plus(new Amount(heap + image.pendingBytes(), Math.max(0, image.table.bytes() - heap)));
+        }
+        return sum;
     }
 
     /** With null, the shard has no copy. */
@@ -59,6 +71,10 @@ final class Contents {
     @Nullable
     TableBuilder staged(int shard) {
         return staged.get(shard);
+    }
+
+    boolean isFirstStaged(int shard) {
+        return staged.lowerKey(shard) == null;
     }
 
     /** With null, the shard has no staged copy. */

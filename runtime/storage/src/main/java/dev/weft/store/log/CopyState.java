@@ -33,7 +33,7 @@ final class CopyState {
     }
 
     void apply(long changeStamp, byte[] change, int offset, int length, boolean keep) {
-        Change.apply(table, change, offset, length, keep);
+        Change.apply(table, changeStamp, change, offset, length, keep);
         stamp = changeStamp;
     }
 

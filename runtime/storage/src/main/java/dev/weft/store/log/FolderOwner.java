@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 
 /**
  * Whose a data folder is. The file is lines of text: format, cluster, node and the checksum of those, then the salt of
@@ -14,7 +15,7 @@ import java.util.OptionalLong;
  * lost the file still opens, and is not mistaken.
  */
 record FolderOwner(String cluster, String node) {
-    static final int FORMAT = 2;
+    static final int FORMAT = 3;
 
     private static final String FILE = "identity";
     private static final String FORMAT_LINE = "weft-store ";
@@ -26,13 +27,7 @@ record FolderOwner(String cluster, String node) {
 
     /** Refuses a folder that is someone else's or too new. Returns its salt, unless the file is old, missing or damaged. */
     OptionalLong check(Disk disk) throws IOException {
-        if (!disk.list().contains(FILE)) {
-            return OptionalLong.empty();
-        }
-        FileBytes file = new FileBytes();
-        file.read(disk, FILE);
-        String text = new String(file.bytes.toBytes(), StandardCharsets.UTF_8).replace("\uFEFF", "");
-        List<String> lines = text.lines().map(String::strip).toList();
+        List<String> lines = read(disk);
         if (lines.size() < 4 || !lines.get(3).equals(checksumLine(lines.subList(0, 3)))) {
             return OptionalLong.empty();
         }
@@ -43,6 +38,21 @@ record FolderOwner(String cluster, String node) {
         return lines.size() < 6 || !lines.get(5).equals(checksumLine(lines.subList(4, 5)))
                 ? OptionalLong.empty()
                 : OptionalLong.of(HexFormat.fromHexDigitsToLong(lines.get(4).substring(SALT_LINE.length())));
+    }
+
+    /** Whether the file names the present format, so that an older Weft refuses the folder before it reads any of it. */
+    boolean isCurrent(Disk disk) throws IOException {
+        return read(disk).indexOf(FORMAT_LINE + FORMAT) == 0;
+    }
+
+    private static List<String> read(Disk disk) throws IOException {
+        if (!disk.list().contains(FILE)) {
+            return List.of();
+        }
+        FileBytes file = new FileBytes();
+        file.read(disk, FILE);
+        String text = new String(file.bytes.toBytes(), StandardCharsets.UTF_8).replace("\uFEFF", "");
+        return text.lines().map(String::strip).toList();
     }
 
     /** Refuses a frame that is someone else's or too new. */
@@ -71,7 +81,7 @@ record FolderOwner(String cluster, String node) {
     }
 
     private static void checkFormat(Disk disk, String format) throws IOException {
-        if (!format.equals(Integer.toString(FORMAT)) && !format.equals(Integer.toString(LogFrame.UNSEALED_FORMAT))) {
+        if (IntStream.rangeClosed(1, FORMAT).mapToObj(Integer::toString).noneMatch(format::equals)) {
             throw new IOException("the data folder " + disk + " has format " + format
                     + ", and this Weft reads formats up to " + FORMAT + ": run the newer Weft that wrote it");
         }

@@ -8,8 +8,11 @@ import dev.weft.store.delta.Slice;
 import dev.weft.store.disk.Background;
 import dev.weft.store.disk.Disk;
 import dev.weft.store.disk.FolderDisk;
+import dev.weft.store.memory.MemoryBudget;
+import dev.weft.store.memory.MemoryBudget.Amount;
 import dev.weft.store.table.Change;
 import dev.weft.store.table.Cursor;
+import dev.weft.store.table.GuestBlocks;
 import dev.weft.store.table.Lookahead;
 import dev.weft.store.table.Table;
 import dev.weft.store.table.TableBuilder;
@@ -33,6 +36,9 @@ public final class LogStore implements Store, Closeable {
     private static final Slice EMPTY = Slice.of(Bytes.NONE);
     private static final int CLOSE_WAIT_SECONDS = 2;
 
+    /** Outside the heap, the network and the files need buffers, and pages are taken a block at a time. */
+    private static final int OFF_HEAP_RESERVE = 6 << 20;
+
     /** In bytes. Tests use small ones, so that a few records fill files and set off compaction. */
     public record Sizes(int minSegment, int maxSegment, int chunk, int congested) {
         public static final Sizes DEFAULT = new Sizes(256 << 10, 16 << 20, 128 << 10, 8 << 20);
@@ -43,8 +49,8 @@ public final class LogStore implements Store, Closeable {
     private final Background writer;
     private final Background janitor;
     private final Contents contents;
-    private long offHeapLimit = Long.MAX_VALUE;
-    private long heapLimit = Long.MAX_VALUE;
+    private final MemoryBudget budget;
+    private Amount knownToFit = Amount.NONE;
     private final Log log;
     private final Compactor compactor;
     private final @Nullable Damage damage;
@@ -59,6 +65,8 @@ public final class LogStore implements Store, Closeable {
         this.writer = new Background(loop, writer);
         this.janitor = new Background(loop, janitor);
         this.contents = recovered.contents;
+        // A staged copy either replaces another or gives way, so it is no reason to refuse a write.
+        this.budget = new MemoryBudget(() -> contents.memory().minus(contents.stagedMemory()));
         this.damage = recovered.damage;
         this.log = new Log(loop, disk, this.writer, this.janitor, sizes, recovered, this::committed);
         this.compactor = new Compactor(loop, log, contents, sizes.chunk());
@@ -72,7 +80,9 @@ public final class LogStore implements Store, Closeable {
         ExecutorService janitor = thread("weft-log-files");
         try {
             LogStore store = open(loop, disk, cluster, node, writer, janitor, Sizes.DEFAULT);
-            store.limitMemory(offHeapLimit() / 10 * 9, Runtime.getRuntime().maxMemory() / 10 * 7);
+            // The collector needs a quarter of the heap to work in.
+            store.limitMemory(
+                    offHeapLimit() - OFF_HEAP_RESERVE, Runtime.getRuntime().maxMemory() / 4 * 3);
             store.resources = () -> {
                 // A thread that is stuck in the disk may yet write, so then the folder stays locked.
                 if (end(writer) && end(janitor)) {
@@ -205,21 +215,27 @@ public final class LogStore implements Store, Closeable {
         return damage;
     }
 
-    /**
-     * Says how much its values may take before it has none {@linkplain #hasMemoryToSpare to spare}. What they take now
-     * is known to fit, and a node that has restarted must be able to take that much back.
-     */
+    /** Limits its budget. What its values take now is known to fit, and a node that has restarted must be able to take that much back. */
     public void limitMemory(long offHeapBytes, long heapBytes) {
-        long offHeap = contents.pages.bytesInUse();
-        long heap = contents.bytes() - offHeap;
-        offHeapLimit = Math.max(offHeapBytes, offHeap + offHeap / 64);
-        heapLimit = Math.max(heapBytes, heap + heap / 64);
+        budget.limit(new Amount(heapBytes, offHeapBytes));
+        Amount now = contents.memory();
+        knownToFit = now.plus(new Amount(now.heap() / 64, now.offHeap() / 64));
     }
 
     @Override
+    public MemoryBudget budget() {
+        return budget;
+    }
+
+    /** Whether it has room for more copies. */
     public boolean hasMemoryToSpare() {
-        long offHeap = contents.pages.bytesInUse();
-        return offHeap < offHeapLimit && contents.bytes() - offHeap < heapLimit;
+        return isBelow(MemoryBudget.COPIES_PERCENT);
+    }
+
+    private boolean isBelow(int percent) {
+        Amount room = budget.roomBelow(percent).minus(contents.stagedMemory());
+        Amount known = knownToFit.minus(contents.memory());
+        return Math.max(room.heap(), known.heap()) >= 0 && Math.max(room.offHeap(), known.offHeap()) >= 0;
     }
 
     @Override
@@ -344,6 +360,39 @@ public final class LogStore implements Store, Closeable {
             wrote(stamp, change);
         }
 
+        @Override
+        public void put(long stamp, Ref ref, byte[] value, Change change) {
+            checkPresent();
+            change.put(state.table, ref, value);
+            wrote(stamp, change);
+        }
+
+        @Override
+        public GuestBlocks guests() {
+            return state.table.guests;
+        }
+
+        @Override
+        public void keep(long stamp, byte[] set, int length, long highestRound, Change change) {
+            checkPresent();
+            change.keep(state.table, stamp, set, length, highestRound);
+            wrote(stamp, change);
+        }
+
+        @Override
+        public void trim(long stamp, long last, Change change) {
+            checkPresent();
+            change.trim(state.table, last);
+            wrote(stamp, change);
+        }
+
+        @Override
+        public void open(long stamp, Change.Replayer replayer, Change change) {
+            checkPresent();
+            change.open(state.table, shard, stamp, replayer);
+            wrote(stamp, change);
+        }
+
         private void wrote(long stamp, Change change) {
             state.stamp = stamp;
             log.append(
@@ -358,8 +407,8 @@ public final class LogStore implements Store, Closeable {
 
         @Override
         public void expect(byte[] change, int offset, int length) {
-            if (length > 0) {
-                lookahead.add(state.table, Table.hash(expected.reset(change, offset, length)));
+            if (Change.hasKey(change, offset, length)) {
+                lookahead.add(state.table, Change.hashOfKey(expected.reset(change, offset, length)));
                 expected.reset(Bytes.NONE, 0, 0);
             }
         }
@@ -416,6 +465,14 @@ public final class LogStore implements Store, Closeable {
         @Override
         public long stamp() {
             return image.stamp();
+        }
+
+        /** Copies that are staged together could stop each other for ever, so the first has more room while it only replaces one. */
+        @Override
+        public boolean mayGrow() {
+            Copy old = copy(shard);
+            boolean replaces = old != null && image.table.bytes() < old.bytes() + old.bytes() / 4;
+            return (replaces && contents.isFirstStaged(shard)) ? isBelow(100) : hasMemoryToSpare();
         }
 
         @Override

@@ -79,7 +79,7 @@ final class Recovery {
         if (found.salt.isEmpty()) {
             found.salt = OptionalLong.of(new SecureRandom().nextLong());
         }
-        if (!found.salt.equals(marked)) {
+        if (!found.salt.equals(marked) || !identity.isCurrent(disk)) {
             identity.write(disk, found.salt());
         }
         Store.Damage damage = found.damage;
@@ -150,13 +150,13 @@ final class Recovery {
     }
 
     private List<Replay.Batch> findFrames(Out file, Segment segment) throws IOException {
-        int format = format(file);
+        boolean sealed = isSealed(file);
         // If a file of format 1 were written again, its old values could pass for frames.
-        segment.reusable = format == FolderOwner.FORMAT;
+        segment.reusable = sealed;
         List<Replay.Batch> batches = new ArrayList<>();
         LogFrame last = null;
         for (int offset = 0; offset <= file.size() - LogFrame.HEADER; ) {
-            LogFrame frame = Bytes.i64(file.array(), offset) == segment.number ? ownFrame(file, offset, format) : null;
+            LogFrame frame = Bytes.i64(file.array(), offset) == segment.number ? ownFrame(file, offset, sealed) : null;
             if (frame == null) {
                 offset += LogFrame.ALIGNMENT;
             } else {
@@ -175,23 +175,23 @@ final class Recovery {
         return batches;
     }
 
-    /** The format of the file's frames. It also learns their salt. */
-    private int format(Out file) throws IOException {
+    /** Whether the file's frames are sealed. It also learns their salt. */
+    private boolean isSealed(Out file) throws IOException {
         LogFrame first = LogFrame.maybeRead(file, 0);
         if (first == null) {
-            return salt.isEmpty() ? LogFrame.UNSEALED_FORMAT : FolderOwner.FORMAT;
+            return salt.isPresent();
         }
         identity.check(disk, first);
         if (first.sealed() && first.bodyIsWhole(file, 0)) {
             salt = OptionalLong.of(first.salt(file, 0));
         }
-        return first.format();
+        return first.sealed();
     }
 
-    private @Nullable LogFrame ownFrame(Out file, int offset, int format) {
+    private @Nullable LogFrame ownFrame(Out file, int offset, boolean sealed) {
         LogFrame frame = LogFrame.maybeRead(file, offset);
         boolean own = frame != null
-                && frame.format() == format
+                && frame.sealed() == sealed
                 && frame.owner() == identity.mark()
                 && (!frame.sealed() || salt.equals(OptionalLong.of(frame.salt(file, offset))))
                 && frame.bodyIsWhole(file, offset);

@@ -6,6 +6,9 @@ import java.util.Arrays;
 final class Bucket {
     private static final int MAX_ENTRIES = 380;
 
+    /** What the slots of a bucket take once it has been crowded. */
+    static final int FULL_BYTES = 2 * Integer.highestOneBit(MAX_ENTRIES) * Long.BYTES;
+
     final int depth;
 
     /** Open addressing. A slot is 0, or an entry's hash above its address. At most three quarters are used. */

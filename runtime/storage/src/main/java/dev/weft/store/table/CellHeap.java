@@ -2,6 +2,7 @@ package dev.weft.store.table;
 
 import dev.weft.store.delta.Rope;
 import dev.weft.store.delta.Slice;
+import dev.weft.store.memory.MemoryBudget;
 import dev.weft.wire.Bytes;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
@@ -25,6 +26,9 @@ final class CellHeap {
     private static final int GRAIN = 16;
     private static final int LARGE = 63;
 
+    /** About what the objects of a large entry take, without its key and value. */
+    private static final int LARGE_OVERHEAD = 160;
+
     /** The cells' sizes by class, from 1. Neighbours differ by a grain, or by at most an eighth. */
     private static final int[] SIZES = new int[LARGE];
 
@@ -42,7 +46,11 @@ final class CellHeap {
     }
 
     /** An entry that is too large for a cell. */
-    record Large(Slice key, Rope value) {}
+    record Large(Slice key, Rope value) {
+        long bytes() {
+            return MemoryBudget.footprint(value.length()) + key.length() + LARGE_OVERHEAD;
+        }
+    }
 
     /** Hears that the entry with that hash has a new address. */
     interface Mover {
@@ -55,10 +63,21 @@ final class CellHeap {
     private final List<Large> large = new ArrayList<>();
     private final Out moving = new Out(0);
     private final In reader = new In(Bytes.NONE);
+    private long heapBytes;
 
     CellHeap(Pages pages, Mover mover) {
         this.pages = pages;
         this.mover = mover;
+    }
+
+    long heapBytes() {
+        return heapBytes;
+    }
+
+    /** The count ends with {@link #clear}. */
+    void countInHeap(long more) {
+        heapBytes += more;
+        pages.countInHeap(more);
     }
 
     static boolean isLarge(int address) {
@@ -93,11 +112,12 @@ final class CellHeap {
     /** Likewise, for a large entry. */
     int write(int address, Large entry) {
         if (isLarge(address)) {
-            large.set(address & INDEX_MASK, entry);
+            countInHeap(entry.bytes() - large.set(address & INDEX_MASK, entry).bytes());
             return address;
         }
         int chosen = address(LARGE, large.size());
         large.add(entry);
+        countInHeap(entry.bytes());
         return chosen;
     }
 
@@ -105,6 +125,7 @@ final class CellHeap {
     void free(int address) {
         int index = address & INDEX_MASK;
         if (isLarge(address)) {
+            countInHeap(-large.get(index).bytes());
             Large last = large.removeLast();
             if (index < large.size()) {
                 large.set(index, last);
@@ -124,6 +145,7 @@ final class CellHeap {
     }
 
     void clear() {
+        countInHeap(-heapBytes);
         large.clear();
         for (Slab slab : slabs) {
             if (slab != null) {

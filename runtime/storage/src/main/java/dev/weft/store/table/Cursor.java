@@ -74,6 +74,38 @@ public final class Cursor implements Delta.Follower {
         return this;
     }
 
+    /** Seeks the small entry with that hash and that {@link #checkWithKey}. False if there is none, and then it is nowhere. */
+    boolean seekChecked(int itsHash, int check) {
+        hash = itsHash;
+        Bucket bucket = table.bucket(hash);
+        for (slot = bucket.first(hash); slot >= 0; slot = bucket.next(slot)) {
+            address = bucket.address(slot);
+            if (!CellHeap.isLarge(address)) {
+                loadWithKey();
+                if (checkWithKey() == check) {
+                    return true;
+                }
+            }
+        }
+        address = 0;
+        return false;
+    }
+
+    private void loadWithKey() {
+        cell.truncate(0);
+        cells.read(address, cell);
+        keyLength = lengths.reset(cell.array(), 0, cell.size()).count();
+        keyEnd = lengths.position() + keyLength;
+        draft.truncate(0);
+        draft.raw(cell.array(), 0, keyEnd);
+        findValue();
+    }
+
+    private void findValue() {
+        valueLength = lengths.reset(cell.array(), keyEnd, cell.size() - keyEnd).count();
+        valueOffset = lengths.position();
+    }
+
     /** False if the entry is another key's. */
     private boolean loadSmall() {
         cell.truncate(0);
@@ -81,8 +113,7 @@ public final class Cursor implements Delta.Follower {
         if (cell.size() <= keyEnd || !Arrays.equals(cell.array(), 0, keyEnd, draft.array(), 0, keyEnd)) {
             return false;
         }
-        valueLength = lengths.reset(cell.array(), keyEnd, cell.size() - keyEnd).count();
-        valueOffset = lengths.position();
+        findValue();
         return true;
     }
 
@@ -123,6 +154,21 @@ public final class Cursor implements Delta.Follower {
                 + (CellHeap.isLarge(address)
                         ? Bytes.checksum(rope().head(length), 0, length)
                         : Bytes.checksum(cell.array(), valueOffset, length));
+    }
+
+    int hash() {
+        return hash;
+    }
+
+    /** Whether the entry, which was found, is small and the only one with its hash. */
+    boolean isNamedByItsHash() {
+        Bucket bucket = table.bucket(hash);
+        return !CellHeap.isLarge(address) && bucket.first(hash) == slot && bucket.next(slot) < 0;
+    }
+
+    /** Part of the stored format. It covers all of a small entry. */
+    int checkWithKey() {
+        return Bytes.checksum(cell.array(), 0, valueOffset + valueLength);
     }
 
     /** As {@link Delta#write}, from this value to the next. */

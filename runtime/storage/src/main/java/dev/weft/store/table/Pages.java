@@ -17,6 +17,7 @@ public final class Pages {
 
     private final ArrayDeque<Page> free = new ArrayDeque<>();
     private int count;
+    private long heapBytes;
 
     synchronized Page take() {
         if (free.isEmpty()) {
@@ -32,6 +33,15 @@ public final class Pages {
 
     synchronized void giveBack(Page page) {
         free.addFirst(page);
+    }
+
+    synchronized void countInHeap(long more) {
+        heapBytes += more;
+    }
+
+    /** What the tables that use these pages have in the heap besides. */
+    public synchronized long heapBytes() {
+        return heapBytes;
     }
 
     public synchronized long bytesInUse() {

@@ -25,6 +25,9 @@ public final class Table {
     /** All reading and changing by key goes through it. */
     public final Cursor cursor;
 
+    /** They are no keys, but are changed, scanned and rebuilt together with the keys. */
+    public final GuestBlocks guests = new GuestBlocks();
+
     private Bucket[] directory = {new Bucket(0)};
     private int depth;
     private int buckets = 1;
@@ -59,9 +62,14 @@ public final class Table {
         return bytes;
     }
 
+    /** What its large entries and its buckets take. */
+    public long heapBytes() {
+        return cells.heapBytes();
+    }
+
     /** No less than a scan of the table takes in the log. */
     public long imageBytes() {
-        return bytes + 4 * size + 128L * buckets;
+        return bytes + 4 * size + 128L * (buckets + 1) + guests.bytes();
     }
 
     Bucket bucket(int hash) {
@@ -156,12 +164,14 @@ public final class Table {
             Arrays.fill(directory, first, first + width / 2, halves[0]);
             Arrays.fill(directory, first + width / 2, first + width, halves[1]);
             buckets++;
+            cells.countInHeap(Bucket.FULL_BYTES);
         }
     }
 
     /** Empties the table. The collector would not give its pages back. */
     public void clear() {
         cells.clear();
+        guests.clear();
         directory = new Bucket[] {new Bucket(0)};
         depth = 0;
         buckets = 1;

@@ -11,6 +11,7 @@ import java.util.List;
  *
  * <p>Hashes below {@link #filled} are as the source has them at {@link #stamp}, so changes to them are applied. Changes
  * to a section that is partly here wait for the rest. Changes to higher hashes are dropped: later chunks include them.
+ * The guests' section comes first, and changes to the guests wait for it in the same way.
  */
 public final class TableBuilder {
     public final Table table;
@@ -25,7 +26,9 @@ public final class TableBuilder {
     private byte[] partial = Bytes.NONE;
     private int partialBytes;
     private long partialTo;
-    private final List<byte[]> waiting = new ArrayList<>();
+    private final List<Waiting> waiting = new ArrayList<>();
+
+    private record Waiting(long stamp, Slice change) {}
 
     public TableBuilder(Pages pages, long base) {
         this.table = new Table(pages);
@@ -34,6 +37,11 @@ public final class TableBuilder {
 
     public long stamp() {
         return stamp;
+    }
+
+    /** What it has in the heap for a section that is not in the table yet. With large values, that can be a whole shard. */
+    public long pendingBytes() {
+        return partial.length;
     }
 
     public boolean complete() {
@@ -48,7 +56,8 @@ public final class TableBuilder {
         int depth = in.u8();
         int length = in.count();
         int offset = in.count();
-        if (from != filled || offset != partialBytes || to <= from || to > Table.HASHES) {
+        boolean isGuests = to == 0 && (!started || guestsArePartial());
+        if (from != filled || offset != partialBytes || (to <= from && !isGuests) || to > Table.HASHES) {
             throw new IllegalArgumentException("a chunk for hash " + from + " came where " + filled + " was due");
         }
         if (started && takenAt != stamp) {
@@ -74,24 +83,48 @@ public final class TableBuilder {
             load(Slice.of(partial), to, depth, true);
             partial = Bytes.NONE;
             partialBytes = 0;
-            waiting.forEach(change -> Change.apply(table, change, 0, change.length, true));
+            waiting.forEach(waiter -> place(waiter.stamp, waiter.change, true));
             waiting.clear();
         }
     }
 
     public void apply(long changeStamp, Slice change, boolean keep) {
         if (started && change.length() > 0) {
-            long hash = Integer.toUnsignedLong(Table.hash(change.in()));
-            if (hash < filled) {
-                Change.apply(table, change.array(), change.offset(), change.length(), keep);
-            } else if (hash < partialTo) {
-                waiting.add(change.toBytes());
-            }
+            place(changeStamp, change, keep);
         }
         stamp = changeStamp;
     }
 
+    private void place(long changeStamp, Slice change, boolean keep) {
+        if (Change.hasKey(change.array(), change.offset(), change.length())) {
+            long hash = Integer.toUnsignedLong(Change.hashOfKey(change.in()));
+            if (hash < filled) {
+                Change.apply(table, changeStamp, change, keep);
+            } else if (hash < partialTo) {
+                putOff(changeStamp, change);
+            }
+        } else if (guestsArePartial()) {
+            putOff(changeStamp, change);
+        } else {
+            for (Slice replayed : Change.applyToGuests(table.guests, changeStamp, change.in())) {
+                place(changeStamp, replayed, false);
+            }
+        }
+    }
+
+    private void putOff(long changeStamp, Slice change) {
+        waiting.add(new Waiting(changeStamp, Slice.of(change.toBytes())));
+    }
+
+    private boolean guestsArePartial() {
+        return partialBytes > 0 && partialTo == 0;
+    }
+
     private void load(Slice section, long to, int depth, boolean keep) {
+        if (to == 0) {
+            table.guests.load(section.in());
+            return;
+        }
         // Taking the source's shape first saves moving each entry through a series of splits.
         table.splitTo((int) filled, depth);
         for (In in = section.in(); in.remaining() > 0; ) {

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A <em>section</em> is the entries of a range of hashes, as they were at one moment. It goes out in one chunk, or
  * in several if it has large values, whose pieces never change. A chunk is the source's stamp, the section's
  * range, bucket depth and length, the offset in it, and the bytes from there.
+ *
+ * <p>The first section is the {@linkplain GuestBlocks#image image of the guests}, if they have one. Its range is empty.
  */
 public final class TableScan {
     private static final int TOUCHED_AHEAD = 32;
@@ -36,6 +38,7 @@ public final class TableScan {
     private int depth;
     private int length;
     private int sent;
+    private boolean started;
 
     public TableScan(Table table, LongSupplier stamp) {
         this.table = table;
@@ -44,6 +47,10 @@ public final class TableScan {
 
     /** Writes the next chunk, of about that size at most. False if it was the last. */
     public boolean next(Out chunk, int maxBytes) {
+        if (!started) {
+            started = true;
+            table.guests.image().forEach(this::add);
+        }
         if (sent == length) {
             takeSection(maxBytes);
         }

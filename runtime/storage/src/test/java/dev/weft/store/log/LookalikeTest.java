@@ -26,7 +26,7 @@ class LookalikeTest {
     private final Random random = new Random(1);
 
     @ParameterizedTest
-    @CsvSource({"1, true", "1, false", "2, true", "2, false", "9, true"})
+    @CsvSource({"1, true", "1, false", "2, true", "2, false", "3, true", "9, true"})
     void aRestartPassesOverThem(int format, boolean own) throws IOException {
         Rig rig = new Rig(new MemoryDisk());
         rig.store.create(0);
@@ -50,7 +50,7 @@ class LookalikeTest {
         assertThat(rig.store.damage()).isNull();
         assertThat(rig.store.copy(0).read(ref(1))).asString().isEqualTo("first");
         assertThat(rig.store.copy(0).read(ref(2))).asString().isEqualTo("second");
-        assertThat(disk.read("identity")).asString().startsWith("weft-store 2\n");
+        assertThat(disk.read("identity")).asString().startsWith("weft-store 3\n");
         assertEveryRestartIsExact(rig, 1, OWN);
     }
 

@@ -84,7 +84,9 @@ class RecoveryTest {
                 staged.install(chunk.array(), 0, chunk.size());
             } else {
                 Ref ref = ref(random.nextInt(8));
-                byte[] change = put(copy, ref, TableTest.mutate(random, copy.read(ref)));
+                byte[] change = choice > 160
+                        ? Rig.changeGuests(copy, random, 8)
+                        : put(copy, ref, TableTest.mutate(random, copy.read(ref)));
                 if (staged != null && copy == source) {
                     staged.apply(copy.stamp(), change, 0, change.length);
                 }

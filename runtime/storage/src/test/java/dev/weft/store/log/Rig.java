@@ -1,10 +1,19 @@
 package dev.weft.store.log;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.weft.loop.ThreadlessLoop;
+import dev.weft.model.Records;
 import dev.weft.model.Ref;
+import dev.weft.model.Stamp;
 import dev.weft.store.Store;
+import dev.weft.store.delta.Delta;
+import dev.weft.store.delta.Patch;
 import dev.weft.store.disk.MemoryDisk;
 import dev.weft.store.table.Change;
+import dev.weft.store.table.Pages;
+import dev.weft.store.table.Table;
+import dev.weft.wire.Out;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -15,6 +24,8 @@ import java.util.TreeMap;
 
 /** A store on a {@link MemoryDisk}, with a loop and disk threads that move only when told. */
 public final class Rig implements ThreadlessLoop {
+    private static final Table SCRATCH = new Table(new Pages());
+
     final MemoryDisk disk;
     public final LogStore store;
     final ArrayDeque<Runnable> writer = new ArrayDeque<>();
@@ -43,6 +54,36 @@ public final class Rig implements ThreadlessLoop {
         return bytes(change);
     }
 
+    /** Adds a guest of shard 0 that sets one of that many keys, and returns the change. */
+    public static byte[] keep(Store.Copy copy, Random random, int keys) {
+        Change change = new Change();
+        change.put(SCRATCH, ref(random.nextInt(keys)), bytes(random, random.nextInt(80)));
+        long stamp = copy.stamp() + 1;
+        byte[] record = Records.encode(0, stamp, stamp - 1, stamp, change.head(), 0);
+        copy.keep(stamp, record, record.length, stamp, change);
+        return bytes(change);
+    }
+
+    /** Adds, trims or replays guests, and returns the change. */
+    public static byte[] changeGuests(Store.Copy copy, Random random, int keys) {
+        Change change = new Change();
+        switch (random.nextInt(8)) {
+            case 0 -> copy.trim(copy.stamp() + 1, copy.guests().mark() + random.nextInt(9), change);
+            case 1 ->
+                copy.open(
+                        Stamp.of(Stamp.term(copy.stamp()) + 1, 1),
+                        (guests, applies) -> guests.stream()
+                                .filter(_ -> random.nextBoolean())
+                                .forEach(
+                                        guest -> assertThat(applies.test(guest)).isTrue()),
+                        change);
+            default -> {
+                return keep(copy, random, keys);
+            }
+        }
+        return bytes(change);
+    }
+
     static byte[] bytes(Change change) {
         return change.head().raw(change.rest(), 0, change.rest().length).toBytes();
     }
@@ -53,11 +94,29 @@ public final class Rig implements ThreadlessLoop {
         return bytes;
     }
 
+    /** The patch that turns one value into the other. */
+    public static byte[] patch(byte[] from, byte[] to) {
+        if (Patch.lineUp(from, to)) {
+            Patch patch = new Patch(to.length);
+            patch.changeInPlace(from, to);
+            return patch.finish();
+        }
+        Out steps = new Out().varint(to.length);
+        new Delta().write(from, 0, from.length, to, steps, Integer.MAX_VALUE);
+        return steps.toBytes();
+    }
+
     /** Everything about a copy, for comparing. */
     public static String describe(Store.Copy copy) {
+        return copy.stamp() + Arrays.toString(copy.meta()) + describeContents(copy);
+    }
+
+    /** Its values and guests. */
+    public static String describeContents(Store.Copy copy) {
         Map<String, Integer> values = new TreeMap<>();
         copy.refs(new byte[0]).forEach(ref -> values.put(ref.key(), Arrays.hashCode(copy.read(ref))));
-        return copy.stamp() + Arrays.toString(copy.meta()) + values;
+        return values.toString() + copy.guests().mark() + "/"
+                + Arrays.hashCode(copy.guests().toSet());
     }
 
     /** Runs one waiting task, of any kind. */

@@ -5,10 +5,10 @@ import static dev.weft.store.log.Rig.put;
 import static dev.weft.store.log.Rig.ref;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.model.Ref;
 import dev.weft.store.Store;
-import dev.weft.store.delta.Patch;
 import dev.weft.store.disk.MemoryDisk;
 import dev.weft.store.log.Rig;
 import dev.weft.wire.Allocation;
@@ -126,7 +126,7 @@ public class TableTest {
             int removed = i > 300 ? value.length - at : random.nextInt(Math.min(value.length - at, 1 << (i % 15)) + 1);
             value = splice(value, at, removed, bytes(random, i > 300 ? 0 : random.nextInt(1 << (i % 15))));
             byte[] change = put(copy, ref(0), value);
-            long allocated = Allocation.of(() -> Change.apply(table, change, 0, change.length, false));
+            long allocated = Allocation.of(() -> Change.apply(table, 0, change, 0, change.length, false));
             assertThat(allocated).isLessThan(i > 0 && i <= 300 ? 200_000 : 2 << 20);
             assertThat(Arrays.equals(table.cursor.seek(ref(0)).copyOfValue(), value))
                     .isTrue();
@@ -144,12 +144,26 @@ public class TableTest {
             for (int i = 0; i < 100_000; i++) {
                 value[i % value.length]++;
                 change.write(primary, ref, value);
-                Change.apply(other, change.head().array(), 0, change.length(), false);
+                Change.apply(other, 0, change.head().array(), 0, change.length(), false);
             }
         });
         // Each side makes a checksum's state, unless the compiler spares it that.
         assertThat(allocated / 100_000).isLessThan(50);
         assertThat(other.cursor.seek(ref).copyOfValue()).isEqualTo(value);
+    }
+
+    @Test
+    void aSmallPatchLeavesOutItsKeyAndFitsNoOtherValue() {
+        Ref ref = Ref.of("T", "x".repeat(100));
+        byte[] value = bytes(random, 200);
+        putInBoth(ref, value);
+        value[100]++;
+        byte[] change = putInBoth(ref, value);
+
+        assertThat(change).hasSizeLessThan(30);
+        assertThatThrownBy(() -> backup.apply(copy.stamp() + 1, change, 0, change.length))
+                .hasMessageContaining("another value");
+        assertThat(backup.read(ref)).isEqualTo(value);
     }
 
     @Test
@@ -205,7 +219,7 @@ public class TableTest {
             String before = Rig.describe(copy);
             for (Ref ref : List.of(ref(0), ref(1))) {
                 assertThatIllegalArgumentException()
-                        .isThrownBy(() -> copy.patch(9, ref, Patch.between(longer, longer), new Change()));
+                        .isThrownBy(() -> copy.patch(9, ref, Rig.patch(longer, longer), new Change()));
             }
             assertThat(Rig.describe(copy)).isEqualTo(before);
         }
@@ -216,6 +230,9 @@ public class TableTest {
         for (int i = 0; i < 1000; i++) {
             put(copy, ref(i), bytes(random, i < 20 ? 30_000 : 100));
         }
+        for (int i = 0; i < 300; i++) {
+            Rig.keep(copy, random, 4000);
+        }
         Store.Staged staged = store.stage(1);
         Store.Scan scan = copy.scan();
         for (boolean more = true; more; ) {
@@ -225,7 +242,9 @@ public class TableTest {
             staged.install(chunk.array(), 0, chunk.size());
             for (int i = 0; i < 10; i++) {
                 Ref ref = ref(random.nextInt(i == 0 ? 20 : 4000));
-                byte[] change = put(copy, ref, mutate(random, copy.read(ref)));
+                byte[] change = i > 6
+                        ? Rig.changeGuests(copy, random, i == 7 ? 20 : 4000)
+                        : put(copy, ref, mutate(random, copy.read(ref)));
                 staged.apply(copy.stamp(), change, 0, change.length);
             }
         }

@@ -1,6 +1,7 @@
 package dev.weft.thread.api;
 
 import dev.weft.model.Ref;
+import dev.weft.thread.message.Reply;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.TaskGroup;
 import java.util.List;
@@ -20,6 +21,19 @@ public interface Calling {
 
     /** Runs the request in a new frame on the object's owner, through {@link Invoking#invoke}. */
     byte[] call(Ref target, byte[] request);
+
+    /**
+     * As {@link #call}, for a frame that {@linkplain Frame#canUnwind can unwind}. If the reply {@linkplain Reply#isUnwound(byte[]) says so}, the frame
+     * must do that, and {@link Invoking#invoke} must give the same reply.
+     */
+    default byte[] callOrUnwind(Ref target, byte[] request) {
+        return call(target, request);
+    }
+
+    /** Goes on with that call, once the frame has been rewound to it. The reply may tell the frame to unwind again. */
+    default byte[] resumeCall(Frame frame) {
+        throw new IllegalStateException("this runtime unwinds no frame");
+    }
 
     /**
      * As {@link #call}, but makes no object: the reply is empty if it does not exist. Waits for a constructor that
@@ -47,6 +61,9 @@ public interface Calling {
      * every release that this thread has seen is saved. Cheap after the first time in an object.
      */
     void expose();
+
+    /** May tell {@link dev.weft.thread.jvm.FrameMemo} about the calling thread, which must not be loading an object. */
+    default void memoiseFrame() {}
 
     /**
      * Runs application code that only observes the thread, such as a tracer's. To woven code the Java thread is no

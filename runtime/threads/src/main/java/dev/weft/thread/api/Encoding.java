@@ -2,6 +2,7 @@ package dev.weft.thread.api;
 
 import dev.weft.model.StateDiff;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a body's state, and tells what is in it. A part of the {@link Application}. */
@@ -34,4 +35,9 @@ public interface Encoding {
 
     /** A call without the monitor has saved the holder's unreleased writes, since both had changed these fields. */
     default void savedWithHolder(Object body, long fields) {}
+
+    /** Runs a save of the body after which it may still be put back to the committed state, as exactly as before. */
+    default byte[] tentatively(Object body, byte @Nullable [] committed, Supplier<byte[]> save) {
+        return save.get();
+    }
 }

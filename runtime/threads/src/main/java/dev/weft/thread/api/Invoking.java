@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs requests on bodies. A part of the {@link Application}. */
 public interface Invoking {
-    /** Runs a request on {@code frame.body()} and returns the reply, which may hold what the method threw. */
+    /** Runs a request on {@code frame.body()} and returns the reply, which may hold what the method threw. A frame that {@linkplain Frame#isRewinding is to be rewound} gets no request. */
     byte[] invoke(Frame frame, byte[] request);
 
     /**

@@ -1,6 +1,7 @@
 package dev.weft.thread.api;
 
 import dev.weft.model.Ref;
+import dev.weft.thread.state.Frame;
 
 /** The monitors of shared objects, and the private locks inside them. A part of {@link Threads}. */
 public interface Locking {
@@ -12,6 +13,17 @@ public interface Locking {
 
     /** {@code Object.wait}; 0 waits without a limit. */
     void await(Ref ref, long nanos) throws InterruptedException;
+
+    /** As {@link #await}, for a frame that {@linkplain Frame#canUnwind can unwind}. False if the wait goes on, and the frame must unwind. */
+    default boolean awaitOrUnwind(Ref ref, long nanos) throws InterruptedException {
+        await(ref, nanos);
+        return true;
+    }
+
+    /** Goes on with that wait, once the frame has been rewound to it. False if the frame must unwind again. */
+    default boolean resumeWait(Frame frame) throws InterruptedException {
+        throw new IllegalStateException("this runtime unwinds no frame");
+    }
 
     void signal(Ref ref, boolean all);
 

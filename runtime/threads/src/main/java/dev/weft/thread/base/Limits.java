@@ -30,6 +30,9 @@ public final class Limits {
     /** An origin vouches for a call until this long after it could first give it up. A tick later is still under 5 s. */
     public static final long VOUCHER_SLACK_NANOS = 500 * MILLI;
 
+    /** How often a member that has threads at rest sends their origin a heartbeat, and asks for their blanket voucher. */
+    public static final long BLANKET_PERIOD_NANOS = 500 * MILLI;
+
     /** How long a call looks for an owner. One that turns up late may be cold, and the call must still end in 5 s. */
     public static final long SEARCH_NANOS = 3_000 * MILLI;
 

@@ -7,7 +7,6 @@ import dev.weft.membership.Membership;
 import dev.weft.membership.View;
 import dev.weft.model.Ref;
 import dev.weft.replication.Shards;
-import dev.weft.thread.message.Deps;
 import dev.weft.thread.message.Message;
 import dev.weft.thread.message.Messenger;
 import java.util.LinkedHashSet;
@@ -66,11 +65,6 @@ public final class LocalMember implements Messenger {
         return Objects.requireNonNull(shards);
     }
 
-    /** A dependency on every record that this node has written to the shard so far. */
-    public Deps allWritten(int shard) {
-        return Deps.of(shard, shards().written(shard));
-    }
-
     public void willUse(Ref ref) {
         if (shards != null) {
             shards.expect(ref);
@@ -79,6 +73,12 @@ public final class LocalMember implements Messenger {
 
     public boolean isGone(long member) {
         return view().member(member) == null;
+    }
+
+    /** False for a client, and for one that is no member. */
+    public boolean isNode(long member) {
+        View.Member found = view().member(member);
+        return found != null && found.isNode();
     }
 
     /** Whether every node has declared dead the threads that this member's view kills. */

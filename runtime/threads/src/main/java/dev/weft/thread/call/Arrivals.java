@@ -1,15 +1,17 @@
 package dev.weft.thread.call;
 
 import dev.weft.thread.base.LocalMember;
+import dev.weft.thread.message.Baggage;
 import dev.weft.thread.message.Call;
 import dev.weft.thread.message.Inbox;
 import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Return;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
+import dev.weft.wire.In;
 import java.util.function.IntFunction;
 
-/** Takes in the calls and returns of other members, on the loop, and wakes or starts the Java thread that goes on. */
+/** Takes in the calls and returns of other members, on the loop, and wakes the segment that goes on. */
 public final class Arrivals {
 
     private final LocalMember local;
@@ -17,7 +19,9 @@ public final class Arrivals {
     private final HeadMoves heads;
     private final LargeTransfers transfers;
     private final IntFunction<Op> ops;
-    private final Runnable visit;
+    private final IncomingCalls incoming;
+
+    private final Baggage baggage = new Baggage();
 
     public Arrivals(
             LocalMember local,
@@ -31,31 +35,33 @@ public final class Arrivals {
         this.heads = heads;
         this.transfers = transfers;
         this.ops = operations::withTag;
-        this.visit = incoming::visit;
+        this.incoming = incoming;
     }
 
     public void register(Inbox inbox) {
-        inbox.on(Call.TAG, (from, in) -> called(from, Call.read(in, ops)));
-        inbox.on(Return.TAG, (from, in) -> returned(from, Return.read(in)));
+        inbox.on(Call.TAG, this::called);
+        inbox.on(Return.TAG, this::returned);
     }
 
-    private void returned(long from, Return message) {
+    private void returned(long from, In in) {
+        Return message = Return.read(in, baggage);
         transfers.headArrived(message.thread());
         ThreadSegment segment = segments.get(message.thread());
         if (segment == null
                 || segment.death() != null
-                || segment.calls.outcall() == null
-                || segment.calls.outcall().target != from) {
+                || segment.outcall() == null
+                || segment.outcall().target() != from) {
             return;
         }
-        segment.calls.outcall().answer(message.reply());
-        if (segment.monitors.held() != null) {
-            local.willUse(segment.monitors.held().ref); // its release probably comes next
+        segment.outcall().answer(message.reply());
+        if (segment.heldMonitor() != null) {
+            local.willUse(segment.heldMonitor().ref); // its release probably comes next
         }
-        heads.arrive(segment, message.baggage(), true);
+        heads.arrive(segment, baggage, true);
     }
 
-    private void called(long from, Call call) {
+    private void called(long from, In in) {
+        Call call = Call.read(in, baggage, ops);
         transfers.headArrived(call.thread());
         ThreadSegment known = segments.get(call.thread());
         if ((known != null && known.death() != null)
@@ -64,13 +70,9 @@ public final class Arrivals {
             return; // the caller will hear of the same death or eviction
         }
         ThreadSegment segment = known != null ? known : segments.create(call.thread(), call.callChain());
-        segment.receive(from, call);
+        incoming.receive(segment, from, call);
         local.willUse(call.ref());
 
-        Thread fresh = segment.thread() == null ? segments.newThread(segment, visit) : null;
-        heads.arrive(segment, call.baggage(), false);
-        if (fresh != null) {
-            fresh.start();
-        }
+        heads.arrive(segment, baggage, false);
     }
 }

@@ -6,14 +6,16 @@ import dev.weft.model.SavedState;
 import dev.weft.replication.Shards;
 import dev.weft.thread.api.Application;
 import dev.weft.thread.base.LocalMember;
-import dev.weft.thread.change.History;
+import dev.weft.thread.change.StoredValue;
+import dev.weft.thread.change.TransactionKeys;
 import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.resident.BackupExports;
 import dev.weft.thread.resident.FencingTokens;
+import dev.weft.thread.resident.Growth;
 import dev.weft.thread.resident.ShardWriter;
 import dev.weft.thread.resident.StoredKeys;
-import dev.weft.thread.state.ThreadSegment;
+import dev.weft.thread.transaction.Decisions;
 import dev.weft.timers.WakeUpKey;
 import dev.weft.wire.In;
 import java.nio.charset.StandardCharsets;
@@ -38,6 +40,7 @@ public final class BackupOps {
     private final ShardWriter writer;
     private final FencingTokens tokens;
     private final WakeUpOps wakeUps;
+    private final Decisions decisions;
 
     public BackupOps(
             LocalMember local,
@@ -45,7 +48,9 @@ public final class BackupOps {
             BackupExports exports,
             ShardWriter writer,
             FencingTokens tokens,
-            WakeUpOps wakeUps) {
+            WakeUpOps wakeUps,
+            Decisions decisions) {
+        this.decisions = decisions;
         this.local = local;
         this.app = app;
         this.exports = exports;
@@ -58,12 +63,11 @@ public final class BackupOps {
         operations.onShard(IS_EMPTY, (route, _) -> Reply.of(isEmpty(route.shard)));
         operations.onShard(CUT, (route, _) -> exports.cut(route.segment.id.origin()));
         operations.onShard(RESUME, (route, _) -> exports.resume(route.segment.id.origin()));
-        operations.onShard(EXPORT, (route, _) -> exports.page(route.segment, route.shard));
-        operations.onShard(
+        operations.onWholeShard(EXPORT, (route, _) -> exports.page(route.segment, route.shard));
+        operations.onWholeShard(
                 IMPORT,
-                (route, page) -> writer.takesWrites(route.shard)
-                        ? add(route.segment, route.shard, new In(page))
-                        : Operations.ELSEWHERE);
+                (route, page) ->
+                        writer.takesWrites(route.shard) ? add(route.shard, new In(page)) : Operations.ELSEWHERE);
         operations.on(HAS_CLASS, (_, name) -> Reply.of(hasClass(name)));
     }
 
@@ -88,23 +92,26 @@ public final class BackupOps {
      * Only the restore's latest command may add a page. The cluster was empty when the restore began, and nothing else has
      * written since. So what is there already is of the same backup, and a page can be sent again.
      */
-    private Reply add(ThreadSegment segment, int shard, In page) {
+    private Reply add(int shard, In page) {
         long step = page.varint();
         long latest = local.view().restoration().step();
         if (step != latest) {
             return step > latest ? Operations.ELSEWHERE : Reply.of(Reply.Kind.REFUSED, Restoration.OVERTAKEN);
         }
+        Growth.requireRoomToRestore(local, shard, page.remaining());
         for (SavedState added : SavedState.readAll(page.bytes())) {
             Ref ref = added.ref();
             if (WakeUpKey.isOne(ref)) {
-                wakeUps.keep(shard, ref);
+                var _ = wakeUps.keep(shard, ref);
             } else if (ref.equals(FencingTokens.MARK)) {
                 tokens.restore(shard, added);
             } else if (local.shards().read(shard, ref) == null) {
-                writer.write(shard, ref, History.of(added.state()).encode());
+                if (TransactionKeys.isId(ref)) {
+                    var _ = decisions.raiseFlag(shard); // it is before the ID in the same log
+                }
+                writer.writePrivately(shard, ref, StoredValue.of(added.state()));
             }
         }
-        segment.dependOn(local.allWritten(shard));
         return Reply.DONE;
     }
 }

@@ -10,6 +10,7 @@ import dev.weft.thread.state.ResidentBody.Making;
 import dev.weft.thread.state.ResidentEntrants;
 import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.ThreadSegment;
+import dev.weft.thread.state.Transaction;
 import java.util.Arrays;
 import java.util.ConcurrentModificationException;
 import java.util.Objects;
@@ -46,7 +47,7 @@ public final class BodyMaker {
     void make(ThreadSegment segment, ResidentObject resident) {
         Object body = null;
         try {
-            body = resident.making() == Making.CONSTRUCTING ? construct(segment, resident) : load(segment, resident);
+            body = resident.making() == Making.CONSTRUCTING ? construct(segment, resident) : reload(segment, resident);
         } finally {
             try (var _ = local.loop.lock()) {
                 if (body == null || segment.death() != null) {
@@ -139,12 +140,20 @@ public final class BodyMaker {
         try (var _ = local.loop.lock()) {
             isBusy = resident.making() == Making.LOADING || (resident.saver() != null && resident.saver() != segment);
             state = (resident.body() == null || isBusy) && resident.exists() ? resident.state() : null;
+            segment.dependOn(resident.deps());
         }
         if (state == null) {
             return null;
         }
         migration.requireOpenable(resident, state);
-        return app.invoking().peek(resident.ref, state, request, isBusy || segment.stack.depth() > DEEP_CALLS);
+        return app.invoking().peek(resident.ref, state, request, isBusy || segment.callDepth() > DEEP_CALLS);
+    }
+
+    private Object reload(ThreadSegment segment, ResidentObject resident) {
+        Transaction transaction = segment.transaction();
+        return transaction == null
+                ? load(segment, resident)
+                : transaction.reload(resident, () -> load(segment, resident));
     }
 
     private Object load(ThreadSegment segment, ResidentObject resident) {
@@ -216,7 +225,7 @@ public final class BodyMaker {
 
     /** Whether the new body is saved or undone with the hold that deleted the old one. That may be releasing just now. */
     private static boolean joinsDeletingHold(ThreadSegment segment, ResidentObject resident) {
-        if (!resident.isDeletedInHold() && resident.history() == null) {
+        if (!resident.isDeletedInHold() && resident.state() == null) {
             return false;
         }
         boolean[] joins = {false};

@@ -38,23 +38,58 @@ public final class CallMessages {
     }
 
     /**
-     * Towards the head of a thread that the waiter waits for, perhaps by way of others; see {@code BodyWaits}.
+     * Towards the head of a thread that the waiter waits for, perhaps by way of others; see {@code WaitProbes}.
      *
-     * @param path a hash of the waits that it has passed
+     * @param birth 0 if the waiter waits for a body; otherwise see {@code Deadlocks}
      * @param expected the path of the probe whose return has sent this one, or 0
+     * @param hops the messages that it has taken towards this thread's head
+     * @param waits how many it has passed
+     * @param path a hash of those
+     * @param mark a thread that it has passed. If it comes there again, it has run into a cycle of other threads
      */
-    public record Probe(ThreadId waiter, ThreadId thread, int steps, long path, long expected) implements Message {
+    public record Probe(
+            ThreadId waiter, long birth, long expected, ThreadId thread, int hops, int waits, long path, ThreadId mark)
+            implements Message {
         public static final int TAG = 50;
 
         public static Probe read(In in) {
-            return new Probe(ThreadId.read(in), ThreadId.read(in), in.count(), in.i64(), in.i64());
+            return new Probe(
+                    ThreadId.read(in),
+                    in.varint(),
+                    in.i64(),
+                    ThreadId.read(in),
+                    in.count(),
+                    in.count(),
+                    in.i64(),
+                    ThreadId.read(in));
         }
 
         @Override
         public void write(Out out) {
             waiter.write(out.u8(TAG));
-            thread.write(out);
-            out.varint(steps).i64(path).i64(expected);
+            thread.write(out.varint(birth).i64(expected));
+            mark.write(out.varint(hops).varint(waits).i64(path));
+        }
+
+        Probe hopped() {
+            return new Probe(waiter, birth, expected, thread, hops + 1, waits, path, mark);
+        }
+
+        /** The mark moves at ever longer intervals, so it comes to lie in a cycle of any length. */
+        Probe past(long longerPath) {
+            return new Probe(
+                    waiter,
+                    birth,
+                    expected,
+                    thread,
+                    0,
+                    waits + 1,
+                    longerPath,
+                    Integer.bitCount(waits + 1) == 1 ? thread : mark);
+        }
+
+        Probe towards(ThreadId next) {
+            return new Probe(waiter, birth, expected, next, 0, waits, path, mark);
         }
     }
 }

@@ -1,6 +1,7 @@
 package dev.weft.thread.call;
 
 import dev.weft.RefusedError;
+import dev.weft.jdk.JdkAccess;
 import dev.weft.model.Ref;
 import dev.weft.thread.api.Application;
 import dev.weft.thread.api.ThreadContext;
@@ -8,9 +9,11 @@ import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.deadline.Deadlines;
 import dev.weft.thread.head.Outcall;
+import dev.weft.thread.message.CallChain;
 import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.state.Death;
+import dev.weft.thread.state.StreamStep;
 import dev.weft.thread.state.TaskGroup;
 import dev.weft.thread.state.ThreadSegment;
 import java.util.Objects;
@@ -48,26 +51,59 @@ public final class Calls {
     /**
      * An operation that a thread on this member has asked for. As a step, it is done once the thread has work to do.
      */
-    private final class Outgoing extends Route implements BooleanSupplier {
-        final byte[] payload;
-        State state = State.FINDING;
-        int bounces;
+    final class Outgoing extends Route implements BooleanSupplier, Outcall {
+        private State state = State.FINDING;
+        private int bounces;
 
-        /** Set from when the call leaves until the segment has taken it off its stack. */
-        @Nullable
-        Outcall away;
+        // These three are set each time that it leaves.
+        private @Nullable Outcall outerOutcall;
+        private int chainSize;
 
-        @Nullable
-        Reply reply;
+        /** The call chain's size before this member's own entry was added for the call. */
+        private int chainSizeBefore;
 
-        Outgoing(ThreadSegment segment, Op op, Ref ref, byte[] payload) {
-            super(segment, op, ref, segment.calls.waitedMillis());
-            this.payload = payload;
+        private Outgoing(ThreadSegment segment, Op op, Ref ref, byte[] payload) {
+            super(segment, op, ref, payload, local.loop.nanoTime(), segment.waitedMillis());
+        }
+
+        /** Whether it is among its segment's outcalls. */
+        boolean isAway() {
+            return state == State.AWAY || state == State.CALLED_BACK;
         }
 
         @Override
         public boolean getAsBoolean() {
             return state == State.FINDING ? leave(this) : comeBack(this);
+        }
+
+        @Override
+        public long target() {
+            return owner;
+        }
+
+        @Override
+        public @Nullable Outcall outerOutcall() {
+            return outerOutcall;
+        }
+
+        @Override
+        public int chainSize() {
+            return chainSize;
+        }
+
+        @Override
+        public boolean enters() {
+            return op == Op.ENTER;
+        }
+
+        @Override
+        public @Nullable Reply reply() {
+            return reply;
+        }
+
+        @Override
+        public void answer(Reply returned) {
+            reply = returned;
         }
     }
 
@@ -99,40 +135,89 @@ public final class Calls {
         this.incoming = incoming;
     }
 
-    /**
-     * Runs the operation wherever the object is. The frame that asks for it is paused meanwhile.
-     *
-     * <p>The thread parks in this very method, since each method on a parked stack costs memory and time to resume.
-     */
+    /** Runs the operation wherever the object is. The frame that asks for it is paused meanwhile. */
     public Reply perform(ThreadSegment segment, Op op, Ref ref, byte[] payload) {
+        return proceed(begin(segment, op, ref, payload));
+    }
+
+    /** As {@link #perform}, for a frame that can unwind. It may give {@link Reply#UNWOUND}, and {@link #resume} then goes on with the call. */
+    public Reply performOrUnwind(ThreadSegment segment, Op op, Ref ref, byte[] payload) {
         Outgoing call = begin(segment, op, ref, payload);
+        call.canUnwind = !Objects.requireNonNull(segment.frame()).isTiedToThread();
+        return proceed(call);
+    }
+
+    /** The innermost frame has been rewound to its call. This may give {@link Reply#UNWOUND} again. */
+    public Reply resume(ThreadSegment segment) {
+        Outgoing call = (Outgoing) Objects.requireNonNull(segment.pendingCall());
+        if (call.thrown == null && (call.state != State.HERE || call.reply == null)) {
+            return proceed(call);
+        }
+        end(call); // what ran on top of it has ended; see Visits
+        if (call.thrown != null) {
+            throw JdkAccess.unchecked(call.thrown);
+        }
+        return Objects.requireNonNull(call.reply);
+    }
+
+    /**
+     * A thread that cannot unwind parks in this very method, and all its work is in others. Each word of a parked stack costs memory and
+     * time to resume, and a wrong guess of the compiler's in here would have to be mended in every parked frame.
+     */
+    private Reply proceed(Outgoing call) {
+        Reply reply = null;
         try {
-            Reply reply = null;
             while (reply == null) {
-                while (!segment.attempt(call)) {
-                    segment.park();
-                }
-                switch (call.state) {
-                    case HERE -> reply = operations.run(call, payload);
-                    case CALLED_BACK -> incoming.serve(segment);
-                    case FOUND -> prepareAndLeave(call);
-                    default -> reply = take(call);
+                if (call.state != State.HERE && !advance(call)) {
+                    reply = unwindOrPark(call);
+                } else if (call.state == State.CALLED_BACK) {
+                    incoming.serve(call.segment, false);
+                } else {
+                    reply = call.state == State.HERE ? operations.run(call) : call.reply;
                 }
             }
             return reply;
         } finally {
-            end(call);
+            if (reply == null || !reply.isUnwound()) {
+                end(call);
+            }
         }
     }
 
-    private Outgoing begin(ThreadSegment segment, Op op, Ref ref, byte[] payload) {
+    /** Null if the thread has parked. A call that has its answer waits for something here, such as a lease. */
+    private static @Nullable Reply unwindOrPark(Outgoing call) {
+        if (call.state == State.AWAY && call.reply == null && call.unwinds()) {
+            return Reply.UNWOUND;
+        }
+        call.segment.park();
+        return null;
+    }
+
+    /** Pauses the calling frame. Unless this throws, {@link #end} must follow. */
+    Outgoing begin(ThreadSegment segment, Op op, Ref ref, byte[] payload) {
         if (op != Op.EXIT) {
             TaskGroup.refuseIfUndone(ref);
+            StreamStep.operating(segment);
         }
         frames.pause(segment, op != Op.EXIT);
         Outgoing call = new Outgoing(segment, op, ref, payload);
-        segment.calls.begin(call);
+        segment.beginCall(call);
         return call;
+    }
+
+    /**
+     * Sends the call, or takes its answer. Returns false if the thread must park until it is woken, and then ask again. Otherwise
+     * the call is HERE, CALLED_BACK or ANSWERED.
+     */
+    boolean advance(Outgoing call) {
+        while (call.segment.attempt(call)) {
+            if (call.state == State.FOUND) {
+                prepareAndLeave(call);
+            } else if (call.state != State.ANSWERED || take(call)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     @SuppressWarnings("ReferenceEquality") // there is one context that carries nothing
@@ -148,76 +233,93 @@ public final class Calls {
         if (segment.frame() != null) {
             segment.frame().forgetReads();
         }
-        if (app.invoking().context() != ThreadContext.NONE
-                || call.payload.length > LargeTransfers.LARGEST_WHOLE_BYTES
-                || local.isGone(call.owner)
-                || !heads.mayCallAtOnce(segment, call.owner)) {
-            call.state = State.FOUND;
-            return true;
+        if (app.invoking().context() == ThreadContext.NONE
+                && call.payload.length <= LargeTransfers.LARGEST_WHOLE_BYTES
+                && !local.isGone(call.owner)
+                && send(call, call.payload)) {
+            return false;
         }
-        call.away = heads.call(call, call.payload);
+        call.state = State.FOUND;
+        return true;
+    }
+
+    /** A step: done once the call has left. */
+    private boolean send(Outgoing call, byte[] payload) {
+        ThreadSegment segment = call.segment;
+        if (!heads.mayLeave(segment, call.owner)) {
+            return false;
+        }
+        CallChain chain = segment.callChain();
+        call.chainSizeBefore = chain.size();
+        if (!chain.names(local.self)) {
+            chain.push(local.self, 0);
+        }
+        call.chainSize = chain.size();
+        call.outerOutcall = segment.outcall();
         call.state = State.AWAY;
-        return false;
+        segment.pushOutcall(call);
+        heads.call(call, payload);
+        if (call.isEchoed()) {
+            call.payload = Reply.EMPTY;
+        }
+        return true;
     }
 
     private void prepareAndLeave(Outgoing call) {
         ThreadSegment segment = call.segment;
-        segment.calls.setContext(app.invoking().context().capture());
-        heads.beforeCall(segment, call.owner);
+        segment.setContext(app.invoking().context().capture());
         byte[] payload = transfers.sendAhead(segment, call.owner, call.op, call.payload);
-        try (var _ = local.loop.lock()) {
-            segment.checkAlive();
-            if (!local.isGone(call.owner)) {
-                call.away = heads.call(call, payload);
-                call.state = State.AWAY;
-                return;
-            }
+        // In a hot object, a thread that took on the others' new records at each try might never leave.
+        segment.awaitApart(() -> local.isGone(call.owner) || send(call, payload));
+        if (!call.isAway()) {
+            redirect(call, 0);
         }
-        redirect(call, 0);
     }
 
     private boolean comeBack(Outgoing call) {
-        Reply reply = Objects.requireNonNull(call.away).reply();
+        Reply reply = call.reply;
         if (reply != null) {
-            call.reply = reply;
             call.state = State.ANSWERED;
             unstack(call, call.op == Op.ENTER && reply.kind() == Reply.Kind.DONE);
             return true;
         }
-        call.state = call.segment.calls.incoming() == null ? State.AWAY : State.CALLED_BACK;
+        call.state = call.segment.incomingCall() == null ? State.AWAY : State.CALLED_BACK;
         return call.state == State.CALLED_BACK;
     }
 
     /** @param entered whether the call has won a monitor, which a block here now holds */
     private static void unstack(Outgoing call, boolean entered) {
         ThreadSegment segment = call.segment;
-        Outcall away = Objects.requireNonNull(call.away);
-        call.away = null;
-        segment.calls.pop(away);
+        segment.popOutcall(call);
         // A block runs here, so this member stays in the call chain below its monitor; see ThreadSegment.popHold.
-        segment.callChain().truncate(entered ? away.chainSize : away.chainSizeBefore);
+        segment.callChain().truncate(entered ? call.chainSize : call.chainSizeBefore);
         if (entered) {
-            segment.callChain().push(away.target, segment.monitorName(call.ref));
+            segment.callChain().push(call.owner, segment.monitorName(call.ref));
         }
     }
 
-    /** Null if the operation must be tried again. */
-    private @Nullable Reply take(Outgoing call) {
-        app.invoking().context().update(call.segment.calls.context());
-        call.segment.calls.setContext(Reply.EMPTY); // a member that carries no context must not send those changes on
+    /** False if the operation must be tried again. */
+    private boolean take(Outgoing call) {
+        app.invoking().context().update(call.segment.context());
+        call.segment.setContext(Reply.EMPTY); // a member that carries no context must not send those changes on
         Reply reply = transfers.whole(call.segment, call.op, Objects.requireNonNull(call.reply));
         if (reply.kind() == Reply.Kind.REFUSED) {
             throw new RefusedError(reply.text());
         }
         if (reply.kind() != Reply.Kind.MOVED) {
-            return reply;
+            call.reply = reply;
+            return true;
+        }
+        if (call.isEchoed()) {
+            call.payload = reply.echo();
         }
         redirect(call, reply.number());
-        return null;
+        return false;
     }
 
     private static void redirect(Outgoing call, long to) {
         call.state = State.FINDING;
+        call.reply = null;
         call.redirect(to);
         if (call.bounces++ > 1) {
             call.segment.pause(Limits.MILLI); // two members each name the other while an object passes between them
@@ -228,7 +330,7 @@ public final class Calls {
     private void end(Outgoing call) {
         ThreadSegment segment = call.segment;
         try {
-            if (call.away != null) {
+            if (call.isAway()) {
                 segment.block(() -> !Death.isUntold(segment));
                 try (var _ = local.loop.lock()) {
                     unstack(call, false);
@@ -239,7 +341,7 @@ public final class Calls {
                 segment.resume();
             }
         } finally {
-            segment.calls.end(call);
+            segment.endCall(call);
             frames.resume(segment, call.op, call.sinceNanos);
         }
     }

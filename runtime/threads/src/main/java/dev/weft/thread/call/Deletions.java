@@ -67,8 +67,8 @@ public final class Deletions {
     private static boolean isInTheWay(ThreadSegment holder, ResidentObject resident) {
         return resident.maker() != null
                 || resident.frames.all().stream()
-                        .anyMatch(frame -> holder.id.equals(frame.segment.monitors.blocker())
-                                && frame.segment.monitors.awaited() == resident);
+                        .anyMatch(frame -> holder.id.equals(frame.segment.blocker())
+                                && frame.segment.awaitedMonitor() == resident);
     }
 
     /** A step: done once the holder is alone in the object, which then lets nobody in. */
@@ -86,7 +86,7 @@ public final class Deletions {
 
     private boolean finish(ThreadSegment segment, ResidentObject resident, boolean inHold) {
         try {
-            boolean existed = resident.exists();
+            boolean existed = resident.existsFor(segment);
             if (existed && !inHold) {
                 saves.delete(segment, resident);
             }
@@ -115,7 +115,8 @@ public final class Deletions {
                         resident.ref + " cannot be deleted while another thread waits on it, runs in it or"
                                 + " holds one of its private locks. Let those calls end first.");
             }
-            return segment.wakeAt(segment.loop().nanoTime() + Limits.MILLI);
+            segment.loop().schedule(Limits.MILLI, segment::wake);
+            return false;
         });
     }
 }

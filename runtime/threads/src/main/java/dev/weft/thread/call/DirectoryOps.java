@@ -2,6 +2,7 @@ package dev.weft.thread.call;
 
 import dev.weft.model.Ref;
 import dev.weft.thread.base.LocalMember;
+import dev.weft.thread.change.Intent;
 import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.resident.ResidentObjects;
@@ -9,7 +10,9 @@ import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** The operations that find, list and delete objects. */
 public final class DirectoryOps {
@@ -34,7 +37,20 @@ public final class DirectoryOps {
     public void register(Operations operations) {
         operations.onObject(EXISTS, (route, resident, _) -> Reply.of(entries.exists(route.segment, resident)));
         operations.onObject(DELETE, (route, resident, _) -> Reply.of(deletions.delete(route.segment, resident)));
-        operations.onShard(LIST, (route, share) -> list(route.segment, route.shard, route.ref.type(), new In(share)));
+        operations.onWholeShard(
+                LIST, (route, share) -> list(route.segment, route.shard, route.ref.type(), new In(share)));
+    }
+
+    /** Reads the reply to {@link #LIST}. A key that holds an intent may be no object's, so each such is asked. */
+    public static List<Ref> listed(Reply reply, Predicate<Ref> exists) {
+        List<Ref> refs = new ArrayList<>();
+        for (In in = new In(reply.payload()); in.remaining() > 0; ) {
+            Ref ref = Ref.read(in);
+            if (!in.bool() || exists.test(ref)) {
+                refs.add(ref);
+            }
+        }
+        return refs;
     }
 
     /** The request is empty, or names one of some equal shares of the shard. */
@@ -47,9 +63,10 @@ public final class DirectoryOps {
             ResidentObject resident = residents.get(shard, ref);
             if (resident == null || resident.holder() != segment || resident.exists()) {
                 ref.write(out);
+                In stored = local.shards().view(shard, ref);
+                out.bool(stored != null && Intent.isNext(stored));
             }
         }
-        segment.dependOn(local.allWritten(shard));
         return Reply.done(out.toBytes());
     }
 }

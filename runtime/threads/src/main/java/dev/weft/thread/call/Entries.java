@@ -6,6 +6,7 @@ import dev.weft.thread.causality.Causality;
 import dev.weft.thread.monitor.Monitors;
 import dev.weft.thread.save.UnlockedWrites;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.KeptHold;
 import dev.weft.thread.state.ResidentBody;
 import dev.weft.thread.state.ResidentEntrants;
 import dev.weft.thread.state.ResidentObject;
@@ -46,7 +47,7 @@ public final class Entries {
      * One thread's way into an object. As a step, it goes as far as it can under one hold of the lock, which is all the
      * way if the body is in the heap and nobody else is there. It is also done when the thread has work to do first.
      */
-    final class Entry implements BooleanSupplier {
+    private final class Entry implements BooleanSupplier {
         private final ThreadSegment segment;
         private final ResidentObject resident;
         private final boolean locks;
@@ -117,6 +118,9 @@ public final class Entries {
 
         /** If there is none to use, the thread becomes its maker, or else waits for that. */
         private boolean hasBody() {
+            if (KeptHold.keepsOut(resident, segment)) {
+                return segment.sleepBehind(resident);
+            }
             ThreadSegment maker = resident.maker();
             if (maker == null) {
                 return resident.body() != null || beginMaking();
@@ -189,14 +193,25 @@ public final class Entries {
         this.bodies = bodies;
     }
 
-    /** The way in for a call, which {@link #begin} takes. */
-    Entry ofCall(ThreadSegment segment, ResidentObject resident, boolean isSynchronized, boolean mustExist) {
-        return new Entry(segment, resident, isSynchronized && resident.holder() != segment, true, mustExist);
+    /** Gives the call its frame. Even if this throws, the call says whether it has a frame to end and a monitor to leave. */
+    Frame begin(Route call, boolean isSynchronized) {
+        ThreadSegment segment = call.segment;
+        ResidentObject resident = Objects.requireNonNull(call.resident);
+        boolean locks = isSynchronized && resident.holder() != segment;
+        Entry entry = new Entry(segment, resident, locks, true, call.op == InvocationOps.INVOKE_EXISTING);
+        try {
+            pass(entry);
+        } finally {
+            call.holds = entry.holds();
+        }
+        call.frame = segment.frame();
+        return entered(segment);
     }
 
     /** Makes a new frame without the monitor, which the thread must {@linkplain Frames#end end}. */
     Frame begin(ThreadSegment segment, ResidentObject resident) {
-        return begin(ofCall(segment, resident, false, false));
+        pass(new Entry(segment, resident, false, true, false));
+        return entered(segment);
     }
 
     /** Takes the monitor for a block that runs elsewhere. */
@@ -212,9 +227,13 @@ public final class Entries {
         }
     }
 
-    Frame begin(Entry entry) {
-        pass(entry);
-        Frame frame = Objects.requireNonNull(entry.segment.frame());
+    /** Loads or constructs the body, if it is not in the heap. */
+    void requireBody(ThreadSegment segment, ResidentObject resident) {
+        pass(new Entry(segment, resident, false, false, false));
+    }
+
+    private Frame entered(ThreadSegment segment) {
+        Frame frame = Objects.requireNonNull(segment.frame());
         unlocked.entered(frame);
         return frame;
     }
@@ -251,7 +270,7 @@ public final class Entries {
     boolean exists(ThreadSegment segment, ResidentObject resident) {
         boolean[] exists = {false};
         segment.await(() -> {
-            exists[0] = resident.exists();
+            exists[0] = resident.existsFor(segment);
             return causality.exchangeDeps(segment, resident);
         });
         return exists[0];

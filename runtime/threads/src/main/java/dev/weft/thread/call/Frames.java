@@ -13,6 +13,7 @@ import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FrameFailure;
 import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.ResidentRefusal;
+import dev.weft.thread.state.StreamWorkers;
 import dev.weft.thread.state.ThreadSegment;
 
 /** Pauses a frame while its thread uses another object, and ends it. {@link Entries} makes frames. */
@@ -78,6 +79,7 @@ public final class Frames {
 
     /** Takes the frame off its thread and its object. */
     void leave(Frame frame) {
+        StreamWorkers.leaving(frame);
         ResidentObject resident = frame.resident;
         ThreadSegment segment = frame.segment;
         int departures = resident.frames.departures();

@@ -1,16 +1,15 @@
 package dev.weft.thread.call;
 
 import dev.weft.RefusedError;
-import dev.weft.ThreadFailedError;
 import dev.weft.inspect.MethodName;
 import dev.weft.thread.api.Application;
 import dev.weft.thread.api.ThreadContext;
-import dev.weft.thread.head.OpenCalls.ResultGate;
 import dev.weft.thread.jvm.OutOfMemory;
 import dev.weft.thread.lifecycle.Joins;
 import dev.weft.thread.message.Call;
+import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
-import dev.weft.thread.metrics.QueueReports;
+import dev.weft.thread.state.SegmentCalls.ResultGate;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
 import java.util.Objects;
@@ -20,22 +19,38 @@ import org.jspecify.annotations.Nullable;
 /** Runs each call that {@link Arrivals} has taken in, on its thread's one Java thread here, and sends the reply. */
 public final class IncomingCalls {
     /** A call from another member. It is the step that finds the object, and then the one that sends the reply. */
-    private final class Incoming extends Route implements BooleanSupplier, ResultGate {
+    final class Incoming extends Route implements BooleanSupplier, ResultGate {
         final long caller;
+        final int depth;
+        final long arrivedNanos;
 
-        /** The depth of the call that this one runs on top of. */
-        final int depthBelow;
+        /** How long it waited for its Java thread to take it up. */
+        long queuedNanos;
+
+        /** What it has taken of the room for {@link IncomingArguments}. */
+        long argumentBytes;
+
+        // What the call that this one runs on top of gets back.
+        int depthBelow;
 
         @Nullable
-        Reply reply;
+        ResultGate gateBelow;
 
-        /** The segment still needs its Java thread once the head has left. */
-        boolean keepsThread;
+        ThreadContext.@Nullable Attached attached;
 
-        Incoming(ThreadSegment segment, Call call) {
-            super(segment, call.op(), call.ref(), call.delayMillis());
-            caller = segment.calls.caller();
-            depthBelow = segment.stack.depth();
+        /** The segment has a call open or a lock held once the head has left. */
+        boolean hasMoreToDo;
+
+        Incoming(ThreadSegment segment, long caller, Call call, long nowNanos) {
+            super(segment, call.op(), call.ref(), call.payload(), nowNanos, call.delayMillis());
+            this.caller = caller;
+            this.depth = call.depth();
+            this.arrivedNanos = nowNanos;
+        }
+
+        @Override
+        long delayNanos() {
+            return super.delayNanos() - queuedNanos;
         }
 
         @Override
@@ -56,7 +71,7 @@ public final class IncomingCalls {
     private final LargeTransfers transfers;
     private final Operations operations;
     private final Joins joins;
-    private final QueueReports queueReports;
+    private final IncomingArguments arguments;
 
     public IncomingCalls(
             Application app,
@@ -65,8 +80,7 @@ public final class IncomingCalls {
             HeadMoves heads,
             LargeTransfers transfers,
             Operations operations,
-            Joins joins,
-            QueueReports queueReports) {
+            Joins joins) {
         this.app = app;
         this.segments = segments;
         this.owners = owners;
@@ -74,57 +88,74 @@ public final class IncomingCalls {
         this.transfers = transfers;
         this.operations = operations;
         this.joins = joins;
-        this.queueReports = queueReports;
+        this.arguments = transfers.arguments;
     }
 
-    /** The life of a Java thread that was made for an incoming call. It outlasts the call only while pinned. */
-    void visit() {
-        ThreadSegment segment = Objects.requireNonNull(ThreadSegments.of(Thread.currentThread()));
-        try {
-            while (serve(segment)) {
-                segment.await(() -> segment.calls.incoming() != null);
+    /** A call has come from that member. Under the lock. */
+    void receive(ThreadSegment segment, long from, Call call) {
+        segment.receive(new Incoming(segment, from, call, segment.loop().heldNanos()), call.callChain());
+    }
+
+    /**
+     * Runs the incoming call and sends the head back, unless the call unwinds. Returns whether the segment has more to do here.
+     *
+     * @param canUnwind whether the Java stack has no other call on it
+     */
+    boolean serve(ThreadSegment segment, boolean canUnwind) {
+        Incoming call = begin(segment);
+        if (call.thrown == null && call.reply == null) {
+            call.canUnwind = canUnwind && call.op == Op.INVOKE && call.attached == null;
+            try {
+                Reply reply = operations.run(call);
+                if (reply.isUnwound()) {
+                    return true;
+                }
+                call.reply = reply;
+            } catch (RuntimeException | Error e) {
+                call.thrown = e;
             }
-        } catch (ThreadFailedError e) {
-            abandon(segment);
         }
+        return finish(call);
     }
 
-    private void abandon(ThreadSegment segment) {
-        try (var _ = segment.loop().lock()) {
-            segment.calls.clearIncoming();
-            segment.detachThread();
-        }
-    }
-
-    /** Runs the incoming call and sends the head back. Returns whether the segment still needs its Java thread. */
-    boolean serve(ThreadSegment segment) {
-        Call message = Objects.requireNonNull(segment.calls.incoming());
-        Incoming call = new Incoming(segment, message);
-        segment.stack.setDepth(message.depth());
-        ThreadContext.Attached attached = app.invoking().context().attach(segment.calls.context());
-        ResultGate outerGate = segment.calls.setResultGate(call);
-        Reply reply;
+    /** Takes up the call that has arrived, and finds its object. It is to run unless it has a reply or has thrown. */
+    Incoming begin(ThreadSegment segment) {
+        Incoming call = (Incoming) Objects.requireNonNull(segment.incomingCall());
+        call.depthBelow = segment.callDepth();
+        segment.setCallDepth(call.depth);
+        call.attached = app.invoking().context().attach(segment.context());
+        call.gateBelow = segment.setResultGate(call);
         try {
-            byte[] payload = transfers.whole(segment, call.op, message.payload());
+            call.payload = transfers.whole(segment, call.op, call.payload);
+            call.argumentBytes = arguments.take(call, call.payload);
             segment.await(call);
-            reply = call.isHere() ? operations.run(call, payload) : Reply.of(Reply.Kind.MOVED, call.owner);
+            if (!call.isHere()) {
+                call.reply = Reply.moved(call.owner, call.isEchoed() ? call.payload : Reply.EMPTY);
+            }
         } catch (RuntimeException | Error e) {
-            reply = refusal(segment, e);
-        } finally {
-            segment.stack.setDepth(call.depthBelow);
-            segment.calls.setResultGate(outerGate);
-            segment.calls.setContext(attached == null ? Reply.EMPTY : attached.detach());
+            call.thrown = e;
         }
+        return call;
+    }
+
+    /** Sends the head back with the call's reply. Returns whether the segment has more to do here. */
+    boolean finish(Incoming call) {
+        ThreadSegment segment = call.segment;
+        arguments.giveBack(call.argumentBytes);
+        segment.setCallDepth(call.depthBelow);
+        segment.setResultGate(call.gateBelow);
+        segment.setContext(call.attached == null ? Reply.EMPTY : call.attached.detach());
+        Reply reply = call.thrown == null ? Objects.requireNonNull(call.reply) : refusal(segment, call.thrown);
         call.reply = transfers.sendAhead(call, call.caller, reply);
         segment.await(call);
-        return call.keepsThread;
+        return call.hasMoreToDo;
     }
 
     private boolean takeUp(Incoming call) {
         ThreadSegment segment = call.segment;
-        if (segment.calls.incoming() != null) {
-            segment.calls.clearIncoming();
-            queueReports.waited(segment.id, call.sinceNanos - segment.calls.calledNanos());
+        if (segment.incomingCall() != null) {
+            segment.clearIncomingCall();
+            call.queuedNanos = segment.loop().heldNanos() - call.arrivedNanos;
         }
         return owners.find(call);
     }
@@ -137,17 +168,20 @@ public final class IncomingCalls {
     }
 
     private boolean answer(Incoming call, Reply reply) {
+        call.segment.clearIncomingCall(); // it may have been refused before it was taken up
         if (!heads.answer(call.segment, call.caller, reply)) {
             return false;
         }
-        call.keepsThread = headLeft(call.segment);
+        call.hasMoreToDo = headLeft(call.segment);
         return true;
     }
 
     private boolean headLeft(ThreadSegment segment) {
         segment.callChain()
-                .leave(segment.member(), segment.calls.outcall() == null ? 0 : segment.calls.outcall().chainSize);
-        if (segment.calls.outcall() != null) {
+                .leave(
+                        segment.member(),
+                        segment.outcall() == null ? 0 : segment.outcall().chainSize());
+        if (segment.outcall() != null) {
             return true;
         }
         if (segment.locks().held() > 0) {
@@ -156,7 +190,7 @@ public final class IncomingCalls {
         }
         joins.unwatch(segment);
         segment.detachThread();
-        if (segment.monitors.held() == null) {
+        if (segment.heldMonitor() == null) {
             segments.remove(segment);
         }
         return false;

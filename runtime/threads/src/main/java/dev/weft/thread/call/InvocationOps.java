@@ -20,14 +20,10 @@ public final class InvocationOps {
 
     public void register(Operations operations) {
         operations.onObject(INVOKE_IN_HOLD, this::invokeInHold);
-        operations.onObject(INVOKE_EXISTING, this::invokeExisting);
+        operations.onObject(INVOKE_EXISTING, (route, _, _) -> invocations.invoke(route));
     }
 
     private Reply invokeInHold(Route route, ResidentObject resident, byte[] payload) {
-        return Reply.done(invocations.invokeInHold(route.segment, resident, route, TaskCalls.Request.read(payload)));
-    }
-
-    private Reply invokeExisting(Route route, ResidentObject resident, byte[] payload) {
-        return Reply.done(invocations.invoke(route.segment, resident, route, payload));
+        return invocations.invokeInHold(route, resident, TaskCalls.Request.read(payload));
     }
 }

@@ -48,52 +48,101 @@ public final class Invocations {
         this.restorer = restorer;
     }
 
-    byte[] invoke(ThreadSegment segment, ResidentObject resident, Route route, byte[] request) {
+    /** Only this method and {@link #run} stay on the stack while the application's method runs. */
+    Reply invoke(Route call) {
+        return enter(call) ? run(call) : leave(call);
+    }
+
+    /** Returns whether the call has its frame, and its method is to run. {@link #leave} must follow in any case. */
+    boolean enter(Route call) {
         try {
-            if (app.invoking().isProbe(request)) {
-                return probe(segment, resident, request);
+            byte[] reply = answerWithoutBody(call.segment, Objects.requireNonNull(call.resident), call.payload);
+            if (reply != null) {
+                call.reply = Reply.done(reply);
+                return false;
             }
-            if (segment.isInsideLoad()) {
-                byte[] reply = entries.exists(segment, resident)
-                        ? bodies.peek(segment, resident, request)
-                        : peekAbsent(segment, resident, request);
-                if (reply != null) {
-                    return reply;
-                }
+            Frame frame = entries.begin(call, app.invoking().isSynchronized(call.ref, call.payload));
+            Meters.entered(frame);
+            call.unfinished = bodies.entering(frame);
+            if (call.canUnwind) {
+                frame.allowUnwinding(call);
             }
-            Entries.Entry entry = entries.ofCall(
-                    segment,
-                    resident,
-                    app.invoking().isSynchronized(resident.ref, request),
-                    route.op == InvocationOps.INVOKE_EXISTING);
-            try {
-                Frame frame = entries.begin(entry);
-                route.frame = frame;
-                Meters.entered(frame);
-                byte[] reply;
-                try {
-                    byte[] unfinished = bodies.entering(frame);
-                    reply = app.invoking().invoke(frame, request);
-                    bodies.returning(frame, unfinished);
-                } finally {
-                    frames.end(frame);
-                }
-                if (frame.wasResultRefused() && entry.holds()) {
-                    saves.undoForRefusedResult(segment, resident);
-                }
-                return reply;
-            } finally {
-                if (entry.holds()) {
-                    monitors.exit(segment, resident);
-                }
-            }
-        } catch (Entries.Absent _) {
-            return Reply.EMPTY;
+            return true;
         } catch (RuntimeException | Error e) {
-            return failure(segment, e);
-        } finally {
-            frames.finish(route);
+            call.thrown = e;
+            return false;
         }
+    }
+
+    /** Runs the method of a call that has entered, or rewinds it. The call leaves unless its method unwinds. */
+    Reply run(Route call) {
+        try {
+            byte[] reply = app.invoking().invoke(Objects.requireNonNull(call.frame), call.takePayload());
+            if (Reply.isUnwound(reply)) {
+                return Reply.UNWOUND;
+            }
+            call.reply = Reply.done(reply);
+        } catch (Throwable e) {
+            call.thrown = e;
+        }
+        return leave(call);
+    }
+
+    /** Gives up all that {@link #enter} has taken, and returns what the caller is to get. */
+    Reply leave(Route call) {
+        try {
+            try {
+                release(call);
+            } catch (RuntimeException | Error e) {
+                call.thrown = e;
+            }
+            Throwable thrown = call.thrown;
+            if (thrown == null) {
+                return Objects.requireNonNull(call.reply);
+            }
+            call.thrown = null;
+            return thrown instanceof Entries.Absent ? Reply.DONE : Reply.done(failure(call.segment, thrown));
+        } finally {
+            frames.finish(call);
+        }
+    }
+
+    private void release(Route call) {
+        try {
+            if (call.frame != null) {
+                endFrame(call, call.frame);
+            }
+        } finally {
+            if (call.holds) {
+                monitors.exit(call.segment, Objects.requireNonNull(call.resident));
+            }
+        }
+    }
+
+    private void endFrame(Route call, Frame frame) {
+        try {
+            if (call.thrown == null) {
+                bodies.returning(frame, call.unfinished);
+            }
+        } finally {
+            frames.end(frame);
+        }
+        if (call.thrown == null && call.holds && frame.wasResultRefused()) {
+            saves.undoForRefusedResult(call.segment, frame.resident);
+        }
+    }
+
+    /** Null unless the saved state must answer the request, or can for a load. */
+    private byte @Nullable [] answerWithoutBody(ThreadSegment segment, ResidentObject resident, byte[] request) {
+        if (app.invoking().isProbe(request)) {
+            return probe(segment, resident, request);
+        }
+        if (!segment.isInsideLoad()) {
+            return null;
+        }
+        return entries.exists(segment, resident)
+                ? bodies.peek(segment, resident, request)
+                : peekAbsent(segment, resident, request);
     }
 
     /** A load's call to a deleted key must not make it anew. Null if only the real object can answer. */
@@ -111,6 +160,7 @@ public final class Invocations {
         if (entries.exists(segment, resident)) {
             try (var _ = segment.loop().lock()) {
                 state = resident.exists() ? resident.state() : null;
+                segment.dependOn(resident.deps());
             }
         }
         byte[] reply = state == null ? null : app.invoking().peek(resident.ref, state, request, true);
@@ -124,7 +174,8 @@ public final class Invocations {
     }
 
     /** Gives no bytes, and runs nothing, if the hold is gone. */
-    byte[] invokeInHold(ThreadSegment segment, ResidentObject resident, Route route, TaskCalls.Request request) {
+    Reply invokeInHold(Route route, ResidentObject resident, TaskCalls.Request request) {
+        ThreadSegment segment = route.segment;
         TaskGroup.Ties ties;
         TaskGroup undone;
         try (var _ = segment.loop().lock()) {
@@ -132,12 +183,13 @@ public final class Invocations {
             undone = request.undone(resident, restorer);
         }
         if (undone != null) {
-            return app.invoking().failure(undone.refusal());
+            return Reply.done(app.invoking().failure(undone.refusal()));
         }
         if (ties == null) {
-            return Reply.EMPTY;
+            return Reply.DONE;
         }
-        return TaskGroup.serve(ties, () -> invoke(segment, resident, route, request.call()));
+        route.payload = request.call();
+        return TaskGroup.serve(ties, () -> invoke(route));
     }
 
     private byte[] failure(ThreadSegment segment, Throwable thrown) {

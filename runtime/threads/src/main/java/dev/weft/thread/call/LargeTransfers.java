@@ -4,6 +4,7 @@ import dev.weft.inspect.MethodName;
 import dev.weft.link.Links.Lane;
 import dev.weft.loop.Loop;
 import dev.weft.model.ThreadId;
+import dev.weft.store.memory.MemoryBudget;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.call.CallMessages.Piece;
@@ -46,7 +47,7 @@ public final class LargeTransfers {
     /** Pieces that one peer has not yet taken. It is twice a lane's window, so that the lane stays full. */
     public static final int WINDOW = 8;
 
-    /** A result of this size is too large for each live thread to have a copy. */
+    /** A value of this size is too large for each live thread to have a copy. */
     private static final int SIZEABLE_BYTES = 4 << 10;
 
     /** A lane that has this much in it takes no more sizeable results whole. */
@@ -98,6 +99,8 @@ public final class LargeTransfers {
         }
     }
 
+    final IncomingArguments arguments;
+
     private final Loop loop;
     private final LocalMember local;
     private final ThreadSegments segments;
@@ -117,6 +120,15 @@ public final class LargeTransfers {
         this.local = local;
         this.segments = segments;
         this.isGone = isGone;
+        arguments = new IncomingArguments(local);
+        if (local.hasShards()) {
+            local.shards().room().budget().count("results", () -> forLarge.bytes() + forSizeable.bytes());
+        }
+    }
+
+    /** What a call's arguments count for in the heap. Small ones count for nothing. */
+    public static long countedBytes(byte[] arguments) {
+        return arguments.length < SIZEABLE_BYTES ? 0 : MemoryBudget.footprint(arguments.length);
     }
 
     public void register(Inbox inbox) {
@@ -239,7 +251,7 @@ public final class LargeTransfers {
             return segment.death() != null || !segment.hasHead() || segments.get(segment.id) != segment;
         });
         if (loop.nanoTime() - stream.movedNanos > STALLED_NANOS) {
-            stream.waiting.forEach(sending -> sending.segment.progress.stall(loop.nanoTime()));
+            stream.waiting.forEach(sending -> sending.segment.stallAt(loop.nanoTime()));
             forLarge.stall(to, loop.nanoTime());
             forSizeable.stall(to, loop.nanoTime());
         }

@@ -30,13 +30,22 @@ public final class MonitorOps {
             monitors.exit(route.segment, resident);
             return Reply.DONE;
         });
-        operations.onObject(
-                Op.WAIT,
-                (route, resident, nanos) -> Reply.of(monitors.await(route.segment, resident, new In(nanos).varint())));
+        operations.onObject(Op.WAIT, this::await);
         operations.onObject(NOTIFY, (route, resident, _) -> signal(route.segment, resident, false));
         operations.onObject(NOTIFY_ALL, (route, resident, _) -> signal(route.segment, resident, true));
         operations.onObject(
                 TOKEN, (route, resident, _) -> Reply.of(Reply.Kind.DONE, monitors.token(route.segment, resident)));
+    }
+
+    /** It runs again each time that the waiter's frame is rewound. */
+    private Reply await(Route route, ResidentObject resident, byte[] nanos) {
+        Monitors.Wait wait =
+                route.wait != null ? route.wait : monitors.beginWait(route.segment, resident, new In(nanos).varint());
+        if (wait == null) {
+            return Reply.of(true);
+        }
+        route.wait = wait;
+        return monitors.await(wait, route.unwinds()) ? Reply.of(wait.wasInterrupted()) : Reply.UNWOUND;
     }
 
     private Reply signal(ThreadSegment segment, ResidentObject resident, boolean all) {

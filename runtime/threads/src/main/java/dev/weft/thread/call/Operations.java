@@ -1,10 +1,13 @@
 package dev.weft.thread.call;
 
 import dev.weft.thread.base.LocalMember;
+import dev.weft.thread.causality.SaveTracker;
 import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.message.TagTable;
 import dev.weft.thread.state.ResidentObject;
+import dev.weft.thread.state.ThreadSegment;
+import dev.weft.thread.transaction.KeptMonitors;
 import java.util.Objects;
 
 /** Runs each {@link Op} on the owner, on the thread that asked for it, with the handler that its concern has registered. */
@@ -24,14 +27,19 @@ public final class Operations {
 
     private final TagTable<Entry> entries = new TagTable<>("operation");
     private final LocalMember local;
+    private final SaveTracker saveTracker;
     private final Invocations invocations;
     private final Frames frames;
+    private final KeptMonitors kept;
 
-    public Operations(LocalMember local, Invocations invocations, Frames frames) {
+    public Operations(
+            LocalMember local, SaveTracker saveTracker, Invocations invocations, Frames frames, KeptMonitors kept) {
+        this.kept = kept;
         this.local = local;
+        this.saveTracker = saveTracker;
         this.invocations = invocations;
         this.frames = frames;
-        on(Op.INVOKE, this::run);
+        on(Op.INVOKE, (route, _) -> invocations.invoke(route));
     }
 
     /** The handler runs without the lock, and nothing is done around it. */
@@ -42,10 +50,14 @@ public final class Operations {
     /** The handler runs without the lock. The operation's use of the object ends after it. */
     void onObject(Op op, ObjectHandler handler) {
         on(op, (route, payload) -> {
+            Reply reply = null;
             try {
-                return handler.run(route, Objects.requireNonNull(route.resident), payload);
+                reply = handler.run(route, Objects.requireNonNull(route.resident), payload);
+                return reply;
             } finally {
-                frames.finish(route);
+                if (reply == null || !reply.isUnwound()) {
+                    frames.finish(route);
+                }
             }
         });
     }
@@ -54,9 +66,32 @@ public final class Operations {
     void onShard(Op op, Handler handler) {
         on(op, (route, payload) -> {
             try (var _ = local.loop.lock()) {
-                return local.serves(route.shard) && local.membership.leased() ? handler.run(route, payload) : ELSEWHERE;
+                return mayServe(route) ? handler.run(route, payload) : ELSEWHERE;
             }
         });
+    }
+
+    /**
+     * As {@link #onShard}, for a handler that sees or writes more than any set of records stands for. It is answered once the shard's
+     * own log has saved all that was written by then.
+     */
+    void onWholeShard(Op op, Handler handler) {
+        on(op, (route, payload) -> {
+            Reply reply;
+            long written;
+            try (var _ = local.loop.lock()) {
+                reply = mayServe(route) ? handler.run(route, payload) : ELSEWHERE;
+                if (reply.kind() != Reply.Kind.DONE) {
+                    return reply;
+                }
+                written = local.shards().written(route.shard);
+            }
+            return saveTracker.awaitSavedAtHome(route.segment, route.shard, written) ? reply : ELSEWHERE;
+        });
+    }
+
+    private boolean mayServe(Route route) {
+        return local.serves(route.shard) && local.membership.leased();
     }
 
     public Op withTag(int tag) {
@@ -64,9 +99,37 @@ public final class Operations {
     }
 
     /** An ordinary call skips the table, since each method below a call adds to every parked stack. */
-    Reply run(Route route, byte[] payload) {
-        return route.op == Op.INVOKE
-                ? Reply.done(invocations.invoke(route.segment, Objects.requireNonNull(route.resident), route, payload))
-                : entries.get(route.op.tag()).handler.run(route, payload);
+    Reply run(Route route) {
+        if (route.segment.transaction() != null && route.resident != null) {
+            return runInTransaction(route, route.resident);
+        }
+        return route.op == Op.INVOKE ? invocations.invoke(route) : runByTable(route);
+    }
+
+    private Reply runByTable(Route route) {
+        return entries.get(route.op.tag()).handler.run(route, route.payload);
+    }
+
+    private Reply runInTransaction(Route route, ResidentObject resident) {
+        ThreadSegment segment = route.segment;
+        boolean isPart;
+        try {
+            isPart = kept.enter(segment, resident);
+        } catch (RuntimeException | Error e) {
+            frames.finish(route);
+            throw e;
+        }
+        try {
+            return runByTable(route);
+        } finally {
+            if (isPart) {
+                if (route.frame != null && route.frame.wasResultRefused()) {
+                    Objects.requireNonNull(segment.transaction())
+                            .doom("The transaction is undone, because the outcome of a call on " + route.ref
+                                    + " was refused.");
+                }
+                kept.leave(segment, resident);
+            }
+        }
     }
 }

@@ -42,7 +42,7 @@ public final class Owners {
     /** A step: done once the route has an owner. Fails the thread if there is none for too long. */
     boolean find(Route route) {
         ThreadSegment segment = route.segment;
-        segment.progress.setAtGate(false);
+        segment.setAtGate(false);
         route.owner = locate(route);
         if (route.delayed && !route.isHere() && route.delayNanos() > Limits.SEARCH_NANOS) {
             segment.kill(route.ref + " cannot be served: " + whyUnserved(route));
@@ -51,6 +51,7 @@ public final class Owners {
         if (route.owner == 0) {
             route.delayed = true;
             segment.waitsFor(route.shard);
+            segment.checkAlive();
             segment.stall();
         }
         return route.owner != 0;
@@ -89,7 +90,9 @@ public final class Owners {
             }
             ResidentObject found = residents.get(shard, ref);
             if (found != null && !(found.isDiscarded() && residents.leaveBehind(found))) {
-                return found.isDiscarded() || (holder == 0 && givesWay(route, found)) ? 0 : use(route, found);
+                return found.isDiscarded() || found.isInDoubt() || (holder == 0 && givesWay(route, found))
+                        ? 0
+                        : use(route, found);
             }
         }
         if (local.serves(shard)) {
@@ -106,7 +109,8 @@ public final class Owners {
             return unlessUseless(borrower);
         }
         boolean closed = local.view().hasUnclaimedLoans(route.shard) || isLockedByStuck.test(route.ref);
-        return closed ? 0 : use(route, residents.open(route.ref, route.shard));
+        ResidentObject opened = closed ? null : residents.open(route.ref, route.shard);
+        return opened == null || opened.isInDoubt() ? 0 : use(route, opened);
     }
 
     private long unlessUseless(long member) {
@@ -119,8 +123,9 @@ public final class Owners {
             return false;
         }
         boolean atGate = isGateClosed(route);
-        route.segment.progress.setAtGate(atGate);
-        return atGate || (found.queueLength() > 0 && route.delayNanos() < COURTESY_NANOS);
+        route.segment.setAtGate(atGate);
+        return atGate
+                || (found.queueLength() > 0 && route.delayNanos() < COURTESY_NANOS && !keepsMonitors(route.segment));
     }
 
     /**
@@ -140,7 +145,7 @@ public final class Owners {
         int turn = Math.floorMod(Math.floorDiv(local.loop.nanoTime(), GATE_TURN_NANOS), 4);
         return turn % 2 == 0
                 && route.delayNanos() < GATE_TURN_NANOS
-                && segment.monitors.held() == null
+                && segment.heldMonitor() == null
                 && local.view().shards().isDraining(local.self)
                 && (turn == 0 || !mayHoldOthersUp(segment));
     }
@@ -155,6 +160,11 @@ public final class Owners {
                         .mapToLong(chain::member)
                         .anyMatch(member ->
                                 member != local.self && local.view().shards().isDraining(member));
+    }
+
+    /** A transaction that waited at each of its objects would hold up all who queue for the earlier ones. */
+    private static boolean keepsMonitors(ThreadSegment segment) {
+        return segment.transaction() != null && segment.callChain().holdsAny();
     }
 
     private long use(Route route, ResidentObject found) {

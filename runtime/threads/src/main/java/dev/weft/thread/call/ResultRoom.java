@@ -27,6 +27,10 @@ final class ResultRoom {
     /** Written under the loop lock. */
     private volatile long bytes;
 
+    long bytes() {
+        return bytes;
+    }
+
     boolean isFull() {
         return bytes > MOST_BYTES;
     }
@@ -69,7 +73,7 @@ final class ResultRoom {
     void stall(long to, long now) {
         Peer peer = peers.get(to);
         if (peer != null) {
-            peer.waiting.forEach(segment -> segment.progress.stall(now));
+            peer.waiting.forEach(segment -> segment.stallAt(now));
         }
     }
 

@@ -4,15 +4,33 @@ import dev.weft.model.Ref;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.head.PendingCall;
 import dev.weft.thread.message.Op;
+import dev.weft.thread.message.Reply;
+import dev.weft.thread.monitor.Monitors;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.ThreadSegment;
 import org.jspecify.annotations.Nullable;
 
-/** One operation on this member, and how far its search for the owner has come; see {@link Owners}. */
+/**
+ * One operation on this member: how far its search for the owner has come (see {@link Owners}), and what it has there. All that
+ * its end needs is in here, so the methods that stay on a parked stack keep nothing else.
+ */
 class Route extends PendingCall {
+    private static final int LARGEST_ECHO_BYTES = 1_024;
+
     final ThreadSegment segment;
     final Op op;
+
+    /** The request. It is dropped once the owner has begun on it, or it has left and {@link #isEchoed}. */
+    byte[] payload;
+
+    /** Null until the operation has been performed, or its return has arrived. */
+    @Nullable
+    Reply reply;
+
+    /** What one stage has thrown, until the next deals with it. */
+    @Nullable
+    Throwable thrown;
 
     /** 0 until it has been found. */
     long owner;
@@ -36,12 +54,41 @@ class Route extends PendingCall {
     /** When it found its object. A call is timed from then, so that a failover does not count against its method. */
     long foundNanos;
 
+    /** The call has taken the monitor for its method, and must leave it. */
+    boolean holds;
+
+    /** All that lies below it on the Java stack can be {@linkplain dev.weft.thread.state.FrameStack unwound}. */
+    boolean canUnwind;
+
+    /** Set once it has begun, if it is a wait. */
+    Monitors.@Nullable Wait wait;
+
+    /** What {@link BodyMaker#entering} gave. */
+    byte @Nullable [] unfinished;
+
     /** @param delayMillis how long the operation has already been looking, on other members or for the cluster */
-    Route(ThreadSegment segment, Op op, Ref ref, int delayMillis) {
-        super(segment.calls, ref, segment.loop().nanoTime() - delayMillis * Limits.MILLI);
+    Route(ThreadSegment segment, Op op, Ref ref, byte[] payload, long nowNanos, int delayMillis) {
+        super(ref, nowNanos - delayMillis * Limits.MILLI, segment.pendingCall());
         this.delayed = delayMillis > 0;
         this.segment = segment;
         this.op = op;
+        this.payload = payload;
+    }
+
+    /** Whether the thread, which calls this, is to unwind rather than park for long. */
+    final boolean unwinds() {
+        return canUnwind && !Visits.needsItsThread(segment);
+    }
+
+    /** Whether a redirection brings the request back, so that its caller need not keep it for as long as the call lasts. */
+    final boolean isEchoed() {
+        return op == Op.INVOKE && payload.length <= LARGEST_ECHO_BYTES;
+    }
+
+    final byte[] takePayload() {
+        byte[] taken = payload;
+        payload = Reply.EMPTY;
+        return taken;
     }
 
     @Override
@@ -58,8 +105,8 @@ class Route extends PendingCall {
         delayed = true;
     }
 
-    /** Under the lock. */
-    final long delayNanos() {
+    /** How long it has been looking. Under the lock. */
+    long delayNanos() {
         return segment.loop().heldNanos() - sinceNanos;
     }
 

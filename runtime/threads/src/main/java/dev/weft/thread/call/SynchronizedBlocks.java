@@ -1,5 +1,6 @@
 package dev.weft.thread.call;
 
+import dev.weft.RefusedError;
 import dev.weft.ThreadFailedError;
 import dev.weft.loop.Loop;
 import dev.weft.model.Ref;
@@ -13,6 +14,7 @@ import dev.weft.thread.state.RemoteHold;
 import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.TaskGroup;
 import dev.weft.thread.state.ThreadSegment;
+import dev.weft.thread.state.Transaction;
 import java.util.Objects;
 
 /**
@@ -33,6 +35,9 @@ public final class SynchronizedBlocks {
     }
 
     public void enter(ThreadSegment segment, Ref ref) {
+        if (segment.transaction() != null && keep(segment, ref)) {
+            return;
+        }
         long holder = segment.holdingMember(ref);
         if (holder != 0) {
             try (var _ = loop.lock()) {
@@ -60,6 +65,19 @@ public final class SynchronizedBlocks {
         }
     }
 
+    /** Returns whether the block is part of the segment's transaction, which then has the monitor to its end. */
+    private boolean keep(ThreadSegment segment, Ref ref) {
+        segment.checkAlive();
+        if (!isKept(segment, ref) && Transaction.activeIn(segment) != null) {
+            calls.perform(segment, TransactionOps.KEEP, ref, Reply.EMPTY);
+        }
+        return isKept(segment, ref);
+    }
+
+    private static boolean isKept(ThreadSegment segment, Ref ref) {
+        return segment.transaction() != null && segment.callChain().keeps(segment.monitorName(ref));
+    }
+
     /** Takes the monitor of the frame's own object. A refused release must not undo what the frame wrote before. */
     private void enterOwn(Frame frame) {
         try {
@@ -71,6 +89,10 @@ public final class SynchronizedBlocks {
     }
 
     public void exit(ThreadSegment segment, Ref ref) {
+        if (isKept(segment, ref)) {
+            segment.checkAlive();
+            return;
+        }
         if (segment.death() != null || segment.callChain().holdsTwice(segment.monitorName(ref))) {
             try (var _ = loop.lock()) {
                 segment.popHold(ref);
@@ -127,8 +149,13 @@ public final class SynchronizedBlocks {
 
     /** Runs an operation for which the segment must hold the monitor. */
     public Reply use(ThreadSegment segment, Op op, Ref ref, byte[] payload) {
+        if (op == Op.WAIT && (Transaction.activeIn(segment) != null || isKept(segment, ref))) {
+            throw new RefusedError(
+                    "A transaction cannot wait on " + ref
+                            + ", since it keeps its monitors to its end. Wait before the transaction, and check the condition again in it.");
+        }
         requireHold(segment, ref);
-        if (op != Op.WAIT || segment.monitors.remoteHolds() == null) {
+        if (op != Op.WAIT || segment.remoteHolds() == null) {
             return calls.perform(segment, op, ref, payload);
         }
         TaskGroup.State outcome = TaskGroup.State.UNDONE;
@@ -143,6 +170,15 @@ public final class SynchronizedBlocks {
         } finally {
             RemoteHold.end(segment, ref, outcome, false);
         }
+    }
+
+    /** {@code Object.wait}, for a frame that can unwind; see {@link Calls#performOrUnwind}. */
+    public Reply awaitOrUnwind(ThreadSegment segment, Ref ref, byte[] nanos) {
+        if (segment.remoteHolds() != null) {
+            return use(segment, Op.WAIT, ref, nanos);
+        }
+        requireHold(segment, ref);
+        return calls.performOrUnwind(segment, Op.WAIT, ref, nanos);
     }
 
     private static void requireHold(ThreadSegment segment, Ref ref) {

@@ -36,7 +36,7 @@ public final class TaskCalls {
     /** The groups within which a task begins, if the calling thread starts it now. */
     public List<TaskGroup> groupsForTask(ThreadSegment segment, boolean joinsConstructor) {
         List<TaskGroup> groups = TaskGroup.forNewTask(segment, joinsConstructor);
-        for (RemoteHold hold = segment.monitors.remoteHolds(); hold != null; hold = hold.outer) {
+        for (RemoteHold hold = segment.remoteHolds(); hold != null; hold = hold.outer) {
             groups.add(hold.tasks(ref ->
                     calls.perform(segment, MonitorOps.TOKEN, ref, Reply.EMPTY).number()));
         }
@@ -159,7 +159,7 @@ public final class TaskCalls {
                     groups.add(TaskGroup.of(resident));
                 } else if (!monitors.gave(name.token(), resident)
                         && !holds
-                        && (holder == null || holder.monitors.awaited() != resident)) {
+                        && (holder == null || holder.awaitedMonitor() != resident)) {
                     return null; // only an earlier owner saw it end, and the holder has not just released it in a wait
                 }
             }

@@ -8,7 +8,9 @@ import dev.weft.thread.state.Death;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FrameTasks;
 import dev.weft.thread.state.ResidentObject;
+import dev.weft.thread.state.StreamStep;
 import dev.weft.thread.state.ThreadSegment;
+import dev.weft.thread.transaction.KeptMonitors;
 import org.jspecify.annotations.Nullable;
 
 /** Gives a frame to a task, lambda or inner object of a body, which runs in that object without having been called. */
@@ -18,8 +20,16 @@ public final class TaskFrames {
     private final UnlockedWrites unlocked;
     private final Entries entries;
     private final Frames frames;
+    private final KeptMonitors kept;
 
-    public TaskFrames(ResidentObjects residents, Loans loans, UnlockedWrites unlocked, Entries entries, Frames frames) {
+    public TaskFrames(
+            ResidentObjects residents,
+            Loans loans,
+            UnlockedWrites unlocked,
+            Entries entries,
+            Frames frames,
+            KeptMonitors kept) {
+        this.kept = kept;
         this.residents = residents;
         this.loans = loans;
         this.unlocked = unlocked;
@@ -29,6 +39,7 @@ public final class TaskFrames {
 
     /** Null if the body is no longer the live one of its object here. */
     public @Nullable Frame begin(ThreadSegment segment, Ref ref, Object body) {
+        StreamStep.visiting(segment, ref);
         unlocked.calling(segment);
         Frame frame = null;
         ResidentObject resident = null;
@@ -38,7 +49,9 @@ public final class TaskFrames {
             }
             resident = use(segment, ref, body);
             if (resident != null) {
-                frame = entries.begin(segment, resident);
+                frame = segment.transaction() != null && kept.enter(segment, resident)
+                        ? beginKept(segment, resident)
+                        : entries.begin(segment, resident);
                 FrameTasks.markVisiting(frame);
             }
             return frame;
@@ -46,6 +59,15 @@ public final class TaskFrames {
             if (frame == null) {
                 comeBack(segment, resident);
             }
+        }
+    }
+
+    private Frame beginKept(ThreadSegment segment, ResidentObject resident) {
+        try {
+            return entries.begin(segment, resident);
+        } catch (RuntimeException | Error e) {
+            kept.leave(segment, resident);
+            throw e;
         }
     }
 
@@ -66,6 +88,9 @@ public final class TaskFrames {
         ThreadSegment segment = visit.segment;
         try {
             frames.end(visit);
+            if (KeptMonitors.keeps(segment, visit.resident)) {
+                kept.leave(segment, visit.resident);
+            }
             loans.awaitStamp(segment, visit.resident);
         } finally {
             comeBack(segment, visit.resident);

@@ -2,26 +2,36 @@ package dev.weft.thread.call;
 
 import dev.weft.model.Ref;
 import dev.weft.thread.base.LocalMember;
-import dev.weft.thread.change.History;
+import dev.weft.thread.change.StoredValue;
 import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
+import dev.weft.thread.records.RecordSet;
+import dev.weft.thread.records.RecordSets;
 import dev.weft.thread.resident.ShardWriter;
+import dev.weft.thread.state.ThreadSegment;
 import dev.weft.timers.WakeUpKey;
 import dev.weft.wire.In;
 import java.util.function.ObjIntConsumer;
 
-/** The operations that write and delete the keys of {@link WakeUpKey}. Either may be asked again. */
+/**
+ * The operations that write and delete the keys of {@link WakeUpKey}. Either may be asked again.
+ *
+ * <p>A timer's setter takes on the wake-up's record, which follows that of the shard's flag. A deletion follows the firing's
+ * release. So no timer survives a failover without the keys by which it is found.
+ */
 public final class WakeUpOps {
     public static final Op KEEP_WAKE_UPS = Op.onShard(17);
     public static final Op DROP_WAKE_UPS = Op.onShard(18);
 
     private final LocalMember local;
     private final ShardWriter writer;
+    private final RecordSets sets;
     private final ObjIntConsumer<Ref> onWakeUp;
 
-    public WakeUpOps(LocalMember local, ShardWriter writer, ObjIntConsumer<Ref> onWakeUp) {
+    public WakeUpOps(LocalMember local, ShardWriter writer, RecordSets sets, ObjIntConsumer<Ref> onWakeUp) {
         this.local = local;
         this.writer = writer;
+        this.sets = sets;
         this.onWakeUp = onWakeUp;
     }
 
@@ -35,30 +45,36 @@ public final class WakeUpOps {
         if (!writer.takesWrites(shard)) {
             return Operations.ELSEWHERE;
         }
+        ThreadSegment segment = route.segment;
         for (In in = new In(keys); in.remaining() > 0; ) {
             Ref key = Ref.read(in);
-            if (route.op == KEEP_WAKE_UPS) {
-                keep(shard, key);
-            } else if (local.shards().read(shard, key) != null) {
-                writer.write(shard, key, null);
-            }
+            segment.dependOn(route.op == KEEP_WAKE_UPS ? keep(shard, key) : drop(shard, key, segment.deps()));
         }
-        route.segment.dependOn(local.allWritten(shard));
         return Reply.DONE;
     }
 
-    void keep(int shard, Ref key) {
-        addKey(shard, WakeUpKey.FLAG);
-        if (addKey(shard, key)) {
+    /** Returns the key's open records, also if it was there already. */
+    RecordSet keep(int shard, Ref key) {
+        RecordSet flag = add(shard, WakeUpKey.FLAG, RecordSet.NONE);
+        boolean isNew = !has(shard, key);
+        RecordSet records = add(shard, key, flag);
+        if (isNew) {
             onWakeUp.accept(key, shard);
         }
+        return records;
     }
 
-    private boolean addKey(int shard, Ref key) {
-        boolean isNew = local.shards().read(shard, key) == null;
-        if (isNew) {
-            writer.write(shard, key, History.of(Reply.EMPTY).encode());
-        }
-        return isNew;
+    private RecordSet add(int shard, Ref key, RecordSet followed) {
+        return has(shard, key)
+                ? sets.ofKey(shard, key)
+                : writer.writeNow(shard, key, StoredValue.of(Reply.EMPTY), followed);
+    }
+
+    private RecordSet drop(int shard, Ref key, RecordSet followed) {
+        return has(shard, key) ? writer.writeNow(shard, key, null, followed) : sets.ofKey(shard, key);
+    }
+
+    private boolean has(int shard, Ref key) {
+        return local.shards().view(shard, key) != null;
     }
 }

@@ -11,22 +11,39 @@ import dev.weft.wire.Out;
 public final class DeadlineMessages {
     private DeadlineMessages() {}
 
+    /** One entry of a list of changes: the thread with that number comes to rest, or leaves it. Never 0. */
+    public static long change(long thread, boolean atRest) {
+        return thread << 1 | (atRest ? 1 : 0);
+    }
+
+    static long threadOf(long change) {
+        return change >>> 1;
+    }
+
+    static boolean isAtRest(long change) {
+        return (change & 1) != 0;
+    }
+
     /**
      * To an origin; see {@code Heartbeats}.
      *
+     * @param sentAt a cluster time
      * @param busy the sender is slow with that origin's threads because of its load
-     * @param heads for each thread that is making progress: its number, the other members of its chain, and 0
+     * @param heads for each thread that is making progress: its number, the other members of its chain, and 0. The number is
+     *     negated if the thread has only ended some slow steps
+     * @param rests {@linkplain #change changes}, in order: which of these reports stand, and which reports are retracted
      */
-    public record Heartbeat(boolean busy, long[] heads) implements Message {
+    public record Heartbeat(long sentAt, boolean busy, long[] heads, long[] rests) implements Message {
         public static final int TAG = 29;
 
         public static Heartbeat read(In in) {
-            return new Heartbeat(in.bool(), Baggage.readNumbers(in));
+            return new Heartbeat(in.i64(), in.bool(), Baggage.readNumbers(in), Baggage.readNumbers(in));
         }
 
         @Override
         public void write(Out out) {
-            Baggage.writeNumbers(out.u8(TAG).bool(busy), heads);
+            Baggage.writeNumbers(out.u8(TAG).i64(sentAt).bool(busy), heads);
+            Baggage.writeNumbers(out, rests);
         }
     }
 
@@ -56,7 +73,8 @@ public final class DeadlineMessages {
     }
 
     /**
-     * To an origin: the vouchers of these threads, by their numbers, are running out; see {@code Vouchers}.
+     * To an origin: the vouchers of these threads, by their numbers, are running out; see {@code Vouchers}. It asks for the
+     * sender's blanket too.
      *
      * @param askedNanos by the sender's clock
      */
@@ -88,6 +106,26 @@ public final class DeadlineMessages {
         @Override
         public void write(Out out) {
             Baggage.writeNumbers(out.u8(TAG).i64(askedNanos), triples);
+        }
+    }
+
+    /**
+     * From an origin: a blanket voucher for its threads that are at rest once these changes are made; see {@code Rests}.
+     *
+     * @param millis how long it runs from {@code askedNanos} on, or 0 if it answers no question
+     * @param until its end as a cluster time
+     * @param changes see {@link #change}, in order
+     */
+    public record Covered(long askedNanos, long millis, long until, long[] changes) implements Message {
+        public static final int TAG = 34;
+
+        public static Covered read(In in) {
+            return new Covered(in.i64(), in.varint(), in.i64(), Baggage.readNumbers(in));
+        }
+
+        @Override
+        public void write(Out out) {
+            Baggage.writeNumbers(out.u8(TAG).i64(askedNanos).varint(millis).i64(until), changes);
         }
     }
 }

@@ -1,23 +1,22 @@
 package dev.weft.thread.deadline;
 
 import dev.weft.link.Links;
+import dev.weft.membership.View;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
+import dev.weft.thread.base.SlicedScan;
 import dev.weft.thread.deadline.DeadlineMessages.AskVouchers;
 import dev.weft.thread.deadline.DeadlineMessages.Heartbeat;
-import dev.weft.thread.deadline.DeadlineMessages.Ping;
 import dev.weft.thread.deadline.DeadlineMessages.Unserved;
 import dev.weft.thread.deadline.DeadlineMessages.Vouched;
 import dev.weft.thread.head.PendingCall;
-import dev.weft.thread.message.Baggage;
 import dev.weft.thread.message.Inbox;
 import dev.weft.thread.message.OutageLength;
+import dev.weft.thread.state.StreamWorkers;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
@@ -34,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A call fails when 4 s have passed since it began and since {@link Heartbeats} last said that its head was making
  * progress, or when a member of the chain in that heartbeat has not been heard for 4 s.
  *
+ * <p>Faults in a row look like a slow disk or link. So a slow pace takes a call past its first 4 s only if this member has
+ * seen no sign of a fault by then.
+ *
  * <p>Load must fail nobody, so an overdue call is spared while this member, or one that has its threads, is short of
  * CPU. The excuse gains it no time, and holds only while evictions do the job instead: the controllers evict in time,
  * and the thread has not waited to join or for a shard that is out of service. Threads that queue for a lock would each
@@ -41,6 +43,7 @@ import org.jspecify.annotations.Nullable;
  * after it began.
  *
  * <p>The origin vouches for each call until just after that deadline, so the head knows it too; see {@link Vouchers}.
+ * Calls whose heads stay where they are need none of this work until something changes; see {@link Rests}.
  */
 public final class Deadlines {
     /** A busy member says so once a period, and may be late with that. */
@@ -55,39 +58,22 @@ public final class Deadlines {
     /** Busy members are slow to renew, so an excused call's voucher has this much more. The excuse may end at any time. */
     private static final long EXCUSED_NANOS = 250 * Limits.MILLI;
 
-    /** What the origin knows of one thread's present call. Times are by {@link #clock}. */
-    private static final class Watch {
-        private final PendingCall call;
+    /** A slow pace is judged this late, just before the call's first voucher lapses. */
+    private static final long PACE_JUDGED_NANOS = Limits.FAULT_TIMEOUT_NANOS - 2 * Limits.TICK_NANOS;
 
-        /** The member whose heartbeat last named the thread, or 0. */
-        private long head;
+    /** A stream's worker gets only what its call has. A shorter answer than this would bring the question straight back. */
+    private static final long LEAST_VOUCHED_NANOS = 2 * Limits.TICK_NANOS;
 
-        private long progressAt;
-        private long[] chain = Baggage.NONE;
-
-        private OutageLength outage = OutageLength.NONE;
-        private int unservedShard;
-        private long unservedAt;
-
-        private Watch(PendingCall call) {
-            this.call = call;
-        }
-    }
-
-    /** A member that heartbeats or the call chains here name. Times are by {@link #clock}. */
-    private static final class Peer {
-        private long heardAt;
-        private long namedAt;
-        private long pingedAt;
-    }
+    /** A heartbeat counts as no older than this when it is read, since this member's own load may have kept it waiting. */
+    private static final long MOST_UNDER_WAY_NANOS = 800 * Limits.MILLI;
 
     private final LocalMember local;
     private final ThreadSegments segments;
     private final PauseDetector pauses;
-    private final Long2ObjectLinkedOpenHashMap<Peer> peers = new Long2ObjectLinkedOpenHashMap<>();
-    private final LongOpenHashSet silent = new LongOpenHashSet();
+    private final Peers peers;
+    private final Rests rests;
 
-    /** Only calls that have been seen to last have one. Those that are over are swept out once a period. */
+    /** Those of the calls that have been seen to last, and are not at rest. The others are swept out once a period. */
     private final Map<ThreadSegment, Watch> watches = new HashMap<>();
 
     private long sweptAt;
@@ -96,10 +82,14 @@ public final class Deadlines {
     private final Set<ThreadSegment> near = new LinkedHashSet<>();
 
     private final long joinedNanos;
-    private long pausedNanos;
 
-    /** By {@link #clock}. */
+    /** By {@link Peers#clock}. */
     private long busyUntil;
+
+    /** When this member last saw a new fence, an open barrier, or controllers that could not evict. */
+    private long troubledNanos;
+
+    private long fenceEpoch;
 
     /** As of the last tick. */
     private boolean loadExcuses;
@@ -108,9 +98,13 @@ public final class Deadlines {
         this.local = local;
         this.segments = segments;
         this.pauses = pauses;
+        peers = new Peers(local, pauses);
+        rests = new Rests(local, segments, peers, watch -> watches.put(watch.segment, watch));
         joinedNanos = local.loop.nanoTime();
         busyUntil = joinedNanos;
         sweptAt = joinedNanos;
+        troubledNanos = joinedNanos - Limits.START_WAIT_NANOS; // long before any call that it can meet
+        fenceEpoch = local.view().fenceEpoch();
     }
 
     public void register(Inbox inbox) {
@@ -119,76 +113,131 @@ public final class Deadlines {
         inbox.on(Unserved.TAG, (_, in) -> told(Unserved.read(in)));
     }
 
-    /** It stands still while this process is paused. */
-    private long clock() {
-        return local.loop.nanoTime() - pausedNanos;
-    }
-
     private void heard(long from, Heartbeat heartbeat) {
-        long now = clock();
         if (heartbeat.busy()) {
-            busyUntil = now + BUSY_NANOS;
+            busyUntil = peers.clock() + BUSY_NANOS;
         }
+        // It counts from when it left, since its sender may have been lost while a link held it back.
+        long real = local.loop.nanoTime();
+        long underWay = -local.membership.nanosUntil(heartbeat.sentAt(), real);
+        long now = peers.clock() - Math.clamp(underWay, 0, Math.min(MOST_UNDER_WAY_NANOS, pauses.runningNanos(real)));
         long[] heads = heartbeat.heads();
         for (int start = 0, end; start < heads.length; start = end + 1) {
             end = start + 1;
             while (heads[end] != 0) {
                 end++;
             }
-            Watch watch = watch(segments.get(new ThreadId(local.self, heads[start])));
+            Watch watch = watch(segments.get(new ThreadId(local.self, Math.abs(heads[start]))));
             if (watch != null) {
+                rests.wake(watch, now);
                 watch.head = from;
-                madeProgress(watch, Arrays.copyOfRange(heads, start + 1, end), now);
+                reported(watch, heads[start] > 0, Arrays.copyOfRange(heads, start + 1, end), now);
             }
         }
-        Peer peer = peers.get(from);
-        if (peer != null) {
-            peer.heardAt = now;
-            silent.remove(from);
+        for (long change : heartbeat.rests()) {
+            restChanged(from, DeadlineMessages.threadOf(change), DeadlineMessages.isAtRest(change), now);
+        }
+        peers.heard(from, now);
+    }
+
+    private void restChanged(long from, long thread, boolean atRest, long now) {
+        Watch watch = atRest ? watch(segments.get(new ThreadId(local.self, thread))) : rests.get(thread);
+        if (watch == null || watch.head != from) {
+            return;
+        }
+        if (!atRest || !StreamWorkers.leadersOf(watch.segment).isEmpty()) {
+            rests.wake(watch, now); // a blanket could outlast the call that a worker is bound to
+        } else if (!watch.atRest && watch.reportedAt == now && watch.outage == OutageLength.NONE) {
+            rests.add(watch, now);
+        }
+        if (watch.atRest) {
+            watches.remove(watch.segment);
         }
     }
 
-    private void madeProgress(Watch watch, long[] chain, long now) {
+    /** Whatever has been promised for the thread is then in its own voucher, and nothing more will be. */
+    void died(ThreadSegment segment) {
+        Watch watch = rests.get(segment.id.number());
+        if (watch != null) {
+            rests.wake(watch, peers.clock());
+        }
+    }
+
+    private void reported(Watch watch, boolean hasWorked, long[] chain, long now) {
         for (long member : chain) {
             // The head passed it after the last report, and it may have been silent ever since.
-            name(member, Math.min(now - watch.progressAt, Limits.FAULT_TIMEOUT_NANOS - FIRST_ANSWER_NANOS), now);
+            peers.name(
+                    member,
+                    Math.clamp(now - watch.progressAt, 0, Limits.FAULT_TIMEOUT_NANOS - FIRST_ANSWER_NANOS),
+                    now);
         }
         watch.chain = chain;
-        watch.progressAt = now;
-        if (now - watch.unservedAt > Heartbeats.PERIOD_NANOS) { // otherwise it may tell of the time before
+        watch.reportedAt = now;
+        if (hasWorked || watch.isLong || age(watch.call) > voucherNanos(0)) {
+            madeProgress(watch, now);
+        } else {
+            watch.paced = true;
+        }
+    }
+
+    private static void madeProgress(Watch watch, long at) {
+        watch.isLong = true;
+        watch.paced = false;
+        watch.progressAt = Math.max(watch.progressAt, at);
+        if (at - watch.unservedAt > Heartbeats.PERIOD_NANOS) { // otherwise it may tell of the time before
             watch.outage = OutageLength.NONE;
         }
     }
 
-    /** Has the member watched. If that is new, it counts as silent for that long already. */
-    private void name(long member, long silentNanos, long now) {
-        Peer peer = peers.get(member);
-        if (peer == null) {
-            peer = new Peer();
-            peer.heardAt = now - silentNanos;
-            peer.pingedAt = peer.heardAt;
-            peers.put(member, peer);
+    private void judgePace(Watch watch) {
+        if (watch.paced
+                && age(watch.call) > PACE_JUDGED_NANOS
+                && watch.call.sinceNanos - troubledNanos > Limits.FAULT_TIMEOUT_NANOS) {
+            madeProgress(watch, watch.reportedAt);
         }
-        peer.namedAt = now;
     }
 
-    /** 0 for a member that is not watched. */
-    private long silentNanos(long member, long now) {
-        Peer peer = peers.get(member);
-        return peer == null ? 0 : now - peer.heardAt;
-    }
-
-    /** Promises what keeps the error in time: the slack, from the earliest time at which this origin could give up. */
-    void vouchFor(ThreadSegment segment) {
+    /**
+     * Promises what keeps the error in time: the slack, from the earliest time at which this origin could give up. Returns the
+     * time that other members may be told. A stream's worker must not pass on what it was promised before it was bound.
+     */
+    long vouchFor(ThreadSegment segment) {
         long now = local.loop.heldNanos();
         // An origin that loses its membership gives up all its calls.
         long used = Math.max(heldUpNanos(segment, now), local.membership.renewalOverdueNanos(now));
         // A new call gains no time for a monitor that the thread holds on a silent member.
         for (int i = 0; i < segment.callChain().size() && !peers.isEmpty(); i++) {
-            used = Math.max(used, silentNanos(segment.callChain().member(i), now - pausedNanos));
+            used = Math.max(used, peers.silentNanos(segment.callChain().member(i), peers.clockAt(now)));
         }
-        long until = now + Math.max(0, Limits.FAULT_TIMEOUT_NANOS - used) + Limits.VOUCHER_SLACK_NANOS;
-        segment.voucher.extend(until, local.membership.toClusterTime(until));
+        long until = now + voucherNanos(used);
+        boolean isBound = !StreamWorkers.leadersOf(segment).isEmpty();
+        if (isBound) {
+            until = now + Math.min(until - now, boundNanos(segment, now));
+        }
+        long clusterTime = local.membership.toClusterTime(until);
+        segment.extendVoucher(until, clusterTime);
+        if (isBound) {
+            segment.passOnOnly(clusterTime);
+            return until;
+        }
+        return now + segment.voucherNanosLeft(now);
+    }
+
+    static long voucherNanos(long usedNanos) {
+        return Math.max(0, Limits.FAULT_TIMEOUT_NANOS - usedNanos) + Limits.VOUCHER_SLACK_NANOS;
+    }
+
+    /** For how long all the threads that a stream's worker is bound to are vouched for. It ends any rest of the worker's. */
+    private long boundNanos(ThreadSegment worker, long now) {
+        Watch atRest = rests.get(worker.id.number());
+        if (atRest != null) {
+            rests.wake(atRest, peers.clock());
+        }
+        long least = Long.MAX_VALUE;
+        for (ThreadSegment leader : StreamWorkers.leadersOf(worker)) {
+            least = Math.min(least, leader.lifetime() != null ? vouchFor(leader) - now : leader.coveredNanosLeft(now));
+        }
+        return least;
     }
 
     /** How much of its 4 s the thread's call has used. */
@@ -202,30 +251,45 @@ public final class Deadlines {
         if (watch == null) {
             return age;
         }
-        long now = clock();
-        long used = now - watch.progressAt;
-        for (long member : watch.chain) {
-            used = Math.max(used, silentNanos(member, now));
-        }
+        judgePace(watch);
+        long now = peers.clock();
+        long unreported = watch.atRest ? peers.silentNanos(watch.head, now) : now - watch.progressAt;
+        long used = Math.max(unreported, peers.longestSilence(watch.chain, now));
         return isExcused(watch) ? Math.min(used, Limits.FAULT_TIMEOUT_NANOS - EXCUSED_NANOS) : used;
     }
 
     private void asked(long by, AskVouchers question) {
         LongArrayList triples = new LongArrayList(3 * question.threads().length);
+        LongArrayList postponed = new LongArrayList(0);
         for (long number : question.threads()) {
             ThreadSegment segment = segments.get(new ThreadId(local.self, number));
             if (segment != null && segment.death() == null) {
-                vouchFor(segment);
+                long left = vouchFor(segment) - local.loop.nanoTime();
+                if (!StreamWorkers.leadersOf(segment).isEmpty() && left < LEAST_VOUCHED_NANOS) {
+                    postponed.add(number);
+                    continue;
+                }
                 triples.add(number);
-                triples.add(Math.max(0, segment.voucher.nanosLeft(local.loop.nanoTime())) / Limits.MILLI);
-                triples.add(segment.voucher.clusterTime());
+                triples.add(Math.max(0, left) / Limits.MILLI);
+                triples.add(segment.vouchedUntil());
+                Watch atRest = rests.get(number);
+                if (atRest != null) {
+                    rests.coverAgain(atRest, by);
+                }
             }
         }
-        local.send(by, Links.Lane.URGENT, new Vouched(question.askedNanos(), triples.toLongArray()));
+        if (!triples.isEmpty()) {
+            local.send(by, Links.Lane.URGENT, new Vouched(question.askedNanos(), triples.toLongArray()));
+        }
+        rests.asked(by, question.askedNanos());
+        if (!postponed.isEmpty()) {
+            AskVouchers again = new AskVouchers(question.askedNanos(), postponed.toLongArray());
+            local.loop.schedule(Limits.TICK_NANOS, () -> asked(by, again));
+        }
     }
 
     private static @Nullable PendingCall outermostCall(ThreadSegment segment) {
-        PendingCall outermost = segment.calls.pending();
+        PendingCall outermost = segment.pendingCall();
         while (outermost != null && outermost.outer != null) {
             outermost = outermost.outer;
         }
@@ -240,9 +304,10 @@ public final class Deadlines {
         ThreadSegment segment = segments.get(unserved.thread());
         Watch watch = watch(segment);
         if (segment != null && watch != null) {
+            rests.wake(watch, peers.clock());
             watch.unservedShard = unserved.shard();
             watch.outage = Collections.max(List.of(watch.outage, unserved.outage()));
-            watch.unservedAt = clock();
+            watch.unservedAt = peers.clock();
             examine(segment);
         }
     }
@@ -256,9 +321,15 @@ public final class Deadlines {
         if (call == null) {
             return null;
         }
+        Watch atRest = rests.get(segment.id.number());
+        if (atRest != null && atRest.call == call) {
+            return atRest;
+        } else if (atRest != null) {
+            rests.wake(atRest, peers.clock());
+        }
         Watch watch = watches.get(segment);
         if (watch == null || watch.call != call) {
-            watch = newWatch(call);
+            watch = newWatch(segment, call);
             watches.put(segment, watch);
         }
         return watch;
@@ -277,26 +348,26 @@ public final class Deadlines {
     /**
      * A call is seen within a period. If it seems older, it waited for this member to join, or this process was slow.
      */
-    private Watch newWatch(PendingCall call) {
+    private Watch newWatch(ThreadSegment segment, PendingCall call) {
         boolean waitedToJoin = joinedNanos - call.sinceNanos > 0;
         boolean paused = !waitedToJoin && pauses.thawedNanos(local.loop.nanoTime()) - call.sinceNanos > 0;
-        Watch watch = new Watch(call);
-        watch.progressAt = clock() - (paused ? Math.min(age(call), Heartbeats.PERIOD_NANOS) : age(call));
+        Watch watch = new Watch(segment, call);
+        watch.progressAt = peers.clock() - (paused ? Math.min(age(call), Heartbeats.PERIOD_NANOS) : age(call));
         watch.unservedAt = watch.progressAt;
         watch.outage = waitedToJoin ? OutageLength.SHORT : OutageLength.NONE;
         return watch;
     }
 
     public boolean isIdle() {
-        return peers.isEmpty() && watches.isEmpty();
+        return peers.isEmpty() && watches.isEmpty() && rests.isEmpty();
     }
 
-    /** Call for each thread of this origin once a period. */
+    /** Call for each active thread of this origin once a period. */
     void examine(ThreadSegment segment) {
         for (int i = 0; i < segment.callChain().size() && segment.lifetime() != null; i++) {
             long member = segment.callChain().member(i);
             if (member != local.self) {
-                name(member, Heartbeats.PERIOD_NANOS, clock());
+                peers.name(member, Heartbeats.PERIOD_NANOS, peers.clock());
             }
         }
         if (mayFallDue(segment)) {
@@ -304,57 +375,39 @@ public final class Deadlines {
         }
     }
 
-    /** {@code elapsed} is the time since the last tick. */
-    public void tick(long elapsed) {
+    public void tick() {
         long real = local.loop.nanoTime();
-        if (pauses.thawedNanos(real) == real) {
-            pausedNanos += elapsed;
-        }
         if (pauses.isBusy()) {
-            busyUntil = clock() + BUSY_NANOS;
+            busyUntil = peers.clock() + BUSY_NANOS;
+        }
+        View view = local.view();
+        if (view.fenceEpoch() != fenceEpoch || view.stableEpoch() < fenceEpoch || !local.membership.evictsInTime()) {
+            fenceEpoch = view.fenceEpoch();
+            troubledNanos = real;
         }
         boolean excusedBefore = loadExcuses;
-        loadExcuses = busyUntil - clock() > 0 && local.membership.evictsInTime();
-        int silentBefore = silent.size();
-        long now = clock();
-        peers.long2ObjectEntrySet().removeIf(entry -> !keepWatching(entry.getLongKey(), entry.getValue(), now));
-        if ((excusedBefore && !loadExcuses) || silent.size() > silentBefore) {
-            segments.scan(this::examine, () -> {});
+        loadExcuses = busyUntil - peers.clock() > 0 && local.membership.evictsInTime();
+        long now = peers.clock();
+        rests.tick(now);
+        if (peers.tick(now) || (excusedBefore && !loadExcuses)) {
+            new SlicedScan<>(local.loop, this::examine, () -> {}).run(segments.active.copy());
         }
         near.removeIf(segment -> !mayFallDue(segment));
         if (now - sweptAt >= Heartbeats.PERIOD_NANOS) {
             sweptAt = now;
-            watches.keySet().removeIf(segment -> segment.calls.pending() == null || segment.death() != null);
+            watches.keySet().removeIf(segment -> segment.pendingCall() == null || segment.death() != null);
         }
-    }
-
-    private boolean keepWatching(long member, Peer peer, long now) {
-        // By then each thread that named it has named another chain, or failed. An eviction changes nothing here: the
-        // head may have left that member, and if it has not, those that know so may be paused.
-        if (now - peer.namedAt > Limits.FAULT_TIMEOUT_NANOS) {
-            silent.remove(member);
-            return false;
-        }
-        if (now - peer.heardAt > Limits.FAULT_TIMEOUT_NANOS) {
-            silent.add(member);
-        }
-        // A member with a head of this origin's speaks by itself, a tick late at most.
-        if (now - Math.max(peer.heardAt, peer.pingedAt) > Heartbeats.PERIOD_NANOS + Limits.TICK_NANOS
-                && !local.isGone(member)) {
-            peer.pingedAt = now;
-            local.send(member, Links.Lane.URGENT, new Ping());
-        }
-        return true;
     }
 
     /** Fails the thread if it is due. Otherwise returns whether it may be before it is next examined. */
     private boolean mayFallDue(ThreadSegment segment) {
         Watch watch = watch(segment);
-        if (watch == null) {
+        if (watch == null || watch.atRest) {
             return false;
         }
+        judgePace(watch);
         boolean excused = isExcused(watch);
-        long used = watch.outage == OutageLength.LONG ? age(watch.call) : clock() - watch.progressAt;
+        long used = watch.outage == OutageLength.LONG ? age(watch.call) : peers.clock() - watch.progressAt;
         String reason = !excused && used > Limits.FAULT_TIMEOUT_NANOS ? whyLate(watch) : silence(watch, excused);
         if (reason != null) {
             segment.kill(reason);
@@ -364,9 +417,8 @@ public final class Deadlines {
 
     /** Others' load does not excuse a member's silence. But a slow thread may have left an evicted one unreported. */
     private @Nullable String silence(Watch watch, boolean excused) {
-        for (int i = 0; i < watch.chain.length && !silent.isEmpty(); i++) {
-            long member = watch.chain[i];
-            if (silent.contains(member) && !(excused && local.isGone(member))) {
+        for (long member : watch.chain) {
+            if (peers.isSilent(member) && !(excused && local.isGone(member))) {
                 return local.isGone(member)
                         ? local.view().describeGone(member)
                         : local.nameOf(member) + " has not answered " + local.nameOf(local.self) + " for 4 s";
@@ -377,7 +429,7 @@ public final class Deadlines {
 
     private String whyLate(Watch watch) {
         if (watch.outage == OutageLength.LONG) {
-            return "it needs shard " + watch.unservedShard + ", which cannot be served with so few intact copies";
+            return Outages.whyUnserved(watch.unservedShard);
         }
         long owner = watch.call.owner();
         return "a call to " + watch.call.ref + " was held up for 4 s by a failure"

@@ -21,7 +21,6 @@ import dev.weft.thread.state.ThreadSegments;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,10 +29,13 @@ import org.jspecify.annotations.Nullable;
  * <p>A thread is <em>making progress</em> if its head runs, sleeps or waits for a monitor. It is not if it waits for an
  * owner, a save or a lease.
  *
- * <p>Once a second the member looks at its own threads and the heads that are here, and sends one message to each
- * origin that has a head at work here. A head that keeps moving is reported by whichever member it is on when its
- * {@link Progress} is enough. A call that ends within a second is seldom reported at all. So the cost follows the
- * number of threads, and not that of members.
+ * <p>Once a second the member looks at its active segments, and sends one message to each origin that has a head at work
+ * here. A head that keeps moving is reported by whichever member it is on when its {@link Progress} is enough. A call
+ * that ends within a second is seldom reported at all.
+ *
+ * <p>The report of a head in the application stands until a heartbeat retracts it, which the very next one does once the head
+ * has left the application or died. The origin may then put the call to rest ({@link Rests}), and until it has, the report is
+ * repeated.
  */
 public final class Heartbeats {
     static final long PERIOD_NANOS = 1_000 * Limits.MILLI;
@@ -44,26 +46,35 @@ public final class Heartbeats {
     /** A call or return that has this much ahead of it on its link, its own bytes included, is slow but not lost. */
     private static final long LONG_TRANSFER_BYTES = 1 << 20;
 
+    /** What the next {@link Heartbeat} to one origin will hold. */
+    private static final class News {
+        private final LongArrayList heads = new LongArrayList();
+        private final LongArrayList rests = new LongArrayList();
+
+        /** Retractions alone wait for a heartbeat that is sent anyway, or for the next period. */
+        private boolean isDue;
+    }
+
     private final LocalMember local;
     private final ThreadSegments segments;
     private final ResidentObjects residents;
     private final PauseDetector pauses;
     private final Deadlines deadlines;
     private final Outages outages;
-    private final Visitors visitors;
     private final Vouchers vouchers;
     private final SlicedScan<ThreadSegment> scan;
 
     /** After a lengthy outage, a head that has got through to the application cannot wait for the next scan. */
     private final SlicedScan<ThreadSegment> newcomers;
 
-    /** For each origin that is due a message, what {@link Heartbeat#heads} will hold. */
-    private final Long2ObjectLinkedOpenHashMap<LongArrayList> due = new Long2ObjectLinkedOpenHashMap<>();
+    /** By origin. */
+    private final Long2ObjectLinkedOpenHashMap<News> news = new Long2ObjectLinkedOpenHashMap<>();
 
     /** Origins of threads in a long transfer, with the member that it goes to. */
     private final Long2LongOpenHashMap transfers = new Long2LongOpenHashMap();
 
     private long nextScanNanos;
+    private long nextBlanketsNanos;
     private int ticks;
 
     public Heartbeats(
@@ -72,19 +83,18 @@ public final class Heartbeats {
             ResidentObjects residents,
             PauseDetector pauses,
             Deadlines deadlines,
-            Visitors visitors,
             Vouchers vouchers) {
         this.local = local;
         this.segments = segments;
         this.residents = residents;
         this.pauses = pauses;
         this.deadlines = deadlines;
-        this.visitors = visitors;
         this.vouchers = vouchers;
         outages = new Outages(local.loop.nanoTime());
         newcomers = new SlicedScan<>(local.loop, this::examineIfUnreported, this::flush);
         scan = new SlicedScan<>(local.loop, this::examine, this::flush);
         nextScanNanos = local.loop.nanoTime();
+        nextBlanketsNanos = nextScanNanos;
         viewChanged();
     }
 
@@ -97,53 +107,95 @@ public final class Heartbeats {
     }
 
     public void arrived(ThreadSegment segment, Baggage baggage, boolean returning) {
+        segments.active.add(segment);
         if (segment.lifetime() == null) {
-            visitors.add(segment);
             vouchers.arrived(segment, baggage.vouchedUntil());
         }
         long now = local.loop.heldNanos();
         if (returning) {
-            segment.progress.returned(now, pauses.thawedNanos(now), baggage.thawed());
+            segment.callReturned(now, pauses.thawedNanos(now), baggage.thawed());
         }
-        segment.progress.arrive(baggage.progressMillis(), activity(segment), now);
+        segment.progressArrives(baggage.progressMillis(), activity(segment), now);
     }
 
     /** The head has tried a step, and so may have parked in the runtime or gone on. */
     public void stepped(ThreadSegment segment) {
-        if (segment.progress.isInApplication() != (activity(segment) == Activity.APPLICATION)) {
+        activateIfOwn(segment);
+        if (segment.isInApplication() != (activity(segment) == Activity.APPLICATION)) {
             endStretch(segment);
+        }
+    }
+
+    /** On its origin, any step may be the first of a new call. */
+    private void activateIfOwn(ThreadSegment segment) {
+        if (!segment.isActive()
+                && segment.lifetime() != null
+                && segment.death() == null
+                && segments.get(segment.id) == segment) {
+            segments.active.add(segment);
+            retract(segment);
+            segment.beginAnew(local.loop.heldNanos());
+        }
+    }
+
+    /** The thread has just been declared dead on this member. */
+    public void died(ThreadSegment segment) {
+        retract(segment);
+        segment.beginAnew(local.loop.heldNanos());
+        segments.active.remove(segment);
+        if (segment.lifetime() != null) {
+            deadlines.died(segment);
+        }
+    }
+
+    /** Comes before a stretch ends. */
+    private void retract(ThreadSegment segment) {
+        if (segment.isReported()) {
+            long origin = segment.id.origin();
+            newsFor(origin).rests.add(DeadlineMessages.change(segment.id.number(), false));
+            sendIfLong(origin);
         }
     }
 
     private void endStretch(ThreadSegment segment) {
         long now = local.loop.heldNanos();
-        if (segment.progress.change(activity(segment), now, pauses.thawedNanos(now))) {
-            segment.progress.restart();
-            report(segment);
+        if (segment.isReported() && segment.lifetime() == null) {
+            segments.active.add(segment);
+        }
+        retract(segment);
+        if (segment.endStretch(activity(segment), now, pauses.thawedNanos(now))) {
+            boolean hasWorked = segment.hasWorked();
+            if (hasWorked) {
+                segment.restartProgress();
+            } else {
+                segment.paceReported();
+            }
+            report(segment, hasWorked);
         }
     }
 
     /** Returns the progress to send along. */
     public int leaving(ThreadSegment segment) {
-        if (segment.lifetime() == null) {
-            visitors.headLeaves(segment);
-        } else {
-            deadlines.vouchFor(segment);
-        }
+        activateIfOwn(segment);
         endStretch(segment);
+        if (segment.lifetime() != null) {
+            deadlines.vouchFor(segment);
+        } else if (segment.outcall() != null) {
+            vouchers.calling(segment);
+        }
         if (segment.lifetime() != null
                 && segment.frame() == null
-                && segment.calls.outcall() != null
-                && segment.calls.outcall().outer == null) {
-            segment.progress.restart();
+                && segment.outcall() != null
+                && segment.outcall().outerOutcall() == null) {
+            segment.restartProgress();
         }
-        return segment.progress.countedMillis();
+        return segment.progressMillis();
     }
 
     /** For a head that is leaving. Its caller must not take the time that a pause has cost for the pace of a slow link. */
     public boolean hasMetAPause(ThreadSegment segment) {
         long now = local.loop.heldNanos();
-        return segment.progress.followsAPause(now, pauses.thawedNanos(now));
+        return segment.followsAPause(now, pauses.thawedNanos(now));
     }
 
     public void sent(ThreadSegment segment, long to) {
@@ -153,23 +205,26 @@ public final class Heartbeats {
     }
 
     private static Activity activity(ThreadSegment segment) {
-        boolean queues = segment.monitors.awaited() != null || segment.progress.isAtGate();
-        boolean inRuntime = segment.isBlocked() ? !queues : segment.calls.incoming() != null;
+        boolean queues = segment.awaitedMonitor() != null || segment.awaitedHold() != null || segment.isAtGate();
+        boolean inRuntime = segment.isBlocked() ? !queues : segment.incomingCall() != null;
         return inRuntime ? Activity.RUNTIME : Activity.APPLICATION;
     }
 
     /**
      * The segment waits for the shard. If that is out of service, a fault has touched the thread, and its origin is
-     * told.
+     * told. A monitor's holder does not wait for a node to come back, or those behind it would each wait in turn.
      */
     public void waitsFor(ThreadSegment segment, int shard) {
+        if (outages.awaitsANode(shard) && segment.callChain().holdsAny()) {
+            segment.kill(Outages.whyUnserved(shard));
+            return;
+        }
         long now = local.loop.nanoTime();
         OutageLength outage = outages.length(shard, now);
-        Progress progress = segment.progress;
         boolean matters = outage == OutageLength.LONG
-                || (!progress.isInApplication() && progress.hasLasted(now, pauses.thawedNanos(now)));
+                || (!segment.isInApplication() && segment.hasLasted(now, pauses.thawedNanos(now)));
         if (outage != OutageLength.NONE) {
-            progress.waitedFor(shard);
+            segment.waitedFor(shard);
         }
         if (matters) {
             tellOfOutage(segment, shard, outage);
@@ -177,7 +232,7 @@ public final class Heartbeats {
     }
 
     private void tellOfOutage(ThreadSegment segment, int shard, OutageLength outage) {
-        if (segment.progress.isNews(outage)) {
+        if (segment.isOutageNews(outage)) {
             local.send(segment.id.origin(), Links.Lane.URGENT, new Unserved(segment.id, shard, outage));
         }
     }
@@ -190,77 +245,89 @@ public final class Heartbeats {
 
     public void tick() {
         long now = local.loop.nanoTime();
-        if (now - nextScanNanos >= 0 && !scan.isUnderWay()) {
+        if (now - nextBlanketsNanos >= 0) {
+            nextBlanketsNanos = now + Limits.BLANKET_PERIOD_NANOS - Limits.TICK_NANOS / 2;
+            vouchers.renewBlankets().forEach(this::headsOf);
+            news.values().forEach(waiting -> waiting.isDue = true);
+        }
+        if (!scan.isUnderWay() && (vouchers.takeHeadUncovered() || now - nextScanNanos >= 0)) {
             nextScanNanos = now + PERIOD_NANOS - Limits.TICK_NANOS / 2;
             transfers
                     .values()
                     .removeIf((long to) -> local.links.backlog(to, Links.Lane.THREADS) <= LONG_TRANSFER_BYTES);
             transfers.keySet().forEach(this::headsOf);
-            List<ThreadSegment> heads = headsAndOwn();
-            scan.run(pauses.isBusy() ? segments.values() : heads); // a busy member tells every origin so
+            scan.run(segments.active.copy());
         } else if (outages.isJustOver(now) && ++ticks % 2 == 0 && !newcomers.isUnderWay()) {
-            newcomers.run(headsAndOwn());
+            newcomers.run(segments.active.copy());
         } else {
             flush();
         }
     }
 
-    private List<ThreadSegment> headsAndOwn() {
-        List<ThreadSegment> some = visitors.living();
-        some.addAll(segments.own());
-        return some;
-    }
-
     public boolean isIdle() {
-        return visitors.isEmpty() && due.isEmpty() && transfers.isEmpty();
+        return news.isEmpty() && transfers.isEmpty();
     }
 
     private void examine(ThreadSegment segment) {
-        if (segment.death() != null) {
+        if (!segment.isActive()) {
             return;
         }
         long now = local.loop.heldNanos();
-        if (segment.hasHead() && makesProgress(segment, now)) {
-            segment.progress.reportedAt(now);
-            report(segment);
+        if (isBetweenCalls(segment)) {
+            retract(segment);
+            segment.beginAnew(now);
+            if (segment.callChain().size() == 0) {
+                segments.active.remove(segment); // its next step brings it back
+            }
+        } else if (segment.hasHead() && makesProgress(segment, now)) {
+            segment.reportedAt(now);
+            report(segment, true);
         } else if (pauses.isBusy()) {
-            headsOf(segment.id.origin());
+            headsOf(segment.id.origin()); // a busy member tells every origin so
             // A node that has just taken the shard over may be too slow to run the thread, which would say so itself.
-            int shard = segment.progress.unservedShard();
-            if (segment.hasHead() && shard >= 0 && segment.progress.hasLasted(now, pauses.thawedNanos(now))) {
+            int shard = segment.unservedShard();
+            if (segment.hasHead() && shard >= 0 && segment.hasLasted(now, pauses.thawedNanos(now))) {
                 tellOfOutage(segment, shard, OutageLength.SHORT);
             }
         }
         if (segment.lifetime() != null) {
             deadlines.examine(segment);
-        } else if (Visitors.has(segment)) {
-            vouchers.renewIfDue(segment, now);
+        } else {
+            vouchers.examine(segment, now);
         }
+    }
+
+    private static boolean isBetweenCalls(ThreadSegment segment) {
+        return segment.lifetime() != null && segment.pendingCall() == null;
     }
 
     private void examineIfUnreported(ThreadSegment segment) {
         long now = local.loop.heldNanos();
         if (segment.hasHead()
-                && segment.death() == null
-                && segment.progress.isUnreported()
+                && segment.isActive()
+                && !isBetweenCalls(segment)
+                && segment.isUnreported()
                 && makesProgress(segment, now)) {
-            segment.progress.reportedAt(now);
-            report(segment);
+            segment.reportedAt(now);
+            report(segment, true);
         }
     }
 
     private boolean makesProgress(ThreadSegment segment, long now) {
         Thread thread = segment.thread();
         if (thread == null) {
+            return segment.awaitedMonitor() != null; // it has unwound in wait, or else has not had its turn
+        }
+        if (segment.isAtGate() && !segment.isReported()) {
             return false;
         }
-        boolean lasted = segment.progress.hasLasted(now, pauses.thawedNanos(now));
-        if (segment.progress.isInApplication()) {
+        boolean lasted = segment.hasLasted(now, pauses.thawedNanos(now));
+        if (segment.isInApplication()) {
             return lasted
                     || thread.getState() == Thread.State.WAITING
                     || thread.getState() == Thread.State.TIMED_WAITING;
         }
-        Ref target = segment.calls.latestTarget();
+        Ref target = segment.latestTarget();
         return lasted
                 && !waitsForCluster(segment, now)
                 && !isHeldUp(target == null ? null : residents.get(target), now)
@@ -270,42 +337,39 @@ public final class Heartbeats {
     private static boolean waitsForCluster(@Nullable ThreadSegment segment, long now) {
         return segment != null
                 && (awaitsSave(segment, now)
-                        || segment.progress.isStalled(now)
-                        || segment.voucher.hasLapsed()
+                        || segment.isStalled(now)
+                        || segment.hasVoucherLapsed()
                         || awaitsItsTurn(segment));
     }
 
     private static boolean awaitsSave(ThreadSegment segment, long now) {
         SaveWait wait = segment.saveWait();
-        return wait != null && !segment.progress.queuesForSaves(wait.sinceNanos, now);
+        return wait != null && !segment.queuesForSaves(wait.sinceNanos, now);
     }
 
     /** Its wait in the runtime may be over, but it has not run since. That shows load at most, and no progress. */
     private static boolean awaitsItsTurn(ThreadSegment segment) {
         Thread thread = segment.thread();
-        return !segment.progress.isInApplication() && thread != null && thread.getState() == Thread.State.RUNNABLE;
+        return !segment.isInApplication() && thread != null && thread.getState() == Thread.State.RUNNABLE;
     }
 
     /** A thread that waits for another to make or save an object makes as much progress as that one does. */
     private static boolean isHeldUp(@Nullable ResidentObject resident, long now) {
-        return resident != null
-                && (resident.isRepairing() || holdsUp(resident.maker(), now) || holdsUp(resident.saver(), now));
+        return resident != null && (holdsUp(resident.maker(), now) || holdsUp(resident.saver(), now));
     }
 
     /** One that makes many short saves is nearly always waiting for one. */
     private static boolean holdsUp(@Nullable ThreadSegment busy, long now) {
-        return busy != null
-                && waitsForCluster(busy, now)
-                && (busy.progress.isStalled(now) || busy.progress.waitsLong(now));
+        return busy != null && waitsForCluster(busy, now) && (busy.isStalled(now) || busy.waitsLong(now));
     }
 
-    private void report(ThreadSegment segment) {
+    private void report(ThreadSegment segment, boolean hasWorked) {
         long origin = segment.id.origin();
-        if (segment.lifetime() != null && segment.calls.pending() == null) {
+        if (isBetweenCalls(segment)) {
             return;
         }
         LongArrayList heads = headsOf(origin);
-        heads.add(segment.id.number());
+        heads.add(hasWorked ? segment.id.number() : -segment.id.number());
         int chain = heads.size();
         for (int i = 0; i < segment.callChain().size(); i++) {
             long member = segment.callChain().member(i);
@@ -314,9 +378,10 @@ public final class Heartbeats {
             }
         }
         heads.add(0);
-        if (heads.size() > MOST_NUMBERS) {
-            send(origin, due.remove(origin));
+        if (segment.isReported()) {
+            newsFor(origin).rests.add(DeadlineMessages.change(segment.id.number(), true));
         }
+        sendIfLong(origin);
     }
 
     private static boolean containsFrom(LongArrayList numbers, int from, long number) {
@@ -328,22 +393,45 @@ public final class Heartbeats {
         return false;
     }
 
+    private News newsFor(long origin) {
+        return news.computeIfAbsent(origin, _ -> new News());
+    }
+
+    /** Makes a heartbeat to the origin due. */
     private LongArrayList headsOf(long origin) {
-        return due.computeIfAbsent(origin, _ -> new LongArrayList());
+        News next = newsFor(origin);
+        next.isDue = true;
+        return next.heads;
+    }
+
+    private void sendIfLong(long origin) {
+        News next = newsFor(origin);
+        if (next.heads.size() + next.rests.size() <= MOST_NUMBERS) {
+            return;
+        }
+        if (send(origin, next)) {
+            news.remove(origin);
+        } else {
+            next.heads.clear(); // reports are repeated, and retractions are not
+        }
     }
 
     private void flush() {
-        while (!due.isEmpty() && local.membership.leased()) {
-            send(due.firstLongKey(), due.removeFirst());
-        }
+        news.long2ObjectEntrySet().removeIf(next -> next.getValue().isDue && send(next.getLongKey(), next.getValue()));
         vouchers.ask(); // after the heartbeats, which earn the time
     }
 
-    /** A member without a lease says nothing, since its threads do not run. */
-    private void send(long origin, LongArrayList heads) {
-        if (local.membership.leased()) {
-            boolean busy = pauses.isBusy() || transfers.containsKey(origin);
-            local.send(origin, Links.Lane.URGENT, new Heartbeat(busy, heads.toLongArray()));
+    /** Returns whether it was sent. A member without a lease says nothing, since its threads do not run. */
+    private boolean send(long origin, News next) {
+        if (!local.membership.leased()) {
+            return false;
         }
+        boolean busy = pauses.isBusy() || transfers.containsKey(origin);
+        long sentAt = local.membership.toClusterTime(local.loop.nanoTime());
+        local.send(
+                origin,
+                Links.Lane.URGENT,
+                new Heartbeat(sentAt, busy, next.heads.toLongArray(), next.rests.toLongArray()));
+        return true;
     }
 }

@@ -1,10 +1,10 @@
 package dev.weft.thread.deadline;
 
-import dev.weft.membership.Timing;
 import dev.weft.placement.ShardMap;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.message.OutageLength;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.BitSet;
 
 /** How long each shard has been out of service, as far as this member's views show. */
 final class Outages {
@@ -14,7 +14,7 @@ final class Outages {
     /** When this member first saw each shard as it is now. */
     private Int2LongOpenHashMap recovering = new Int2LongOpenHashMap();
 
-    private Int2LongOpenHashMap withoutQuorum = new Int2LongOpenHashMap();
+    private final BitSet awaitingANode = new BitSet();
 
     /** When a lengthy recovery last ended. */
     private long recoveredNanos;
@@ -25,9 +25,9 @@ final class Outages {
 
     void viewChanged(ShardMap map, long now) {
         Int2LongOpenHashMap wasRecovering = recovering;
-        Int2LongOpenHashMap wasWithoutQuorum = withoutQuorum;
         recovering = new Int2LongOpenHashMap();
-        withoutQuorum = new Int2LongOpenHashMap();
+        awaitingANode.clear();
+        boolean anyLogIsUnreadable = false;
         for (int shard = 0; shard < map.count(); shard++) {
             if (map.isRecovering(shard)) {
                 recovering.put(shard, wasRecovering.getOrDefault(shard, now));
@@ -35,9 +35,22 @@ final class Outages {
                 recoveredNanos = now;
             }
             if (map.lacksQuorum(shard)) {
-                withoutQuorum.put(shard, wasWithoutQuorum.getOrDefault(shard, now));
+                awaitingANode.set(shard);
+                anyLogIsUnreadable |= map.isRecovering(shard);
             }
         }
+        if (anyLogIsUnreadable) {
+            recovering.keySet().intStream().filter(map::isClosed).forEach(awaitingANode::set);
+        }
+    }
+
+    /** Whether the shard lacks its quorum, or is closed while a log that may have its records does. */
+    boolean awaitsANode(int shard) {
+        return awaitingANode.get(shard);
+    }
+
+    static String whyUnserved(int shard) {
+        return "it needs shard " + shard + ", which cannot be served with so few intact copies";
     }
 
     /** Whether calls that waited long for a shard may be under way again, and close to their limit. */
@@ -45,17 +58,11 @@ final class Outages {
         return now - recoveredNanos < Limits.FAULT_TIMEOUT_NANOS - LENGTHY_NANOS;
     }
 
-    /**
-     * The fault may have struck a lease before the view showed it. A failover that has the copies it needs gets that
-     * time as well, since it will probably serve the call.
-     */
+    /** A failover that has the copies it needs gets the whole time limit, since it will probably serve the call. */
     OutageLength length(int shard, long now) {
-        if (now - recovering.getOrDefault(shard, now) > Limits.FAULT_TIMEOUT_NANOS
-                || now - withoutQuorum.getOrDefault(shard, now) > Limits.FAULT_TIMEOUT_NANOS - Timing.LEASE_WAIT) {
+        if (awaitsANode(shard) || now - recovering.getOrDefault(shard, now) > Limits.FAULT_TIMEOUT_NANOS) {
             return OutageLength.LONG;
         }
-        return recovering.containsKey(shard) || withoutQuorum.containsKey(shard)
-                ? OutageLength.SHORT
-                : OutageLength.NONE;
+        return recovering.containsKey(shard) ? OutageLength.SHORT : OutageLength.NONE;
     }
 }

@@ -12,6 +12,7 @@ public final class PauseDetector {
 
     private long tickNanos;
     private long thawedNanos;
+    private long pausedNanos;
 
     /** A bit for each of the last ten ticks. */
     private int slowTicks;
@@ -21,25 +22,37 @@ public final class PauseDetector {
         thawedNanos = now - Limits.START_WAIT_NANOS; // before any call that it can meet
     }
 
-    /** The ticks go on after the member was idle. */
-    public void resume(long now) {
+    /** The ticks go on after the member was idle. Only the lateness of its lease's renewal can show a pause in that time. */
+    public void resume(long now, long renewalOverdueNanos) {
         tickNanos = now;
+        if (renewalOverdueNanos > PAUSED_NANOS) {
+            thawedNanos = now;
+        }
     }
 
-    /** Returns the time since the last tick. */
-    public long tick(long now, boolean threadsQueue) {
+    public void tick(long now, boolean threadsQueue) {
         long elapsed = now - tickNanos;
         thawedNanos = thawedNanos(now);
+        pausedNanos = now - withoutPauses(now);
         // After a pause, threads have queued for long however little there is to do.
         boolean slow = thawedNanos != now && (threadsQueue || elapsed > LATE_NANOS);
         slowTicks = (slowTicks << 1 | (slow ? 1 : 0)) & 0x3ff;
         tickNanos = now;
-        return elapsed;
+    }
+
+    /** The time less all pauses so far. Messages may be read before the tick that would notice the last one. */
+    long withoutPauses(long now) {
+        return (now - tickNanos > PAUSED_NANOS ? tickNanos : now) - pausedNanos;
     }
 
     /** When the last pause ended. Threads may run before the tick that would notice it. */
     long thawedNanos(long now) {
         return now - tickNanos > PAUSED_NANOS ? now : thawedNanos;
+    }
+
+    /** How long the process has run since then. */
+    long runningNanos(long now) {
+        return Math.max(0, now - thawedNanos(now));
     }
 
     boolean isBusy() {

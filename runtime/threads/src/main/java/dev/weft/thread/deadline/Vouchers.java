@@ -7,13 +7,19 @@ import dev.weft.model.ThreadId;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.deadline.DeadlineMessages.AskVouchers;
+import dev.weft.thread.deadline.DeadlineMessages.Covered;
 import dev.weft.thread.deadline.DeadlineMessages.Vouched;
-import dev.weft.thread.head.Voucher;
 import dev.weft.thread.message.Inbox;
 import dev.weft.thread.save.LateChanges;
+import dev.weft.thread.state.Blanket;
+import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.StreamWorkers;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -22,14 +28,18 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Renews the {@link Voucher}s of the {@link Visitors}, and holds back those whose time is over.
+ * Renews the vouchers of other members' threads, and holds back those whose time is over.
  *
  * <p>A short call lives on the voucher that it came with. For longer ones a question follows each heartbeat, seconds ahead
- * of need. So a thread waits for its origin only in a fault.
+ * of need. So a thread waits for its origin only in a fault. Threads at rest share their origin's {@link Blanket}, and
+ * go back to their own vouchers if that runs out.
  */
 public final class Vouchers {
-    /** Less than a new call has, and more than is left a period after a renewal. */
-    private static final long RENEW_BELOW_NANOS = 3_300 * Limits.MILLI;
+    /** Less than a new call has, and at least what is left a period after a renewal. */
+    private static final long RENEW_BELOW_NANOS = 3_000 * Limits.MILLI;
+
+    /** A head that arrives with less cannot wait for the next scan. */
+    private static final long RENEW_AT_ONCE_BELOW_NANOS = 1_500 * Limits.MILLI;
 
     /** A voucher lapses this much early, so that a tick finds it in time. */
     private static final long MARGIN_NANOS = Limits.TICK_NANOS;
@@ -39,38 +49,48 @@ public final class Vouchers {
 
     private final LocalMember local;
     private final ThreadSegments segments;
-    private final Visitors visitors;
     private final LateChanges lateChanges;
 
     private final List<ThreadSegment> toAsk = new ArrayList<>();
     private boolean askIsDue;
 
+    /** By origin. */
+    private final Long2ObjectLinkedOpenHashMap<Blanket> blankets = new Long2ObjectLinkedOpenHashMap<>();
+
+    private boolean blanketsAreDue;
+    private boolean headUncovered;
+
     /** {@link Attention} is raised while there are any. */
     private final Set<ThreadSegment> lapsed = new HashSet<>();
 
-    private boolean attention;
+    /** This member's own threads that are held back, since they are bound to one of those; see {@link StreamWorkers}. */
+    private final Set<ThreadSegment> heldWorkers = new HashSet<>();
+
+    private final Attention.Fault attention = new Attention.Fault();
 
     /** No voucher has to lapse before this. */
     private long nextLapseNanos;
 
-    public Vouchers(LocalMember local, ThreadSegments segments, Visitors visitors, LateChanges lateChanges) {
+    public Vouchers(LocalMember local, ThreadSegments segments, LateChanges lateChanges) {
         this.local = local;
         this.segments = segments;
-        this.visitors = visitors;
         this.lateChanges = lateChanges;
         nextLapseNanos = local.loop.nanoTime();
     }
 
     public void register(Inbox inbox) {
         inbox.on(Vouched.TAG, (from, in) -> answered(from, Vouched.read(in)));
+        inbox.on(Covered.TAG, (from, in) -> covered(from, Covered.read(in)));
     }
 
     /** The head of another member's thread has come with a voucher until that cluster time. */
     void arrived(ThreadSegment segment, long vouchedUntil) {
         long now = local.loop.heldNanos();
-        segment.voucher.extend(now + local.membership.nanosUntil(vouchedUntil, now), vouchedUntil);
+        segment.extendVoucher(now + local.membership.nanosUntil(vouchedUntil, now), vouchedUntil);
         review(segment, now);
-        renewIfDue(segment, now);
+        if (segment.voucherNanosLeft(now) < RENEW_AT_ONCE_BELOW_NANOS) {
+            renew(segment);
+        }
     }
 
     private void answered(long origin, Vouched answer) {
@@ -81,12 +101,68 @@ public final class Vouchers {
             if (segment != null && segment.death() == null) {
                 // The first bound needs no controller's clock. The second is the better one if the question was slow.
                 long until = triples[i + 2];
-                segment.voucher.extend(answer.askedNanos() + Timing.atLeast(triples[i + 1] * Limits.MILLI), until);
-                segment.voucher.extend(now + local.membership.nanosUntil(until, now), until);
-                segment.voucher.setAsked(false);
+                segment.extendVoucher(answer.askedNanos() + Timing.atLeast(triples[i + 1] * Limits.MILLI), until);
+                segment.extendVoucher(now + local.membership.nanosUntil(until, now), until);
+                segment.setVoucherAsked(false);
                 review(segment, now);
             }
         }
+    }
+
+    private void covered(long origin, Covered message) {
+        long now = local.loop.heldNanos();
+        List<ThreadSegment> atRest = applyChanges(origin, message.changes());
+        Blanket blanket = blankets.computeIfAbsent(origin, (long _) -> new Blanket(now));
+        if (message.millis() > 0) {
+            blanket.extend(message.askedNanos() + Timing.atLeast(message.millis() * Limits.MILLI), message.until());
+        }
+        blanket.extend(now + local.membership.nanosUntil(message.until(), now), message.until());
+        if (runsOn(blanket.nanosLeft(now), now)) {
+            for (ThreadSegment segment : atRest) {
+                blanket.passTo(segment);
+                review(segment, now);
+                segments.active.cover(segment, blanket);
+            }
+        }
+    }
+
+    /** Uncovers the woken threads, which must not get the new blanket's time. Returns the segments to cover. */
+    private List<ThreadSegment> applyChanges(long origin, long[] changes) {
+        List<ThreadSegment> atRest = new ArrayList<>(changes.length);
+        LongSet woken = new LongOpenHashSet(0);
+        for (int i = changes.length - 1; i >= 0; i--) { // a thread's last change counts
+            long thread = DeadlineMessages.threadOf(changes[i]);
+            ThreadSegment segment = segments.get(new ThreadId(origin, thread));
+            if (segment == null || segment.death() != null) {
+                continue;
+            }
+            if (!DeadlineMessages.isAtRest(changes[i])) {
+                woken.add(thread);
+                uncover(segment);
+            } else if (!woken.contains(thread) && (!segment.hasHead() || segment.isReported())) {
+                atRest.add(segment);
+            }
+        }
+        return atRest;
+    }
+
+    private void uncover(ThreadSegment segment) {
+        headUncovered |= !segment.isActive() && segment.hasHead();
+        segments.active.add(segment);
+    }
+
+    /** Whether a head has been uncovered since the last call. Its origin may no longer count its report. */
+    boolean takeHeadUncovered() {
+        boolean any = headUncovered;
+        headUncovered = false;
+        return any;
+    }
+
+    /** Has the next {@link #ask} renew the blankets, and returns their origins. */
+    LongSet renewBlankets() {
+        blankets.values().removeIf(blanket -> !blanket.isInUse());
+        blanketsAreDue = true;
+        return blankets.keySet();
     }
 
     /**
@@ -102,47 +178,114 @@ public final class Vouchers {
 
     private void reviewAll(long now) {
         nextLapseNanos = now + Limits.FAULT_TIMEOUT_NANOS;
-        for (ThreadSegment segment : visitors.living()) {
-            review(segment, now);
+        if (blankets.values().removeIf(blanket -> blanket.isInUse() && !runsOn(blanket.nanosLeft(now), now))) {
+            for (ThreadSegment segment : segments.values()) {
+                if (segment.lifetime() == null
+                        && segment.death() == null
+                        && !blankets.containsKey(segment.id.origin())) {
+                    uncover(segment);
+                }
+            }
         }
+        for (ThreadSegment segment : segments.active.copy()) {
+            if (segment.lifetime() == null) {
+                review(segment, now);
+            }
+        }
+    }
+
+    /** Whether a voucher with that much time left need not lapse yet. If so, it is looked at again in time. */
+    private boolean runsOn(long nanosLeft, long now) {
+        long left = nanosLeft - MARGIN_NANOS;
+        if (left > TOGETHER_NANOS && now + left - nextLapseNanos < 0) {
+            nextLapseNanos = now + left;
+        }
+        return left > TOGETHER_NANOS;
+    }
+
+    /**
+     * Whether the segment could still make a change that stays. It could if it has the head, or a frame outside its object's
+     * monitor, whose handlers no undoing covers, or a parallel stream. The others need no voucher until the head is back.
+     */
+    private static boolean needsVoucher(ThreadSegment segment) {
+        if (segment.hasHead()) {
+            return true;
+        }
+        for (Frame frame = segment.frame(); frame != null; frame = frame.outer) {
+            if (frame.resident.holder() != segment || StreamWorkers.anyOf(frame)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private void review(ThreadSegment segment, long now) {
-        long left = segment.voucher.nanosLeft(now) - MARGIN_NANOS;
-        if (left <= TOGETHER_NANOS) {
-            lapse(segment, now);
-            return;
-        }
-        if (now + left - nextLapseNanos < 0) {
-            nextLapseNanos = now + left;
-        }
-        if (segment.voucher.hasLapsed()) {
-            segment.voucher.setLapsed(false);
-            lateChanges.acquit(segment);
-            lapsed.remove(segment);
-            updateAttention();
-            segment.wake();
+        if (!runsOn(segment.voucherNanosLeft(now), now)) {
+            if (segment.isActive() && needsVoucher(segment)) {
+                lapse(segment);
+            }
+        } else if (segment.hasVoucherLapsed()) {
+            letGo(segment);
         }
     }
 
-    private void lapse(ThreadSegment segment, long now) {
-        if (!segment.voucher.hasLapsed()) {
-            segment.voucher.setLapsed(true);
+    private void letGo(ThreadSegment segment) {
+        segment.setVoucherLapsed(false);
+        lateChanges.acquit(segment);
+        lapsed.remove(segment);
+        updateAttention();
+        segment.wake();
+        StreamWorkers.boundTo(segment).forEach(this::reviewWorker);
+    }
+
+    private void reviewWorker(ThreadSegment worker) {
+        if (StreamWorkers.leadersOf(worker).stream().noneMatch(leader -> leader.hasVoucherLapsed())
+                && heldWorkers.remove(worker)
+                && !isOver(worker)) {
+            letGo(worker);
+        }
+    }
+
+    private void holdBack(ThreadSegment segment) {
+        if (!segment.hasVoucherLapsed()) {
+            segment.setVoucherLapsed(true);
             lateChanges.suspect(segment);
             lapsed.add(segment);
             updateAttention();
+            for (ThreadSegment worker : StreamWorkers.boundTo(segment)) {
+                heldWorkers.add(worker);
+                holdBack(worker);
+            }
         }
-        renewIfDue(segment, now);
+    }
+
+    private void lapse(ThreadSegment segment) {
+        holdBack(segment);
+        renew(segment);
         if (!askIsDue && !toAsk.isEmpty()) {
             askIsDue = true;
             local.loop.execute(this::ask);
         }
     }
 
+    /** Call for each active segment of another member's thread once a period. */
+    void examine(ThreadSegment segment, long now) {
+        if (segment.voucherNanosLeft(now) < RENEW_BELOW_NANOS && needsVoucher(segment)) {
+            renew(segment);
+        }
+    }
+
+    /** The head leaves in a call. A scan may never meet a head that keeps moving, so its caller renews for it. */
+    void calling(ThreadSegment segment) {
+        if (segment.voucherNanosLeft(local.loop.heldNanos()) < RENEW_BELOW_NANOS) {
+            renew(segment);
+        }
+    }
+
     /** The question leaves with the next {@link #ask}. */
-    void renewIfDue(ThreadSegment segment, long now) {
-        if (segment.voucher.nanosLeft(now) < RENEW_BELOW_NANOS && !segment.voucher.isAsked()) {
-            segment.voucher.setAsked(true);
+    private void renew(ThreadSegment segment) {
+        if (!segment.isVoucherAsked()) {
+            segment.setVoucherAsked(true);
             toAsk.add(segment);
         }
     }
@@ -151,6 +294,10 @@ public final class Vouchers {
     void ask() {
         askIsDue = false;
         Map<Long, LongArrayList> byOrigin = new LinkedHashMap<>();
+        if (blanketsAreDue) {
+            blanketsAreDue = false;
+            blankets.keySet().forEach((long origin) -> byOrigin.put(origin, new LongArrayList()));
+        }
         for (ThreadSegment segment : toAsk) {
             if (!isOver(segment)) {
                 long origin = segment.id.origin();
@@ -172,6 +319,7 @@ public final class Vouchers {
 
     /** Call at each tick, and when this member is expelled. */
     public void forgetDead() {
+        List.copyOf(heldWorkers).forEach(this::reviewWorker);
         lapsed.removeIf(this::isOver);
         updateAttention();
     }
@@ -181,11 +329,6 @@ public final class Vouchers {
     }
 
     private void updateAttention() {
-        if (attention && lapsed.isEmpty()) {
-            Attention.lower();
-        } else if (!attention && !lapsed.isEmpty()) {
-            Attention.raise();
-        }
-        attention = !lapsed.isEmpty();
+        attention.set(!lapsed.isEmpty());
     }
 }

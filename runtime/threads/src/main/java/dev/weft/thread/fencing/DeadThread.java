@@ -87,12 +87,12 @@ final class DeadThread {
         monitors.addAll(segment.callChain().monitors());
         monitors.addAll(segment.locks().anchoredObjects());
         List<TerminationEcho.Callee> callees = callees(segment);
-        Outcall call = segment.calls.outcall();
-        boolean entering = call != null && call.enters && call.reply() != null;
+        Outcall call = segment.outcall();
+        boolean entering = call != null && call.enters() && call.reply() != null;
         echo = new TerminationEcho(cluster, segment.id, death.reason);
         echo.begin(segment.callChain(), callees);
         notices = new NoticeEcho(cluster, segment.id, echo.awaited());
-        death.setUntold(call != null && (call.reply() == null || call.outer != null));
+        death.setUntold(call != null && (call.reply() == null || call.outerOutcall() != null));
         boolean hasHead = segment.hasHead() && !entering;
         lostMonitors = new LostMonitors(cluster, segment.id, death.reason, segment.callChain(), callees, hasHead);
         segment.locks().anchorMembers().forEach(lostMonitors::alsoUses);
@@ -149,9 +149,9 @@ final class DeadThread {
     /** Innermost first. A callee that has replied has no part of the thread left, unless it was asked for a monitor. */
     static List<TerminationEcho.Callee> callees(ThreadSegment segment) {
         List<TerminationEcho.Callee> callees = new ArrayList<>(1);
-        for (Outcall call = segment.calls.outcall(); call != null; call = call.outer) {
-            if (call.reply() == null || call.enters) {
-                callees.add(new TerminationEcho.Callee(call.target, call.chainSize));
+        for (Outcall call = segment.outcall(); call != null; call = call.outerOutcall()) {
+            if (call.reply() == null || call.enters()) {
+                callees.add(new TerminationEcho.Callee(call.target(), call.chainSize()));
             }
         }
         return callees;
@@ -178,7 +178,7 @@ final class DeadThread {
                         || segment.frame() != null
                         || segment.loadingHere() != null
                         || segment.locks().anchors().length > 0
-                        || (segment.calls.outcall() != null && segment.calls.outcall().enters)
+                        || (segment.outcall() != null && segment.outcall().enters())
                         || segment.callChain().size() > 1
                         || !segment.callChain().monitors().isEmpty());
     }

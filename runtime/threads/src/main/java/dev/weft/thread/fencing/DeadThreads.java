@@ -73,7 +73,7 @@ final class DeadThreads {
     private boolean anyRuns;
     private boolean anyUnwinds;
     private boolean anyNewlyStuck;
-    private boolean attention;
+    private final Attention.Fault attention = new Attention.Fault();
 
     /** @param searchedEpoch see {@link EvictionScan#searchedEpoch} */
     DeadThreads(
@@ -107,7 +107,7 @@ final class DeadThreads {
         unfenced.put(thread.segment, thread);
         rollbacks.restorer.deadWrites.died(thread.segment);
         interruptIfAsleep(thread);
-        setAttention(true);
+        attention.set(true);
         if (thread.lostMonitors.askIfNeeded() || thread.runsHere()) {
             beginUnwinding(thread);
         }
@@ -193,7 +193,7 @@ final class DeadThreads {
 
     private void passEnded() {
         rollbacks.undoDirtyFields();
-        setAttention(anyRuns && !watched.isEmpty());
+        attention.set(anyRuns && !watched.isEmpty());
         lastCheckNanos = watched.isEmpty() ? 0 : local.loop.nanoTime() - passStartNanos;
         if (anyNewlyStuck) {
             anyNewlyStuck = false;
@@ -252,7 +252,7 @@ final class DeadThreads {
     private boolean isWaitOver(DeadThread thread) {
         long now = local.loop.nanoTime();
         if (thread.segment.lifetime() != null) {
-            return thread.segment.voucher.nanosLeft(now) <= 0;
+            return thread.segment.voucherNanosLeft(now) <= 0;
         }
         return local.expelled() != null
                 || now - thread.death.atNanos > Limits.FAULT_TIMEOUT_NANOS + Limits.VOUCHER_SLACK_NANOS;
@@ -305,14 +305,5 @@ final class DeadThreads {
         if (thread.state() == State.FENCED) {
             rollbacks.fenced(segment);
         }
-    }
-
-    private void setAttention(boolean wanted) {
-        if (wanted && !attention) {
-            Attention.raise();
-        } else if (attention && !wanted) {
-            Attention.lower();
-        }
-        attention = wanted;
     }
 }

@@ -7,6 +7,7 @@ import dev.weft.model.ThreadId;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.base.SlicedScan;
+import dev.weft.thread.deadline.Heartbeats;
 import dev.weft.thread.fencing.FencingMessages.Dead;
 import dev.weft.thread.fencing.FencingMessages.Heard;
 import dev.weft.thread.fencing.FencingMessages.Reclaim;
@@ -20,6 +21,7 @@ import dev.weft.thread.message.Message;
 import dev.weft.thread.resident.Loans;
 import dev.weft.thread.state.Death;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.StreamWorkers;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -41,6 +43,7 @@ public final class Fencing implements TerminationEcho.Cluster {
 
     private final LocalMember local;
     private final ThreadSegments segments;
+    private final Heartbeats heartbeats;
     private final Interrupts interrupts;
     private final BarrierReport report;
     private final DeadThreads dead;
@@ -61,12 +64,14 @@ public final class Fencing implements TerminationEcho.Cluster {
     public Fencing(
             LocalMember local,
             ThreadSegments segments,
+            Heartbeats heartbeats,
             Interrupts interrupts,
             Rollbacks rollbacks,
             Origin origin,
             Loans loans) {
         this.local = local;
         this.segments = segments;
+        this.heartbeats = heartbeats;
         this.interrupts = interrupts;
         evictionScan = new EvictionScan(local, segments, this);
         reclaims = new Reclaims(local, rollbacks.monitors, handlerOrder);
@@ -129,6 +134,14 @@ public final class Fencing implements TerminationEcho.Cluster {
         LOG.debug("thread {} failed: {}", segment.id, reason);
         Death death = Death.mark(segment, reason);
         DeadThread thread = new DeadThread(segment, death, this);
+        heartbeats.died(segment);
+        for (ThreadSegment worker : StreamWorkers.boundTo(segment)) {
+            StreamWorkers.kill(worker, segment);
+            if (Death.isUntold(worker)) {
+                thread.notices.alsoAwait(() -> !Death.isUntold(worker));
+                death.setUntold(true);
+            }
+        }
         interrupts.died(segment);
         segment.wake();
         dead.add(thread);
@@ -259,6 +272,14 @@ public final class Fencing implements TerminationEcho.Cluster {
             }
         }
         return 0;
+    }
+
+    /** A return has added to a transaction's call chain, perhaps a member whose eviction this one has already dealt with. */
+    public void checkChain(ThreadSegment segment) {
+        long gone = goneFrom(segment.callChain());
+        if (gone != 0) {
+            kill(segment, local.view().describeGone(gone));
+        }
     }
 
     /** Only the head knows which anchors are current. */

@@ -4,6 +4,9 @@ import dev.weft.model.ThreadId;
 import dev.weft.thread.fencing.FencingMessages.Heard;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
  * Tells a dead thread's segment when all the later ones know of the death, so that the error need not wait for the voucher to
@@ -15,12 +18,18 @@ final class NoticeEcho {
     private final ThreadId thread;
     private final LongList awaited;
     private final LongList askers = new LongArrayList();
+    private final List<BooleanSupplier> workers = new ArrayList<>(0);
 
     /** @param told the members to which this one has passed the death on */
     NoticeEcho(TerminationEcho.Cluster cluster, ThreadId thread, LongList told) {
         this.cluster = cluster;
         this.thread = thread;
         awaited = new LongArrayList(told);
+    }
+
+    /** A worker of the thread's parallel stream has died with it. The condition is that all of that one's segments know. */
+    void alsoAwait(BooleanSupplier isKnown) {
+        workers.add(isKnown);
     }
 
     void asked(long by) {
@@ -38,10 +47,12 @@ final class NoticeEcho {
     /** Returns whether all later members have answered or are gone. Call after each eviction. */
     boolean advance() {
         awaited.removeIf((long member) -> cluster.isGone(member));
-        if (awaited.isEmpty()) {
+        workers.removeIf(BooleanSupplier::getAsBoolean);
+        boolean allKnow = awaited.isEmpty() && workers.isEmpty();
+        if (allKnow) {
             askers.forEach((long asker) -> cluster.send(asker, new Heard(thread)));
             askers.clear();
         }
-        return awaited.isEmpty();
+        return allKnow;
     }
 }

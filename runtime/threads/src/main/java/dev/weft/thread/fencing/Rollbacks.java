@@ -11,13 +11,13 @@ import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FrameFailure;
 import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.ThreadSegment;
+import dev.weft.thread.transaction.Settlements;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 
 /**
  * Clears up after dead threads: undoes their holds, frees their monitors, and saves what they wrote without one.
@@ -36,6 +36,8 @@ public final class Rollbacks {
     final Restorer restorer;
     private final KeptWrites kept;
     private final Origin origin;
+    private final DoomedQueues doomed;
+    private final Settlements settlements;
 
     private final Map<ThreadSegment, List<DirtyFields>> dirty = new HashMap<>();
     private final Map<ResidentObject, List<DirtyFields>> toUndo = new LinkedHashMap<>();
@@ -46,13 +48,16 @@ public final class Rollbacks {
             Monitors monitors,
             Restorer restorer,
             KeptWrites kept,
-            Origin origin) {
+            Origin origin,
+            Settlements settlements) {
+        this.settlements = settlements;
         this.local = local;
         this.residents = residents;
         this.monitors = monitors;
         this.restorer = restorer;
         this.kept = kept;
         this.origin = origin;
+        doomed = new DoomedQueues(local);
     }
 
     /** A dead frame leaves fields that it may have changed without the monitor. */
@@ -70,7 +75,7 @@ public final class Rollbacks {
 
     /** Whether {@link #fenced} has anything to do for the stopped segment. */
     boolean awaitsFence(ThreadSegment segment) {
-        return segment.monitors.held() != null
+        return segment.heldMonitor() != null
                 || monitors.isDeadWaiter(segment)
                 || dirty.containsKey(segment)
                 || segment.locks().hasPinned();
@@ -80,8 +85,8 @@ public final class Rollbacks {
     void fenced(ThreadSegment segment) {
         residents.unpinAll(segment);
         monitors.forgetDeadWaiter(segment);
-        while (segment.monitors.held() != null) {
-            freeMonitor(segment, segment.monitors.held());
+        while (segment.heldMonitor() != null) {
+            freeMonitor(segment, segment.heldMonitor());
         }
         List<DirtyFields> left = dirty.remove(segment);
         if (left != null) {
@@ -113,14 +118,18 @@ public final class Rollbacks {
     }
 
     private void freeMonitor(ThreadSegment segment, ResidentObject resident) {
+        doomed.holderDied(resident);
         restorer.voiding(resident);
         boolean hasUnmarkedWork = resident.tasks() != null || resident.holdIsExposed();
-        if (needsUndoing(resident, hasUnmarkedWork ? Frame.ALL_FIELDS : resident.heldTouched())) {
-            ThreadSegment undoer = undo(resident, () -> resident.heldTouched(), () -> {}, holder -> {
-                if (holder.death() == null) { // otherwise it is fenced in its turn
-                    passOn(holder, resident);
-                }
-            });
+        if (resident.kept() != null && needsUndoing(resident, Frame.ALL_FIELDS)) {
+            settlements.abandoned(segment, resident);
+        } else if (needsUndoing(resident, hasUnmarkedWork ? Frame.ALL_FIELDS : resident.heldTouched())) {
+            ThreadSegment undoer = startUndoer(
+                    resident, saver -> restorer.rollBack(saver, resident, resident::heldTouched), holder -> {
+                        if (holder.death() == null) { // otherwise it is fenced in its turn
+                            passOn(holder, resident);
+                        }
+                    });
             monitors.transfer(segment, undoer, resident);
         } else {
             passOn(segment, resident);
@@ -139,14 +148,9 @@ public final class Rollbacks {
     }
 
     /**
-     * Starts an undoer that puts the fields back. Both actions run under the lock, the first with no save under way.
-     * The last runs even if the undoer fails, since it gives up the use of the object that would keep newcomers out for
-     * ever.
+     * The last action runs under the lock. It runs even if the undoer fails, since it gives up the use of the object that
+     * would keep newcomers out for ever.
      */
-    ThreadSegment undo(ResidentObject resident, LongSupplier fields, Runnable first, Consumer<ThreadSegment> last) {
-        return startUndoer(resident, undoer -> restorer.rollBack(undoer, resident, fields, first), last);
-    }
-
     private ThreadSegment startUndoer(
             ResidentObject resident, Consumer<ThreadSegment> work, Consumer<ThreadSegment> last) {
         return origin.startInternal(undoer -> {

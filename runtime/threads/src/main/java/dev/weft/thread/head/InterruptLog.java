@@ -21,6 +21,13 @@ public final class InterruptLog {
     /** Copies that came by while the head was elsewhere, to be looked at when it is back. */
     private @Nullable List<Interrupt> kept;
 
+    /** It only steers the scheduler, which reads it without the lock. */
+    private long latestSender;
+
+    public long latestSender() {
+        return latestSender;
+    }
+
     public long[] raised() {
         return raised;
     }
@@ -30,6 +37,10 @@ public final class InterruptLog {
     }
 
     public void arrive(long[] brought) {
+        int changed = Arrays.mismatch(raised, brought);
+        if (changed >= 0 && changed < brought.length) {
+            latestSender = brought[changed & ~1];
+        }
         raised = brought;
     }
 
@@ -43,6 +54,7 @@ public final class InterruptLog {
             return false;
         }
         raised = Arrays.copyOf(raised, Math.max(raised.length, at + 2));
+        latestSender = interrupt.sender();
         raised[at] = interrupt.sender();
         raised[at + 1] = interrupt.number();
         return true;
@@ -54,8 +66,7 @@ public final class InterruptLog {
             kept = new ArrayList<>(1);
         }
         for (Interrupt copy : kept) {
-            if (copy.isCopyOf(interrupt)
-                    && (copy.deps().isEmpty() || !interrupt.deps().isEmpty())) {
+            if (copy.isCopyOf(interrupt) && (!copy.hasRecords() || interrupt.hasRecords())) {
                 return false;
             }
         }

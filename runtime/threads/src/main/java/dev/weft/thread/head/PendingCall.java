@@ -16,11 +16,10 @@ public abstract class PendingCall {
     /** The operation on this member that this one is part of. */
     public final @Nullable PendingCall outer;
 
-    public PendingCall(OpenCalls calls, Ref ref, long sinceNanos) {
+    public PendingCall(Ref ref, long sinceNanos, @Nullable PendingCall outer) {
         this.ref = ref;
         this.sinceNanos = sinceNanos;
-        this.outer = calls.pending;
-        calls.latestTarget = ref;
+        this.outer = outer;
     }
 
     /** The member that it goes to, or 0 until that has been found. */

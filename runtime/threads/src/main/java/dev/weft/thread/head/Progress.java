@@ -2,6 +2,7 @@ package dev.weft.thread.head;
 
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.message.OutageLength;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells whether a thread is making progress, from how its head spends its time. Time in the application counts in full,
@@ -9,9 +10,10 @@ import dev.weft.thread.message.OutageLength;
  * long loop of calls makes progress too. A long wait in the runtime, or a pause of the process, wipes out what has been
  * counted. A loop of slow calls or saves makes progress all the same; see {@link SlowSteps}.
  *
- * <p>Each segment has one. The count travels with the head, and {@code Heartbeats} tells the origin when it is enough.
+ * <p>The count travels with the head, and {@code Heartbeats} tells the origin when it is enough. This is the lowest layer of
+ * every {@code ThreadSegment}.
  */
-public final class Progress {
+public class Progress {
     /** More than a call of twenty hops collects, if all that takes time in it is faults. */
     private static final long ENOUGH_NANOS = 1_500 * Limits.MILLI;
 
@@ -33,16 +35,19 @@ public final class Progress {
     /** What the head does in its present stretch. Any may follow any, but only the first becomes the second. */
     public enum Activity {
         APPLICATION,
-        /** The same, and the origin has been told. */
+        /** The same, and the origin has been told. That report stands until it is retracted. */
         REPORTED,
         RUNTIME
     }
 
-    /** This segment's calls to other members and its waits for saves, since the origin was last told. */
-    private final SlowSteps slowSteps = new SlowSteps();
+    /** This segment's slow calls to other members and waits for saves, since the origin was last told. */
+    private @Nullable SlowSteps slowSteps;
 
-    /** The present wait in the runtime, or the one that is about to begin, is for a save. */
+    /** The present wait in the runtime, or the one that is about to begin, is for a save of the thread's own writes. */
     private boolean awaitsSave;
+
+    /** It has written, or made a call that may have, since its last such wait. A wait for others' writes shows no pace. */
+    private boolean mayHaveWritten;
 
     private Activity activity = Activity.APPLICATION;
     private long sinceNanos;
@@ -53,47 +58,58 @@ public final class Progress {
     /** When the head last came back from a member that had just been paused. */
     private long calleeThawedNanos;
 
-    /** The head is kept out of an object that a drain is emptying. That is no fault, so it counts as queueing. */
+    /** The head is kept out of an object that a drain is emptying. That is no fault, and no work either. */
     private boolean atGate;
+
+    /** It has been in the present stretch. */
+    private boolean wasAtGate;
 
     /** The longest outage that the origin has been told of since it was last told of progress. */
     private OutageLength toldOfOutage = OutageLength.NONE;
 
     /** A shard that was out of service when the head waited for it in the present stretch, or -1. */
-    int unservedShard = -1;
+    private int unservedShard = -1;
 
-    /** Its segment's place among the {@code Visitors}, or -1. */
-    int slot = -1;
-
-    public Progress(long now) {
+    /** Comes before all else. */
+    public final void beginProgress(long now) {
         sinceNanos = now;
         stalledUntilNanos = now;
         calleeThawedNanos = now - LONG_WAIT_NANOS;
     }
 
     /** Whether a pause has just ended, of this process or of a member that the head has been to from here. */
-    public boolean followsAPause(long now, long thawedNanos) {
+    public final boolean followsAPause(long now, long thawedNanos) {
         return now - thawedNanos < LONG_WAIT_NANOS || now - calleeThawedNanos < LONG_WAIT_NANOS;
     }
 
-    /** The head is back from a call. One that the callee's pause has slowed is no step. Comes before {@link #arrive}. */
-    public void returned(long now, long thawedNanos, boolean calleeHasThawed) {
+    /** The head is back from a call. One that the callee's pause has slowed is no step. Comes before {@link #progressArrives}. */
+    public final void callReturned(long now, long thawedNanos, boolean calleeHasThawed) {
+        noteWrite();
         if (calleeHasThawed) {
             calleeThawedNanos = now;
         } else {
-            endStep(now, thawedNanos);
+            endStep(now, thawedNanos, false);
         }
     }
 
-    private void endStep(long now, long thawedNanos) {
+    public final void noteWrite() {
+        mayHaveWritten = true;
+    }
+
+    public final boolean mayHaveWritten() {
+        return mayHaveWritten;
+    }
+
+    private void endStep(long now, long thawedNanos, boolean isSave) {
         if (thawedNanos - sinceNanos > 0 || unservedShard >= 0) {
-            slowSteps.clear();
-        } else {
-            slowSteps.ended(now - sinceNanos);
+            slowSteps = null;
+        } else if (slowSteps != null || now - sinceNanos > SlowSteps.SLOW_NANOS) {
+            slowSteps = slowSteps == null ? new SlowSteps() : slowSteps;
+            slowSteps.ended(now - sinceNanos, isSave);
         }
     }
 
-    public void arrive(int countedMillis, Activity next, long now) {
+    public final void progressArrives(int countedMillis, Activity next, long now) {
         countedNanos = countedMillis * Limits.MILLI + HOP_NANOS;
         activity = next;
         sinceNanos = now;
@@ -107,14 +123,19 @@ public final class Progress {
      *
      * @param thawedNanos when the process last ran again after a pause
      */
-    public boolean change(Activity next, long now, long thawedNanos) {
+    public final boolean endStretch(Activity next, long now, long thawedNanos) {
         if (activity == Activity.RUNTIME && awaitsSave) {
             awaitsSave = false;
-            endStep(now, thawedNanos);
+            mayHaveWritten = false;
+            endStep(now, thawedNanos, true);
         }
-        long elapsed = now - sinceNanos;
+        boolean passedGate = wasAtGate && !atGate;
+        wasAtGate = atGate;
+        long elapsed = passedGate ? 0 : now - sinceNanos;
         if (thawedNanos - sinceNanos > 0 || (activity == Activity.RUNTIME && elapsed > LONG_WAIT_NANOS)) {
             countedNanos = 0;
+        } else if (activity == Activity.REPORTED) {
+            countedNanos = Math.min(elapsed, Limits.BLANKET_PERIOD_NANOS); // the last heartbeat has told of the rest
         } else {
             countedNanos += activity == Activity.RUNTIME ? Math.min(elapsed, MOST_FOR_A_WAIT_NANOS) : elapsed;
         }
@@ -122,13 +143,23 @@ public final class Progress {
         sinceNanos = now;
         unservedShard = -1;
         savesAwaited = 0;
-        return Math.max(countedNanos, slowSteps.countedNanos()) >= ENOUGH_NANOS;
+        return hasWorked() || passedGate || (slowSteps != null && slowSteps.countedNanos() >= ENOUGH_NANOS);
     }
 
-    /** The head begins a wait for a save. Returns when the first one of this stretch began. */
-    public long awaitSave(long now) {
-        savesAwaited++;
+    /** Whether what there is to tell is more than a slow pace, which faults in a row look like too. */
+    public final boolean hasWorked() {
+        return countedNanos >= ENOUGH_NANOS;
+    }
+
+    /** The head begins a wait for a save of its own writes. Returns when this stretch's first wait for a save began. */
+    public final long countSaveWait(long now) {
         awaitsSave = true;
+        return countWaitForOthers(now);
+    }
+
+    /** The same, for a save of only others' writes. */
+    public final long countWaitForOthers(long now) {
+        savesAwaited++;
         return activity == Activity.RUNTIME ? sinceNanos : now;
     }
 
@@ -136,74 +167,94 @@ public final class Progress {
      * Whether save after save has come in this stretch, and others have used each to write again, as in an exposed object.
      * The head then stands in a queue that moves, and no fault holds it up.
      */
-    public boolean queuesForSaves(long latestSinceNanos, long now) {
+    public final boolean queuesForSaves(long latestSinceNanos, long now) {
         return savesAwaited >= SAVES_OF_A_QUEUE && now - latestSinceNanos < LONG_WAIT_NANOS;
     }
 
-    public int countedMillis() {
+    public final int progressMillis() {
         return (int) (countedNanos / Limits.MILLI);
     }
 
     /** The origin has been told, or the thread begins a call there. */
-    public void restart() {
-        slowSteps.clear();
+    public final void restartProgress() {
+        paceReported();
         countedNanos = 0;
+    }
+
+    public final void paceReported() {
+        if (slowSteps != null) {
+            slowSteps.clear();
+        }
         toldOfOutage = OutageLength.NONE;
     }
 
-    /** As {@link #restart}, in the middle of a stretch. */
-    public void reportedAt(long now) {
-        restart();
+    /** As {@link #restartProgress}, in the middle of a stretch. */
+    public final void reportedAt(long now) {
+        restartProgress();
         if (activity != Activity.RUNTIME) {
             activity = Activity.REPORTED;
             sinceNanos = now;
         }
     }
 
-    public boolean isInApplication() {
+    /** Counts a stretch in the application from now on, as one that the origin has not been told of. */
+    public final void beginAnew(long now) {
+        if (activity != Activity.RUNTIME) {
+            restartProgress();
+            activity = Activity.APPLICATION;
+            sinceNanos = now;
+        }
+    }
+
+    public final boolean isReported() {
+        return activity == Activity.REPORTED;
+    }
+
+    public final boolean isInApplication() {
         return activity != Activity.RUNTIME;
     }
 
     /** Whether it is in the application, and the origin has not been told since it got there. */
-    public boolean isUnreported() {
+    public final boolean isUnreported() {
         return activity == Activity.APPLICATION;
     }
 
     /** Whether the present stretch has gone on for long enough to be more than a moment between two others. */
-    public boolean hasLasted(long now, long thawedNanos) {
+    public final boolean hasLasted(long now, long thawedNanos) {
         long running = Math.min(now - sinceNanos, now - thawedNanos);
         return activity == Activity.REPORTED || running >= (isInApplication() ? LEAST_WORK_NANOS : LONG_WAIT_NANOS);
     }
 
     /** Whether it has been in the runtime for so long that it makes no progress itself. */
-    public boolean waitsLong(long now) {
+    public final boolean waitsLong(long now) {
         return activity == Activity.RUNTIME && now - sinceNanos > LONG_WAIT_NANOS;
     }
 
     /** The head waits for an owner, a lease or room to write. */
-    public void stall(long now) {
+    public final void stallAt(long now) {
         stalledUntilNanos = now + STALLED_NANOS;
     }
 
-    public void setAtGate(boolean keptOut) {
+    public final void setAtGate(boolean keptOut) {
         atGate = keptOut;
+        wasAtGate |= keptOut;
     }
 
-    public boolean isAtGate() {
+    public final boolean isAtGate() {
         return atGate;
     }
 
-    public boolean isStalled(long now) {
+    public final boolean isStalled(long now) {
         return stalledUntilNanos - now > 0;
     }
 
     /** The head waits for a shard that is out of service. */
-    public void waitedFor(int shard) {
+    public final void waitedFor(int shard) {
         unservedShard = shard;
     }
 
     /** Whether the origin has yet to hear of so long an outage. If so, the caller must tell it. */
-    public boolean isNews(OutageLength outage) {
+    public final boolean isOutageNews(OutageLength outage) {
         if (outage.compareTo(toldOfOutage) <= 0) {
             return false;
         }
@@ -211,15 +262,7 @@ public final class Progress {
         return true;
     }
 
-    public void setSlot(int place) {
-        slot = place;
-    }
-
-    public int unservedShard() {
+    public final int unservedShard() {
         return unservedShard;
-    }
-
-    public int slot() {
-        return slot;
     }
 }

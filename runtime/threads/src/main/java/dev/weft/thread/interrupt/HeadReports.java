@@ -92,7 +92,7 @@ public final class HeadReports {
 
     private void checkAfter(ThreadSegment segment, long nanos) {
         segment.ownTrail().setTimer(loop.schedule(nanos, () -> {
-            if (segment.progress.isInApplication() && !loop.isOverloaded()) {
+            if (segment.isInApplication() && !loop.isOverloaded()) {
                 report(segment);
             } else {
                 checkAfter(segment, Math.min(2 * nanos, LONGEST_RECHECK_NANOS));
@@ -103,7 +103,7 @@ public final class HeadReports {
     /** The head leaves this member, or the thread has died. A report stands while the head is in a call from here. */
     public void left(ThreadSegment segment) {
         segment.trail().cancelTimer();
-        if (segment.calls.outcall() == null || segment.death() != null) {
+        if (segment.outcall() == null || segment.death() != null) {
             retract(segment);
         }
     }

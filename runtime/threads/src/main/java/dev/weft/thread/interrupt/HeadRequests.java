@@ -5,7 +5,6 @@ import dev.weft.loop.Loop;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.interrupt.InterruptMessages.HeadStatus;
 import dev.weft.thread.interrupt.InterruptMessages.ToHead;
-import dev.weft.thread.jvm.Permits;
 import dev.weft.thread.jvm.ThreadStatus;
 import dev.weft.thread.message.Messenger;
 import dev.weft.thread.state.Monitor;
@@ -15,7 +14,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -86,31 +84,31 @@ public final class HeadRequests {
         }
         if (segment.hasHead()) {
             serve(segment, request);
-        } else if (segment.calls.outcall() != null) {
+        } else if (segment.outcall() != null) {
             Kept waiting = kept.computeIfAbsent(segment, _ -> new Kept());
             if (request.isUnpark()) {
                 waiting.unpark = true;
             } else if (waiting.questions.add(request) && waiting.questions.size() > MOST_KEPT_QUESTIONS) {
                 waiting.questions.removeFirst();
             }
-            messenger.send(segment.calls.outcall().target, Lane.THREADS, request);
+            messenger.send(segment.outcall().target(), Lane.THREADS, request);
         }
     }
 
     /** The head has come to this member, or the thread has died. */
     void serveKept(ThreadSegment segment) {
         Kept waiting = kept.isEmpty() ? null : kept.remove(segment);
-        if (waiting != null && segment.thread() != null) {
+        if (waiting != null && (segment.thread() != null || segment.lacksThread())) {
             waiting.questions.forEach(question -> serve(segment, question));
             if (waiting.unpark) {
-                Permits.give(segment.thread());
+                segment.givePermit();
             }
         }
     }
 
     private void serve(ThreadSegment segment, ToHead request) {
         if (request.isUnpark()) {
-            Permits.give(Objects.requireNonNull(segment.thread()));
+            segment.givePermit();
         } else {
             ThreadStatus status = statusOf(segment);
             HeadStatus answer = new HeadStatus(request.question(), status.state(), status.interrupted());
@@ -126,15 +124,16 @@ public final class HeadRequests {
      * In one process there would be no waiting for the runtime, and a thread that waits on a socket counts as running.
      */
     private static Thread.State stateOf(ThreadSegment segment) {
-        if (segment.monitors.place() != Monitor.Place.NONE) {
-            return switch (segment.monitors.place()) {
+        if (segment.place() != Monitor.Place.NONE) {
+            return switch (segment.place()) {
                 case WAITING -> Thread.State.WAITING;
                 case TIMED_WAITING -> Thread.State.TIMED_WAITING;
                 default -> Thread.State.BLOCKED;
             };
         }
-        Thread thread = Objects.requireNonNull(segment.thread());
-        if (segment.isBlocked()
+        Thread thread = segment.thread();
+        if (thread == null
+                || segment.isBlocked()
                 || segment.waitsOnSocket()
                 || !thread.isAlive()
                 || segment.loop().isAwaitedBy(thread)) {

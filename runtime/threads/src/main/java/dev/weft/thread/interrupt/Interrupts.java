@@ -13,13 +13,14 @@ import dev.weft.thread.interrupt.InterruptMessages.Redirect;
 import dev.weft.thread.interrupt.InterruptMessages.Report;
 import dev.weft.thread.interrupt.InterruptMessages.Retract;
 import dev.weft.thread.interrupt.InterruptMessages.ToHead;
-import dev.weft.thread.message.Deps;
 import dev.weft.thread.message.Inbox;
 import dev.weft.thread.message.Interrupt;
 import dev.weft.thread.message.Interrupt.Leg;
 import dev.weft.thread.message.Messenger;
+import dev.weft.thread.records.RecordSets;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
+import dev.weft.wire.Bytes;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -45,7 +46,8 @@ import org.jspecify.annotations.Nullable;
  *       that it asks tells it where the head is, now and after each new report. A node that gets a broadcast keeps it
  *       for a moment, in case the head is on its way there.
  *   <li>A copy with unsaved records is raised only where the head {@linkplain ThreadSegment#canInherit can inherit} them.
- *       Elsewhere it is dropped, and the sender sends another once they are saved.
+ *       Elsewhere it is dropped, and the sender sends another once they are saved. A client neither keeps nor passes on
+ *       such a copy, since a failover does not ask clients what they hold.
  * </ul>
  */
 public final class Interrupts {
@@ -63,6 +65,8 @@ public final class Interrupts {
     private final long self;
     private final Loop loop;
     private final Messenger messenger;
+    private final boolean isClient;
+    private final RecordSets sets;
     private final ThreadSegments segments;
     private final Deadlines deadlines;
     private final Runnable onRaise;
@@ -78,11 +82,14 @@ public final class Interrupts {
     private View view;
     private long lastNumber;
 
-    public Interrupts(LocalMember local, ThreadSegments segments, Deadlines deadlines, Runnable onRaise) {
+    public Interrupts(
+            LocalMember local, RecordSets sets, ThreadSegments segments, Deadlines deadlines, Runnable onRaise) {
         this.self = local.self;
         this.view = local.view();
         this.loop = local.loop;
         this.messenger = local;
+        this.isClient = !local.hasShards();
+        this.sets = sets;
         this.deadlines = deadlines;
         this.segments = segments;
         this.onRaise = onRaise;
@@ -108,12 +115,12 @@ public final class Interrupts {
      * The future completes once the interrupt is raised, or the thread has ended or failed. For a sender with nothing unsaved.
      */
     public CompletableFuture<Void> send(ThreadId thread) {
-        return send(make(thread, Deps.NONE));
+        return send(make(thread, Bytes.NONE));
     }
 
     /** A new interrupt, with its sender's unsaved records for the thread to inherit. */
-    public Interrupt make(ThreadId thread, Deps deps) {
-        return new Interrupt(thread, self, ++lastNumber, deps, Leg.TO_TRACKER);
+    public Interrupt make(ThreadId thread, byte[] records) {
+        return new Interrupt(thread, self, ++lastNumber, records, Leg.TO_TRACKER);
     }
 
     /** If the interrupt has unsaved records, it may never be raised. So {@link #withdraw} must follow. */
@@ -131,7 +138,7 @@ public final class Interrupts {
 
     /** Follows {@link #withdraw}, if the interrupt was not acknowledged before its records were saved. */
     public CompletableFuture<Void> sendAgainSaved(Interrupt first) {
-        return send(new Interrupt(first.thread(), self, first.number(), Deps.NONE, Leg.TO_TRACKER));
+        return send(new Interrupt(first.thread(), self, first.number(), Bytes.NONE, Leg.TO_TRACKER));
     }
 
     /** Sends no more copies, and completes the future. Those that are on their way may still be raised. */
@@ -145,14 +152,18 @@ public final class Interrupts {
      */
     public CompletableFuture<Void> follow(ThreadSegment segment) {
         CompletableFuture<Void> done = send(segment.id);
-        chase(segment, new Interrupt(segment.id, self, lastNumber, Deps.NONE, Leg.TO_CHAIN));
+        chase(segment, new Interrupt(segment.id, self, lastNumber, Bytes.NONE, Leg.TO_CHAIN));
         return done;
     }
 
     // The way to the head
 
     private void receive(Interrupt interrupt) {
-        if (endsHere(interrupt)) {
+        if (interrupt.hasRecords() && !isClient) {
+            var _ = sets.arrive(
+                    interrupt.records()); // a failover must find them here, even if this node only passes them on
+        }
+        if (endsHere(interrupt) || (interrupt.hasRecords() && isClient)) {
             return;
         }
         switch (interrupt.leg()) {
@@ -205,7 +216,7 @@ public final class Interrupts {
 
     private boolean chaseIfCalling(Interrupt interrupt) {
         ThreadSegment segment = segments.get(interrupt.thread());
-        if (segment == null || segment.calls.outcall() == null) {
+        if (segment == null || segment.outcall() == null) {
             return false;
         }
         chase(segment, interrupt);
@@ -243,7 +254,7 @@ public final class Interrupts {
             return interrupt.thread().origin() == self;
         }
         if (segment.death() == null && segment.hasHead()) {
-            if (!interrupt.deps().isEmpty() && !segment.canInherit()) {
+            if (interrupt.hasRecords() && (isClient || !segment.canInherit())) {
                 return false;
             }
             raise(segment, interrupt);
@@ -253,8 +264,8 @@ public final class Interrupts {
 
     /** The copy takes the call's own lane, so it cannot overtake the head. */
     private void chase(ThreadSegment segment, Interrupt interrupt) {
-        if (segment.ownInterrupts().keep(interrupt) && segment.calls.outcall() != null) {
-            messenger.send(segment.calls.outcall().target, Lane.THREADS, interrupt.on(Leg.TO_CHAIN));
+        if (segment.ownInterrupts().keep(interrupt) && segment.outcall() != null) {
+            messenger.send(segment.outcall().target(), Lane.THREADS, interrupt.on(Leg.TO_CHAIN));
         }
     }
 
@@ -287,7 +298,9 @@ public final class Interrupts {
 
     private void raise(ThreadSegment segment, Interrupt interrupt) {
         // This comes before the status, which the thread may act on at once. An interrupt that merges counts too.
-        segment.inherit(interrupt.deps());
+        if (interrupt.hasRecords()) {
+            segment.inherit(sets.arrive(interrupt.records()));
+        }
         if (segment.ownInterrupts().markRaised(interrupt)) {
             segment.interruptJavaThread();
             onRaise.run();
@@ -332,7 +345,7 @@ public final class Interrupts {
         List<Interrupt> interrupts = earlier == null ? new ArrayList<>(1) : earlier.interrupts;
         // A sender's newest stands for its others, so a thread that is interrupted without end has a short list.
         interrupts.removeIf(kept -> kept.sender() == interrupt.sender() && kept.number() < interrupt.number());
-        interrupts.removeIf(kept -> kept.isCopyOf(interrupt) && interrupt.deps().isEmpty());
+        interrupts.removeIf(kept -> kept.isCopyOf(interrupt) && !interrupt.hasRecords());
         if (interrupts.stream().noneMatch(interrupt::isCopyOf)) {
             interrupts.add(interrupt);
         }

@@ -46,6 +46,11 @@ public final class HeapUse {
         return jvm.totalMemory() - jvm.freeMemory();
     }
 
+    /** What the last collection left, or 0 while under half of the heap is in use. */
+    public static long leftIfHalfFull() {
+        return used() > LIMIT_BYTES / 2 ? leftByCollection() : 0;
+    }
+
     private static long leftByCollection() {
         return Pools.HEAP.stream()
                 .map(MemoryPoolMXBean::getCollectionUsage)

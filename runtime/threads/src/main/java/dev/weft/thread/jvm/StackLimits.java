@@ -3,7 +3,7 @@ package dev.weft.thread.jvm;
 import dev.weft.thread.base.Limits;
 
 /** Makes endless recursion overflow in the application's code, and not halfway through a change of protocol state. */
-final class StackLimits {
+public final class StackLimits {
     /** About 16 KB in compiled code, which is more than any path through the runtime needs. */
     private static final int DEPTH = 256;
 
@@ -13,7 +13,7 @@ final class StackLimits {
     private StackLimits() {}
 
     /** Throws {@link StackOverflowError} if little of the stack is left. */
-    static void probe() {
+    public static void probe() {
         sink = descend(DEPTH, 1, 2, 3, 4, 5);
     }
 
@@ -21,7 +21,7 @@ final class StackLimits {
      * A virtual thread that parks moves its frames to the heap, where nothing else bounds them. Walking them is slow,
      * so this is for once in many steps.
      */
-    static void limit() {
+    public static void limit() {
         if (Thread.currentThread().isVirtual()
                 && StackWalker.getInstance()
                         .walk(frames -> frames.skip(Limits.STACK_FRAMES).findAny())

@@ -1,26 +1,35 @@
 package dev.weft.thread.jvm;
 
 import dev.weft.loop.SpinLock;
-import java.lang.foreign.Arena;
 
 /**
  * The write barrier's switches. Woven code skips the barrier while it is <em>off</em>. A thread that is <em>armed</em>
  * must report each change before it makes it: it runs beside a monitor's holder, or a snapshot is stopping it. Threads
- * share 64 bits by their IDs, so a thread may also report without need.
+ * share slots by their IDs, so a thread may also report without need.
  *
  * <p>Why plain reads are enough is in {@code docs/internals/weaving.md}.
  */
 public final class WriteBarrier {
-    /** Whoever sets a thread's bit is that thread, or sees to it that the thread stops once. */
-    public static long armed;
+    /** How many times threads are armed. Whoever arms one is that thread, or sees to it that the thread stops once. */
+    public static int armed;
 
-    private static final int[] COUNTS = new int[Long.SIZE];
+    /** A crash may arm thousands of threads at once, and those should seldom share a slot with one that computes. */
+    private static final int SLOTS = 1 << 15;
+
+    private static final int[] COUNTS = new int[SLOTS];
     private static final SpinLock LOCK = new SpinLock();
 
-    private static boolean on;
+    /** The {@link #threshold} while the barrier is off. */
+    public static final long OFF = Long.MAX_VALUE;
 
-    /** The same. A VarHandle could read one field both ways, but is slow until the code is optimised. */
-    private static volatile boolean onNow;
+    /**
+     * A change takes the slow path if the hash and lock bits of its object exceed this. While the barrier is on it is zero, since
+     * whatever is claimed or marked has an identity hash. It is negative while any thread is armed.
+     */
+    public static long threshold = OFF;
+
+    /** The same, for after a change. The compiler can neither reuse an earlier read for this one, nor for the reads that follow. */
+    public static volatile long thresholdNow = OFF;
 
     private static boolean staysOn;
 
@@ -28,33 +37,24 @@ public final class WriteBarrier {
 
     /** Before a change. */
     public static boolean isOn() {
-        return on;
+        return threshold != OFF;
     }
 
-    /** After a change. The compiler can neither reuse an earlier read for this one, nor for the reads that follow. */
+    /** After a change. */
     public static boolean isOnNow() {
-        return onNow;
+        return thresholdNow != OFF;
     }
 
     /** For good. */
     public static void switchOn() {
         try (var _ = LOCK.lock()) {
             staysOn = true;
-            on = true;
-            onNow = true;
+            setThreshold();
         }
     }
 
-    /**
-     * Has every thread of the process pass a full fence, which spares them one of their own in a race with a rare
-     * event. The JVM does that to close a shared arena, since no thread may be about to use it.
-     */
-    public static void fenceAllThreads() {
-        Arena.ofShared().close();
-    }
-
     public static boolean isArmed() {
-        return armed != 0 && (armed & (1L << slot(Thread.currentThread()))) != 0;
+        return armed != 0 && COUNTS[slot(Thread.currentThread())] != 0;
     }
 
     /** Each call is matched by one {@link #disarm}. */
@@ -69,13 +69,17 @@ public final class WriteBarrier {
     private static void count(int slot, int change) {
         try (var _ = LOCK.lock()) {
             COUNTS[slot] += change;
-            armed = COUNTS[slot] == 0 ? armed & ~(1L << slot) : armed | (1L << slot);
-            on = staysOn || armed != 0;
-            onNow = on;
+            armed += change;
+            setThreshold();
         }
     }
 
+    private static void setThreshold() {
+        threshold = armed != 0 ? -1 : staysOn ? 0 : OFF;
+        thresholdNow = threshold;
+    }
+
     private static int slot(Thread thread) {
-        return (int) (thread.threadId() % Long.SIZE);
+        return (int) thread.threadId() & (SLOTS - 1);
     }
 }

@@ -3,91 +3,94 @@ package dev.weft.thread.lifecycle;
 import dev.weft.thread.base.Limits;
 
 /**
- * When a member may start threads. A backlog should wait at its origin, where it costs nothing, and not in the nodes'
- * queues, where it would fill their heaps and delay interrupts and errors.
+ * When a member may start a thread, and when it refuses to. A backlog should wait at its origin, where it costs little. In the
+ * nodes' queues it would fill their heaps, hold locks, and delay interrupts and errors.
  *
- * <p>Starts are free until nodes report that this member's threads have queued long, or until one fails, which often
- * brings retries. For a while after that, their rate depends on the <em>delay</em>: the reported queueing, shared out
- * over all threads. With none, it is twice the usual rate. At the target, a thread starts for each that ends. Above it,
- * fewer start than end. So one slow node among hundreds slows nobody else, until its queue is very long.
+ * <p>A thread is <em>in flight</em> unless it is {@linkplain Census idle}, and starts are free while those fit in a window. Past that they
+ * trickle in, up to a few windows, so that neither a fault nor long-lived work stops them at once.
+ *
+ * <p>Other starts wait. A burst or a fault makes a queue that goes away, so only one that stands with no fault is overload. Newcomers
+ * are then refused at once, which keeps the queue short.
  */
 final class Admission {
-    private static final long SLOT_NANOS = 5 * Limits.MILLI;
-    private static final long CAREFUL_NANOS = 5_000 * Limits.MILLI;
-    private static final double TARGET_DELAY_MILLIS = 25;
-    private static final double MOST_OVER_USUAL = 2;
-    private static final double LEAST_USUAL = 5;
+    static final int LEAST_WINDOW = 2_000;
+    static final int MOST_WINDOWS = 5;
+    private static final int WINDOW_PER_NODE = 125;
 
-    /** So few threads cannot overload anything, whatever they queue for. */
-    private static final int FEW_THREADS = 500;
+    /** The time between two starts past the window: while no member is overloaded, and while one is. */
+    private static final long TRICKLE_NANOS = Limits.MILLI / 2;
 
-    /** In slots, how slowly the usual rate follows the actual one. It outlasts the pause for a failover. */
-    private static final double RISE_SLOTS = 200;
+    private static final long SLOW_TRICKLE_NANOS = 10 * Limits.MILLI;
 
-    private static final double FALL_SLOTS = 800;
+    /** How much unused time the trickle may make up for. */
+    private static final long CATCH_UP_NANOS = 20 * Limits.MILLI;
 
-    /** In slots, how long ends and reports are remembered. */
-    private static final double RECENT_SLOTS = 10;
+    /** A shorter queue is no reason to refuse, so a program with fewer starters is only ever slowed down. */
+    static final int LONG_QUEUE = 1_000;
 
-    private long slot;
-    private int started;
-    private long carefulUntil;
+    /** Refusals begin once the first in the queue has waited this long. */
+    private static final long STANDING_NANOS = 2_000 * Limits.MILLI;
 
-    // Averages for one slot.
-    private double usual;
-    private double ending;
-    private double queuedMillis;
+    /** They then keep the wait this short, until there has been none for a while. */
+    private static final long SHORT_WAIT_NANOS = 100 * Limits.MILLI;
 
-    Admission(long now) {
-        slot = Math.floorDiv(now, SLOT_NANOS);
-        carefulUntil = now;
+    private static final long REFUSING_NANOS = 1_000 * Limits.MILLI;
+
+    /** No refusals begin for this long after a fault, since its backlog and its retries are no lasting load. */
+    private static final long RECOVERY_NANOS = 30_000 * Limits.MILLI;
+
+    /** What the rule needs to know of the cluster. */
+    interface Load {
+        int inFlight();
+
+        int nodes();
+
+        boolean isAnyOverloaded();
     }
 
-    boolean admits(long now, int live) {
-        advance(now);
-        return now - carefulUntil >= 0 || started < limit(live);
+    private final Load load;
+    private long nextTrickleNanos;
+    private long refusingUntil;
+    private long recoveringUntil;
+
+    Admission(Load load, long now) {
+        this.load = load;
+        nextTrickleNanos = now;
+        refusingUntil = now;
+        recoveringUntil = now;
     }
 
-    private double limit(int live) {
-        double base = Math.max(usual, LEAST_USUAL);
-        double most = MOST_OVER_USUAL * base;
-        if (live < FEW_THREADS) {
-            return most;
+    boolean admits(long now) {
+        int inFlight = load.inFlight();
+        return inFlight < window() || (inFlight < MOST_WINDOWS * window() && now - nextTrickleNanos >= 0);
+    }
+
+    private int window() {
+        return Math.max(LEAST_WINDOW, WINDOW_PER_NODE * load.nodes());
+    }
+
+    /** Comes before the thread is in flight. */
+    void starting(long now) {
+        if (load.inFlight() >= window()) {
+            long behind = Math.min(now - nextTrickleNanos, CATCH_UP_NANOS);
+            nextTrickleNanos = now - behind + (load.isAnyOverloaded() ? SLOW_TRICKLE_NANOS : TRICKLE_NANOS);
         }
-        double room = most * (1 - queuedMillis / base / TARGET_DELAY_MILLIS);
-        return Math.floor(Math.min(most, Math.max(ending / 2, ending + room)));
     }
 
-    void started() {
-        started++;
-    }
-
-    void ended(long now) {
-        advance(now);
-        ending += 1 / RECENT_SLOTS;
-    }
-
-    /** Threads of this member have spent that long, in all, in a node's queues. */
-    void queued(long now, long millis) {
-        advance(now);
-        queuedMillis += millis / RECENT_SLOTS;
-        carefulUntil = now + CAREFUL_NANOS;
-    }
-
-    void failed(long now) {
-        carefulUntil = now + CAREFUL_NANOS;
-    }
-
-    private void advance(long now) {
-        long present = Math.floorDiv(now, SLOT_NANOS);
-        if (present != slot) {
-            usual += (started - usual) / (started > usual ? RISE_SLOTS : FALL_SLOTS);
-            usual *= Math.exp((slot + 1 - present) / FALL_SLOTS);
-            double kept = Math.exp((slot - present) / RECENT_SLOTS);
-            ending *= kept;
-            queuedMillis *= kept;
-            slot = present;
-            started = 0;
+    /** Whether a start that finds no room is refused. That many wait already, the first of them for so long. */
+    boolean refuses(long now, int waiting, long waitedNanos) {
+        boolean tooLong = now - refusingUntil < 0
+                ? waitedNanos > SHORT_WAIT_NANOS
+                : (waitedNanos > STANDING_NANOS && now - recoveringUntil >= 0);
+        if (waiting < LONG_QUEUE || !tooLong) {
+            return false;
         }
+        refusingUntil = now + REFUSING_NANOS;
+        return true;
+    }
+
+    /** A thread has failed, or a node is silent. */
+    void sawFault(long now) {
+        recoveringUntil = now + RECOVERY_NANOS;
     }
 }

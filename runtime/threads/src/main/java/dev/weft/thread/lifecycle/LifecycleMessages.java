@@ -65,17 +65,31 @@ public final class LifecycleMessages {
         }
     }
 
-    /** To an origin: its threads have queued here for that long in all; see {@code QueueReports}. */
-    public record Queued(long millis) implements Message {
+    /** From an origin: asks for a {@link Census}. */
+    public record AskCount() implements Message {
         public static final int TAG = 14;
 
-        public static Queued read(In in) {
-            return new Queued(in.varint());
+        @Override
+        public void write(Out out) {
+            out.u8(TAG);
+        }
+    }
+
+    /**
+     * Answers {@link AskCount}.
+     *
+     * @param ordinaryAway from the origin itself: its ordinary threads that are elsewhere, where they pass for started ones
+     */
+    public record Counted(int idle, int ordinaryAway, boolean overloaded) implements Message {
+        public static final int TAG = 28;
+
+        public static Counted read(In in) {
+            return new Counted((int) in.varint(), (int) in.varint(), in.bool());
         }
 
         @Override
         public void write(Out out) {
-            out.u8(TAG).varint(millis);
+            out.u8(TAG).varint(idle).varint(ordinaryAway).bool(overloaded);
         }
     }
 }

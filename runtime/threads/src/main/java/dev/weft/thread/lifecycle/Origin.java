@@ -6,9 +6,9 @@ import dev.weft.spi.Attempts;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.jvm.OutOfMemory;
+import dev.weft.thread.lifecycle.LifecycleMessages.Counted;
 import dev.weft.thread.lifecycle.LifecycleMessages.Join;
 import dev.weft.thread.lifecycle.LifecycleMessages.Joined;
-import dev.weft.thread.lifecycle.LifecycleMessages.Queued;
 import dev.weft.thread.lifecycle.LifecycleMessages.Unjoin;
 import dev.weft.thread.message.CallChain;
 import dev.weft.thread.message.Inbox;
@@ -40,6 +40,7 @@ public final class Origin {
     private final ThreadSegments segments;
     private final ResidentObjects residents;
     private final Meters meters;
+    private final JoinResults results;
     private final EndedThreads endedThreads = new EndedThreads();
     /** Those of this process's earlier incarnations, the newest first. */
     private final Map<Long, EndedThreads> endedEarlier = new LinkedHashMap<>();
@@ -47,8 +48,8 @@ public final class Origin {
     private final List<ThreadSegment> ordinary = new ArrayList<>();
     private @Nullable Function<Outcome, byte[]> encoder;
     private long lastNumber;
-    private int live;
     private int notBegun;
+    private final InFlight inFlight;
     private final Admission admission;
     private final long joinedNanos;
 
@@ -57,15 +58,17 @@ public final class Origin {
         this.segments = segments;
         this.residents = residents;
         this.meters = meters;
+        this.results = new JoinResults(local);
         this.waiting = new StartQueue(local.loop, this::hasRoom);
         this.joinedNanos = local.loop.nanoTime();
-        this.admission = new Admission(joinedNanos);
+        this.inFlight = new InFlight(local, this::sawFault);
+        this.admission = new Admission(inFlight, joinedNanos);
     }
 
     public void register(Inbox inbox) {
         inbox.on(Join.TAG, (from, in) -> join(from, Join.read(in)));
         inbox.on(Unjoin.TAG, (from, in) -> unjoin(from, Unjoin.read(in)));
-        inbox.on(Queued.TAG, (_, in) -> queued(Queued.read(in).millis()));
+        inbox.on(Counted.TAG, (from, in) -> inFlight.counted(from, Counted.read(in)));
     }
 
     /**
@@ -90,22 +93,28 @@ public final class Origin {
     }
 
     boolean hasRoom() {
-        return admission.admits(local.loop.heldNanos(), live)
-                && notBegun < Limits.BACKLOG
-                && live < Limits.LIVE_THREADS;
+        long now = local.loop.heldNanos();
+        inFlight.refresh(now);
+        return admission.admits(now) && notBegun < Limits.BACKLOG && inFlight.live() < Limits.LIVE_THREADS;
     }
 
-    public void queued(long millis) {
-        admission.queued(local.loop.nanoTime(), millis);
+    /** Whether a start that is not admitted must not wait either. */
+    public boolean refuses() {
+        long now = local.loop.heldNanos();
+        return admission.refuses(now, waiting.size(), waiting.waitedNanos(now));
+    }
+
+    private void sawFault(long now) {
+        admission.sawFault(now);
     }
 
     /** If the starter asked before this member had joined, the thread's first call counts that wait as its own. */
     public Lifetime start(
             @Nullable String name, Callable<?> task, Function<Outcome, byte[]> outcomeEncoder, long askedNanos) {
         encoder = outcomeEncoder;
-        admission.started();
+        admission.starting(local.loop.heldNanos());
         ThreadSegment started = spawn(name, segment -> task);
-        started.calls.waitedToJoin((int) (Math.max(0, joinedNanos - askedNanos) / Limits.MILLI));
+        started.waitedToJoin((int) (Math.max(0, joinedNanos - askedNanos) / Limits.MILLI));
         return Objects.requireNonNull(started.lifetime());
     }
 
@@ -150,7 +159,7 @@ public final class Origin {
     private ThreadSegment spawn(@Nullable String name, Function<ThreadSegment, Callable<?>> task) {
         ThreadSegment segment = create(false, name);
         meters.started();
-        live++;
+        inFlight.started();
         notBegun++;
         segments.newThread(segment, () -> run(segment, task.apply(segment))).start();
         return segment;
@@ -192,7 +201,7 @@ public final class Origin {
 
     private void finish(ThreadSegment segment, @Nullable Object value, @Nullable Throwable thrown) {
         try (var _ = local.loop.lock()) {
-            live--;
+            inFlight.ended();
             Lifetime lifetime = Objects.requireNonNull(segment.lifetime());
             lifetime.exit();
             segment.detachThread();
@@ -223,9 +232,7 @@ public final class Origin {
         lifetime.end(value, thrown);
         lifetime.wakeJoiners(local.loop);
         if (thrown instanceof ThreadFailedError) {
-            admission.failed(local.loop.heldNanos());
-        } else if (!lifetime.ordinary) {
-            admission.ended(local.loop.heldNanos());
+            sawFault(local.loop.heldNanos());
         }
         meters.ended(lifetime);
         endedThreads.add(lifetime);
@@ -298,6 +305,7 @@ public final class Origin {
             local.send(joiner.member(), new Joined(joiner.query(), Reply.DONE));
         } else if (local.expelled() == null) {
             startInternal(segment -> {
+                results.awaitRoom(segment, joiner.member());
                 Reply reply = encode(encode, lifetime);
                 try (var _ = local.loop.lock()) {
                     local.send(joiner.member(), new Joined(joiner.query(), reply));

@@ -77,7 +77,23 @@ public final class StartQueue {
         return tickets.isEmpty();
     }
 
+    int size() {
+        return tickets.size();
+    }
+
+    /** How long the first has waited. */
+    long waitedNanos(long now) {
+        return tickets.isEmpty() ? 0 : now - tickets.element().askedNanos;
+    }
+
+    private static void setWaiting(ThreadSegment starter, boolean waits) {
+        if (starter.lifetime() != null) {
+            starter.lifetime().setAwaitsStart(waits);
+        }
+    }
+
     private void add(Ticket ticket) {
+        setWaiting(ticket.starter, true);
         if (tickets.isEmpty()) {
             loop.schedule(ROUND_NANOS, this::serve);
         }
@@ -99,6 +115,7 @@ public final class StartQueue {
             }
             tickets.remove();
             first.over = true;
+            setWaiting(first.starter, false);
             first.starter.wake();
         }
         if (!tickets.isEmpty()) {

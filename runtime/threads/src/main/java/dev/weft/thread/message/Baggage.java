@@ -1,78 +1,210 @@
 package dev.weft.thread.message;
 
+import dev.weft.wire.Bytes;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import dev.weft.wire.Writable;
 
 /**
- * What travels with the head of a thread, in calls and in returns alike.
- *
- * @param interrupted the interrupt status
- * @param permit whether the application has unparked the thread; see {@code JavaThreads}
- * @param loading whether the call was made to load an object's state
- * @param named see {@code Lifetime.markNamed}
- * @param thawed whether the sender, or a member that the thread called from there, has just been paused
- * @param progressMillis see {@code Progress}
- * @param contended see {@code MonitorUse.contended}
- * @param raised pairs of a sender and the number of its newest interrupt that has been raised
- * @param reports see {@code ReportTrail}
- * @param deps the unsaved records that the thread has seen
- * @param anchors where the thread holds an application lock between calls; see {@code AppLocks}
- * @param context see {@code ThreadContext}
- * @param vouchedUntil a cluster time; see {@code Voucher}
+ * What travels with the head of a thread, in calls and in returns alike. A member fills the same instance for each message, under the
+ * loop lock, so nothing may keep it. The arrays in it are new each time, but for those of {@link #setRecords}.
  */
-public record Baggage(
-        boolean interrupted,
-        boolean permit,
-        boolean loading,
-        boolean named,
-        boolean thawed,
-        int progressMillis,
-        int contended,
-        long[] raised,
-        int reports,
-        Deps deps,
-        long[] anchors,
-        byte[] context,
-        long vouchedUntil)
-        implements Writable {
+public final class Baggage implements Writable {
     public static final long[] NONE = {};
 
-    public static Baggage read(In in) {
+    private static final int INTERRUPTED = 1;
+    private static final int LOADING = 2;
+    private static final int PERMIT = 4;
+    private static final int HAS_CONTEXT = 8;
+    private static final int NAMED = 16;
+    private static final int THAWED = 32;
+    private static final int IN_TRANSACTION = 64;
+    private static final int FLAG_BITS = 7;
+
+    /** The interrupt status. */
+    private boolean interrupted;
+
+    /** Whether the application has unparked the thread; see {@code JavaThreads}. */
+    private boolean permit;
+
+    /** Whether the call was made to load an object's state. */
+    private boolean loading;
+
+    /** See {@code Lifetime.markNamed}. */
+    private boolean named;
+
+    /** Whether the sender, or a member that the thread called from there, has just been paused. */
+    private boolean thawed;
+
+    /** See {@code Progress}. */
+    private int progressMillis;
+
+    /** See {@code SegmentMonitors.contended}. */
+    private int contended;
+
+    /** Pairs of a sender and the number of its newest interrupt that has been raised. */
+    private long[] raised = NONE;
+
+    /** See {@code ReportTrail}. */
+    private int reports;
+
+    /** Where the thread holds an application lock between calls; see {@code AppLocks}. */
+    private long[] anchors = NONE;
+
+    /** See {@code ThreadContext}. */
+    private byte[] context = Reply.EMPTY;
+
+    /** A cluster time; see {@code SegmentVoucher}. */
+    private long vouchedUntil;
+
+    /** Empty unless the thread is in one; see {@code Transaction}. */
+    private byte[] transaction = Reply.EMPTY;
+
+    private byte[] records = Bytes.NONE;
+    private int recordBytes;
+
+    /** All but the records. */
+    public Baggage fill(
+            boolean interrupted,
+            boolean permit,
+            boolean loading,
+            boolean named,
+            boolean thawed,
+            int progressMillis,
+            int contended,
+            long[] raised,
+            int reports,
+            long[] anchors,
+            byte[] context,
+            long vouchedUntil) {
+        this.interrupted = interrupted;
+        this.permit = permit;
+        this.loading = loading;
+        this.named = named;
+        this.thawed = thawed;
+        this.progressMillis = progressMillis;
+        this.contended = contended;
+        this.raised = raised;
+        this.reports = reports;
+        this.anchors = anchors;
+        this.context = context;
+        this.vouchedUntil = vouchedUntil;
+        return this;
+    }
+
+    public boolean interrupted() {
+        return interrupted;
+    }
+
+    public boolean permit() {
+        return permit;
+    }
+
+    public boolean loading() {
+        return loading;
+    }
+
+    public boolean named() {
+        return named;
+    }
+
+    public boolean thawed() {
+        return thawed;
+    }
+
+    public int progressMillis() {
+        return progressMillis;
+    }
+
+    public int contended() {
+        return contended;
+    }
+
+    public long[] raised() {
+        return raised;
+    }
+
+    public int reports() {
+        return reports;
+    }
+
+    public long[] anchors() {
+        return anchors;
+    }
+
+    public byte[] context() {
+        return context;
+    }
+
+    public long vouchedUntil() {
+        return vouchedUntil;
+    }
+
+    public byte[] transaction() {
+        return transaction;
+    }
+
+    public void setTransaction(byte[] state) {
+        transaction = state;
+    }
+
+    /** The unsaved records that the thread has seen are the first so many of these bytes; see {@code Causality}. */
+    public void setRecords(byte[] bytes, int length) {
+        records = bytes;
+        recordBytes = length;
+    }
+
+    /** Those records, of baggage that has been read. */
+    public byte[] records() {
+        return records;
+    }
+
+    Baggage read(In in) {
         int flags = in.count();
-        return new Baggage(
-                (flags & 1) != 0,
-                (flags & 4) != 0,
-                (flags & 2) != 0,
-                (flags & 16) != 0,
-                (flags & 32) != 0,
-                in.count(),
-                flags >>> 6,
-                readNumbers(in),
-                in.count(),
-                Deps.read(in),
-                readNumbers(in),
-                (flags & 8) != 0 ? in.bytes() : Reply.EMPTY,
-                in.i64());
+        interrupted = (flags & INTERRUPTED) != 0;
+        loading = (flags & LOADING) != 0;
+        permit = (flags & PERMIT) != 0;
+        named = (flags & NAMED) != 0;
+        thawed = (flags & THAWED) != 0;
+        contended = flags >>> FLAG_BITS;
+        progressMillis = in.count();
+        raised = readNumbers(in);
+        reports = in.count();
+        records = readRecords(in);
+        recordBytes = records.length;
+        anchors = readNumbers(in);
+        context = (flags & HAS_CONTEXT) != 0 ? in.bytes() : Reply.EMPTY;
+        vouchedUntil = in.i64();
+        transaction = (flags & IN_TRANSACTION) != 0 ? in.bytes() : Reply.EMPTY;
+        return this;
     }
 
     @Override
     public void write(Out out) {
-        out.varint((interrupted ? 1 : 0)
-                | (loading ? 2 : 0)
-                | (permit ? 4 : 0)
-                | (context.length > 0 ? 8 : 0)
-                | (named ? 16 : 0)
-                | (thawed ? 32 : 0)
-                | (contended << 6));
+        out.varint((interrupted ? INTERRUPTED : 0)
+                | (loading ? LOADING : 0)
+                | (permit ? PERMIT : 0)
+                | (context.length > 0 ? HAS_CONTEXT : 0)
+                | (named ? NAMED : 0)
+                | (thawed ? THAWED : 0)
+                | (transaction.length > 0 ? IN_TRANSACTION : 0)
+                | (contended << FLAG_BITS));
         out.varint(progressMillis);
         writeNumbers(out, raised);
-        deps.write(out.varint(reports));
+        out.varint(reports).varint(recordBytes).raw(records, 0, recordBytes);
         writeNumbers(out, anchors);
         if (context.length > 0) {
             out.bytes(context);
         }
         out.i64(vouchedUntil);
+        if (transaction.length > 0) {
+            out.bytes(transaction);
+        }
+    }
+
+    static byte[] readRecords(In in) {
+        int length = in.count();
+        return length == 0 ? Bytes.NONE : in.raw(length);
     }
 
     public static long[] readNumbers(In in) {

@@ -19,14 +19,14 @@ public record Call(
         implements Message {
     public static final int TAG = 0;
 
-    /** The function gives the operation that has a tag. */
-    public static Call read(In in, IntFunction<Op> ops) {
+    /** Fills the baggage. The function gives the operation that has a tag. */
+    public static Call read(In in, Baggage baggage, IntFunction<Op> ops) {
         return new Call(
                 ThreadId.read(in),
                 in.count(),
                 in.count(),
                 CallChain.read(in),
-                Baggage.read(in),
+                baggage.read(in),
                 ops.apply(in.u8()),
                 Ref.read(in),
                 in.bytes());

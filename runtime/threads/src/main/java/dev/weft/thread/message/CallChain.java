@@ -20,11 +20,14 @@ public final class CallChain implements Writable {
     private long[] entries;
     private int size;
 
+    /** See {@link #keep}. */
+    private int kept;
+
     public CallChain(int capacity) {
         entries = new long[2 * capacity];
     }
 
-    static CallChain read(In in) {
+    public static CallChain read(In in) {
         int size = in.count();
         CallChain callChain = new CallChain(size + 2);
         for (int i = 0; i < size; i++) {
@@ -67,7 +70,21 @@ public final class CallChain implements Writable {
     }
 
     public void truncate(int newSize) {
-        size = Math.min(size, newSize);
+        size = Math.min(size, Math.max(kept, newSize));
+    }
+
+    /** A transaction keeps its monitors as if each began a block that lasts to its end. So the first so many entries outlast their calls. */
+    public void keep(int entries) {
+        kept = entries;
+    }
+
+    public int kept() {
+        return kept;
+    }
+
+    /** Whether the thread's transaction keeps the monitor. */
+    public boolean keeps(long monitor) {
+        return find(monitor, kept) >= 0;
     }
 
     public boolean holdsAny() {
@@ -79,9 +96,13 @@ public final class CallChain implements Writable {
         return false;
     }
 
-    public boolean holdsAnyOn(long member) {
-        for (int i = 0; i < size(); i++) {
-            if (member(i) == member && monitor(i) != 0) {
+    /** Whether it has two different monitors. */
+    public boolean holdsSeveral() {
+        long first = 0;
+        for (int i = 0; i < size; i++) {
+            if (first == 0) {
+                first = monitor(i);
+            } else if (monitor(i) != 0 && monitor(i) != first) {
                 return true;
             }
         }
@@ -98,11 +119,14 @@ public final class CallChain implements Writable {
     }
 
     /**
-     * Cuts it to what the member may remember once the head has left: at least {@code kept} entries, and all its holds.
+     * Cuts it to what the member may remember once the head has left: at least that many entries, and all its holds.
      * A re-entry does not count, since it ends without a message, and so may the holds below it.
      */
-    public void leave(long member, int kept) {
-        while (size > kept && (member(size - 1) != member || isReentry(size - 1))) {
+    public void leave(long member, int least) {
+        if (kept > 0 && !names(member)) {
+            kept = 0; // the transaction has nothing there, so that member will not hear of its end
+        }
+        while (size > Math.max(kept, least) && (member(size - 1) != member || isReentry(size - 1))) {
             size--;
         }
     }

@@ -5,7 +5,7 @@ import dev.weft.wire.In;
 import dev.weft.wire.Out;
 
 /** One copy of an interrupt, with its sender's unsaved records. A sender's numbers rise. */
-public record Interrupt(ThreadId thread, long sender, long number, Deps deps, Leg leg) implements Message {
+public record Interrupt(ThreadId thread, long sender, long number, byte[] records, Leg leg) implements Message {
     public static final int TAG = 2;
 
     /** Why the receiver gets it; see {@code Interrupts}. The order is part of the wire format. */
@@ -24,7 +24,11 @@ public record Interrupt(ThreadId thread, long sender, long number, Deps deps, Le
     }
 
     public Interrupt on(Leg next) {
-        return new Interrupt(thread, sender, number, deps, next);
+        return new Interrupt(thread, sender, number, records, next);
+    }
+
+    public boolean hasRecords() {
+        return records.length > 0;
     }
 
     public boolean isCopyOf(Interrupt other) {
@@ -33,13 +37,12 @@ public record Interrupt(ThreadId thread, long sender, long number, Deps deps, Le
 
     public static Interrupt read(In in) {
         return new Interrupt(
-                ThreadId.read(in), in.varint(), in.varint(), Deps.read(in), Interrupt.Leg.values()[in.u8()]);
+                ThreadId.read(in), in.varint(), in.varint(), Baggage.readRecords(in), Interrupt.Leg.values()[in.u8()]);
     }
 
     @Override
     public void write(Out out) {
         thread.write(out.u8(TAG));
-        deps.write(out.varint(sender).varint(number));
-        out.u8(leg.ordinal());
+        out.varint(sender).varint(number).bytes(records).u8(leg.ordinal());
     }
 }

@@ -9,13 +9,17 @@ import java.nio.charset.StandardCharsets;
 public record Reply(Kind kind, byte[] payload) implements Writable {
     public static final byte[] EMPTY = {};
     public static final Reply DONE = new Reply(Kind.DONE, EMPTY);
+
+    /** No answer yet: the operation waits for another member, and the Java stack is to unwind. It is never sent. */
+    public static final Reply UNWOUND = new Reply(Kind.DONE, new byte[0]);
+
     private static final Reply YES = of(Kind.DONE, 1);
     private static final Reply NO = of(Kind.DONE, 0);
 
     /** The order is part of the wire format. */
     public enum Kind {
         DONE,
-        /** Nothing was done; the payload names the incarnation to try. */
+        /** Nothing was done; the payload names the incarnation to try. The request may follow. */
         MOVED,
         /** The payload is the message of a {@code RefusedError}. */
         REFUSED,
@@ -41,8 +45,29 @@ public record Reply(Kind kind, byte[] payload) implements Writable {
         return new Reply(kind, text.getBytes(StandardCharsets.UTF_8));
     }
 
+    public static Reply moved(long owner, byte[] echo) {
+        return new Reply(
+                Kind.MOVED, new Out().varint(owner).raw(echo, 0, echo.length).toBytes());
+    }
+
+    /** The request that a redirection has brought back. */
+    public byte[] echo() {
+        In in = new In(payload);
+        in.varint();
+        return in.raw(in.remaining());
+    }
+
     public static Reply of(boolean answer) {
         return answer ? YES : NO;
+    }
+
+    /** Whether these bytes are those of {@link #UNWOUND}. */
+    public static boolean isUnwound(byte[] payload) {
+        return payload == UNWOUND.payload;
+    }
+
+    public boolean isUnwound() {
+        return isUnwound(payload);
     }
 
     public long number() {

@@ -8,8 +8,9 @@ import dev.weft.wire.Out;
 public record Return(ThreadId thread, Baggage baggage, Reply reply) implements Message {
     public static final int TAG = 1;
 
-    public static Return read(In in) {
-        return new Return(ThreadId.read(in), Baggage.read(in), Reply.read(in));
+    /** Fills the baggage. */
+    public static Return read(In in, Baggage baggage) {
+        return new Return(ThreadId.read(in), baggage.read(in), Reply.read(in));
     }
 
     @Override

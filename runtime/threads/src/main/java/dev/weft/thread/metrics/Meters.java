@@ -13,6 +13,7 @@ import dev.weft.latency.CallTimes;
 import dev.weft.model.Ref;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.message.Op;
+import dev.weft.thread.records.RecordCounts;
 import dev.weft.thread.resident.ResidentObjects;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.Lifetime;
@@ -36,7 +37,7 @@ public final class Meters {
     private final LocalMember local;
     private final ThreadSegments segments;
     private final ResidentObjects residents;
-    private final QueueReports queueReports;
+    private final RecordCounts records;
     private final Supplier<TimerScheduler> timers;
     private final CallTimes methods = new CallTimes();
     private final Histogram callTimes = new Histogram();
@@ -52,18 +53,21 @@ public final class Meters {
     private long failed;
     private long interrupts;
     private long savesWithHolder;
+    private long committed;
+    private long undone;
+    private long repeats;
     private int untilSample = 1;
 
     public Meters(
             LocalMember local,
             ThreadSegments segments,
             ResidentObjects residents,
-            QueueReports queueReports,
+            RecordCounts records,
             Supplier<TimerScheduler> timers) {
         this.local = local;
         this.segments = segments;
         this.residents = residents;
-        this.queueReports = queueReports;
+        this.records = records;
         this.timers = timers;
         called = new HeavyHitters(local.loop.nanoTime());
         contended = new HeavyHitters(local.loop.nanoTime());
@@ -71,7 +75,7 @@ public final class Meters {
 
     /** The frame has begun, or has taken its own object's monitor. For its own thread, without the lock. */
     public static void entered(Frame frame) {
-        frame.queued(frame.segment.monitors.takeQueuedNanos());
+        frame.queued(frame.segment.takeQueuedNanos());
     }
 
     /** An operation that the frame asked for at that time is over. For its own thread, without the lock. */
@@ -90,7 +94,7 @@ public final class Meters {
 
     /** An operation that arrived at that time has ended here, and has released. It has a frame if it was a call. */
     public void served(ThreadSegment segment, @Nullable Frame frame, long sinceNanos) {
-        segment.monitors.takeQueuedNanos();
+        segment.takeQueuedNanos();
         if (frame == null) {
             return;
         }
@@ -118,20 +122,19 @@ public final class Meters {
 
     /** The segment joins a monitor's queue or its waiters. */
     public void awaits(ThreadSegment segment) {
-        segment.monitors.startClock(local.loop.heldNanos());
+        segment.startWaitClock(local.loop.heldNanos());
     }
 
     /** The segment found the monitor held. */
     public void contends(ThreadSegment segment, ResidentObject resident) {
         awaits(segment);
         lockWaits++;
-        contended.add(resident.ref, segment.monitors.awaitingSinceNanos());
+        contended.add(resident.ref, segment.awaitingSinceNanos());
     }
 
-    public void dequeued(ThreadSegment segment, ResidentObject resident) {
-        long nanos = segment.monitors.stopClock(local.loop.heldNanos());
+    public void dequeued(ThreadSegment segment) {
+        long nanos = segment.stopWaitClock(local.loop.heldNanos());
         queueTimes.add(nanos);
-        queueReports.waitedFor(resident, segment.id, nanos);
     }
 
     public void started() {
@@ -148,6 +151,16 @@ public final class Meters {
 
     public void savedWithHolder() {
         savesWithHolder++;
+    }
+
+    public void transactionEnded(boolean commits, boolean runsAgain) {
+        if (commits) {
+            committed++;
+        } else if (runsAgain) {
+            repeats++;
+        } else {
+            undone++;
+        }
     }
 
     public void interrupted() {
@@ -183,6 +196,9 @@ public final class Meters {
         Runtime jvm = Runtime.getRuntime();
         return switch (metric) {
             case CALLS -> calls;
+            case TRANSACTIONS_COMMITTED -> committed;
+            case TRANSACTIONS_UNDONE -> undone;
+            case TRANSACTION_REPEATS -> repeats;
             case LOCK_WAITS -> lockWaits;
             case THREADS_STARTED -> started;
             case THREADS_ENDED -> ended;
@@ -194,9 +210,17 @@ public final class Meters {
             case TIMERS_FIRED -> timers.get().fired();
             case TIMER_FAILURES -> timers.get().failed();
             case TIMER_WAKE_UPS -> timers.get().waiting();
+            case MESSAGES_SENT -> local.links.messagesSent();
+            case SAVE_WAITS -> records.saveWaits();
+            case RECORD_BYTES -> records.ownBytes();
+            case GUEST_BYTES -> records.guestBytes();
+            case CARRIED_BYTES -> records.carriedBytes();
+            case KEEP_REQUESTS -> records.keepRequests();
             case LEASED -> local.membership.leased() ? 1 : 0;
             case HEAP_USED -> jvm.totalMemory() - jvm.freeMemory();
             case HEAP_LIMIT -> jvm.maxMemory();
+            case MEMORY_USED ->
+                local.hasShards() ? local.shards().room().budget().percentUsed() : 0;
             case OFF_HEAP -> local.hasShards() ? local.shards().offHeapBytes() : 0;
         };
     }

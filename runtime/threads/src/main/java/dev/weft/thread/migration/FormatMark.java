@@ -1,13 +1,14 @@
 package dev.weft.thread.migration;
 
-import dev.weft.thread.change.History;
+import dev.weft.thread.change.StoredValue;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How far one shard's migration has got. It is a key in the shard's own log, and a log survives as a prefix. So whichever copy
- * comes to serve the shard, its mark is true of its states.
+ * How far one shard's migration has got. It is a key in that shard. A mark that claims progress is written privately, so it
+ * survives only with every write before it. {@link #UNKNOWN} takes such a claim back, so it is a record that each older state follows.
+ * Thus whichever copy comes to serve the shard, its mark is true of its states.
  *
  * <pre>
  * mark = version:u8(1) stateFormat:u8 stage:u8 digest:string
@@ -55,7 +56,7 @@ record FormatMark(Stage stage, String digest) {
 
     byte[] stored(int stateFormat) {
         Out out = new Out().u8(VERSION).u8(stateFormat).u8(stage.ordinal()).string(digest);
-        return History.of(out.toBytes()).encode();
+        return StoredValue.of(out.toBytes());
     }
 
     boolean refuses(String application) {

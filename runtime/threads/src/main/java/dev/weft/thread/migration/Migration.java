@@ -77,7 +77,7 @@ public final class Migration {
         }
     }
 
-    /** An older state is about to be written, as by a restore or an undoing. The pass may have gone by that object. */
+    /** An older state is about to be written, as by a restore. The pass may have gone by that object. */
     public void beforeOlderWrite(Ref ref, int shard) {
         if (!states.has(shard, ref)) {
             if (states.mark(shard).stage() == Stage.DONE) {
@@ -232,6 +232,7 @@ public final class Migration {
         }
         refusing.remove(pass.shard);
         pass.end(local.shards().written(pass.shard));
+        local.shards().hurry(pass.shard);
     }
 
     private void mark(int shard, Stage stage) {

@@ -2,8 +2,8 @@ package dev.weft.thread.migration;
 
 import dev.weft.model.Ref;
 import dev.weft.thread.base.LocalMember;
-import dev.weft.thread.causality.SaveTracker;
-import dev.weft.thread.change.History;
+import dev.weft.thread.change.StoredValue;
+import dev.weft.thread.records.RecordSet;
 import dev.weft.thread.resident.ResidentObjects;
 import dev.weft.thread.resident.ShardWriter;
 import dev.weft.thread.resident.StoredKeys;
@@ -21,15 +21,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OlderStates {
     private final LocalMember local;
-    private final SaveTracker saveTracker;
     private final ResidentObjects residents;
     private final ShardWriter writer;
     private final int format;
 
-    public OlderStates(
-            LocalMember local, SaveTracker saveTracker, ResidentObjects residents, ShardWriter writer, int format) {
+    public OlderStates(LocalMember local, ResidentObjects residents, ShardWriter writer, int format) {
         this.local = local;
-        this.saveTracker = saveTracker;
         this.residents = residents;
         this.writer = writer;
         this.format = format;
@@ -40,12 +37,16 @@ public final class OlderStates {
     }
 
     void setMark(int shard, FormatMark mark) {
-        writer.write(shard, StoredKeys.FORMAT_MARK, mark.stored(format));
+        if (mark.stage() == FormatMark.Stage.UNKNOWN) {
+            writer.put(shard, StoredKeys.FORMAT_MARK, mark.stored(format));
+        } else {
+            writer.writePrivately(shard, StoredKeys.FORMAT_MARK, mark.stored(format));
+        }
         local.shards().hurry(shard);
     }
 
     boolean isSaved(int shard, long stamp) {
-        return !saveTracker.unsaved.keeps(shard, stamp);
+        return local.serves(shard) && local.shards().saved(shard) >= stamp;
     }
 
     boolean mayWrite(int shard) {
@@ -67,14 +68,10 @@ public final class OlderStates {
         return stored != null && stored.u8() < format && StoredKeys.isObject(ref);
     }
 
-    /** Null if the object has none, or while it may yet be undone because a record that it depends on is lost. */
+    /** Null if the object has none. */
     byte @Nullable [] read(int shard, Ref ref) {
-        if (!has(shard, ref)) {
-            return null;
-        }
-        History history = History.decode(Objects.requireNonNull(local.shards().view(shard, ref)), saveTracker.unsaved);
-        return saveTracker.askUnlessDecided(history.recorded())
-                ? history.without(saveTracker.lost).state()
+        return has(shard, ref)
+                ? StoredValue.state(Objects.requireNonNull(local.shards().view(shard, ref)))
                 : null;
     }
 
@@ -87,11 +84,11 @@ public final class OlderStates {
         if (!mayWrite(shard) || !Arrays.equals(read(shard, ref), older)) {
             return false;
         }
+        RecordSet written = writer.writeNow(shard, ref, StoredValue.of(upgraded), RecordSet.NONE);
         ResidentObject resident = residents.get(shard, ref);
-        if (resident != null && resident.history() != null) {
-            resident.setHistory(resident.history().withoutStoredForm());
+        if (resident != null) {
+            resident.storedFormReplaced(written);
         }
-        writer.write(shard, ref, History.of(upgraded).encode());
         return true;
     }
 }

@@ -51,13 +51,10 @@ final class Resaver {
     private boolean settle(ThreadSegment segment, ShardPass pass, Ref ref) {
         byte[] older;
         try (var _ = local.loop.lock()) {
-            if (!local.serves(pass.shard) || !states.has(pass.shard, ref)) {
-                return true;
-            }
-            older = states.read(pass.shard, ref);
+            older = local.serves(pass.shard) ? states.read(pass.shard, ref) : null;
         }
         if (older == null) {
-            return false;
+            return true;
         }
         try {
             byte[] upgraded = upgrade(segment, ref, older);

@@ -100,7 +100,7 @@ public final class Monitors {
                 return false;
             }
             grant(segment, resident);
-        } else if (resident.holder() != segment && segment.monitors.awaited() == null) {
+        } else if (resident.holder() != segment && segment.awaitedMonitor() == null) {
             if (segment.death() == null && resident.holder().death() == null && heldByStuckThread.test(resident.ref)) {
                 local.retryLater(segment); // it passed on while that thread's member was evicted; the queue must end
                 return false;
@@ -110,6 +110,12 @@ public final class Monitors {
             if (segment.frame() != null) {
                 FrameUpdates.queues(segment.frame());
             }
+        }
+        if (segment.transaction() != null
+                && resident.holder() != segment
+                && segment.death() == null
+                && segment.releasedMonitor() == null) {
+            segment.upcalls.mayDeadlock(segment);
         }
         return resident.holder() == segment;
     }
@@ -130,38 +136,52 @@ public final class Monitors {
         segment.checkAlive();
     }
 
-    /**
-     * {@code Object.wait}. Returns true if an interrupt ended it, with the status cleared. A waiter that is both
-     * notified and interrupted returns normally with the status set, so that no notification is lost.
-     */
-    public boolean await(ThreadSegment segment, ResidentObject resident, long nanos) {
+    /** Begins {@code Object.wait} with its release. Null, with the status cleared, if an interrupt has come first. */
+    public @Nullable Wait beginWait(ThreadSegment segment, ResidentObject resident, long nanos) {
         try (var _ = local.loop.lock()) {
             segment.checkAlive();
             if (segment.clearInterrupt()) {
-                return true;
+                return null;
             }
         }
         saves.release(segment, resident);
-        Wait wait = new Wait(segment, resident, nanos);
+        return new Wait(segment, resident, nanos);
+    }
+
+    /**
+     * Returns true once the waiter has the monitor again.
+     *
+     * @param unwinds whether it returns false rather than park among the waiters. It must then be called again when the segment is woken
+     */
+    public boolean await(Wait wait, boolean unwinds) {
+        ThreadSegment segment = wait.segment;
+        boolean isOver = true;
         try {
-            segment.await(wait::step);
-            unlocked.holding(segment, resident);
+            while (!segment.attempt(wait::step)) {
+                if (unwinds && segment.place().isWaiting() && !segment.isInterrupted()) {
+                    isOver = false;
+                    return false;
+                }
+                segment.park();
+            }
+            unlocked.holding(segment, wait.resident);
+            return true;
         } catch (ThreadFailedError e) {
             try (var _ = local.loop.lock()) {
                 endWaitOfDead(segment);
             }
             throw e;
         } finally {
-            if (wait.timer != null) {
+            if (isOver && wait.timer != null) {
                 try (var _ = local.loop.lock()) {
                     wait.timer.cancel();
                 }
             }
         }
-        return wait.interrupted;
     }
 
-    private final class Wait {
+    /** One call of {@code Object.wait}. */
+    public final class Wait {
         private final ThreadSegment segment;
         private final ResidentObject resident;
         private final long nanos;
@@ -176,10 +196,18 @@ public final class Monitors {
             this.nanos = nanos;
         }
 
-        boolean step() {
+        /**
+         * Whether an interrupt has ended it. The status is then cleared. A waiter that is both notified and interrupted returns
+         * normally with the status set, so that no notification is lost.
+         */
+        public boolean wasInterrupted() {
+            return interrupted;
+        }
+
+        private boolean step() {
             if (!begun) {
                 begun = true;
-                segment.monitors.setReleased(resident);
+                segment.setReleasedMonitor(resident);
                 Causality.exchangeDepsOnExit(segment, resident);
                 free(segment, resident);
                 resident.putInLine(segment, nanos > 0 ? Place.TIMED_WAITING : Place.WAITING);
@@ -191,7 +219,7 @@ public final class Monitors {
                     });
                 }
             }
-            if (segment.monitors.place().isWaiting()) {
+            if (segment.place().isWaiting()) {
                 interrupted = segment.isInterrupted();
                 if (!interrupted && !timedOut) {
                     return false;
@@ -201,7 +229,7 @@ public final class Monitors {
             if (!take(segment, resident) || !causality.exchangeDeps(segment, resident)) {
                 return false;
             }
-            segment.monitors.setReleased(null);
+            segment.setReleasedMonitor(null);
             if (interrupted) {
                 segment.clearInterrupt();
             }
@@ -211,9 +239,9 @@ public final class Monitors {
 
     /** The segment's own thread or a {@link #reclaim} may be the first to find that it has died in {@code wait}. */
     private void endWaitOfDead(ThreadSegment segment) {
-        ResidentObject resident = segment.monitors.released();
+        ResidentObject resident = segment.releasedMonitor();
         if (resident != null) {
-            segment.monitors.setReleased(null);
+            segment.setReleasedMonitor(null);
             residents.use(resident);
             withdraw(segment, resident);
             resident.countDeadWaiters(1);
@@ -258,8 +286,8 @@ public final class Monitors {
      * Takes a segment that has failed out of line. It has run no code under this hold, so it may give that up at once.
      */
     private void withdraw(ThreadSegment segment, ResidentObject resident) {
-        boolean notified = segment.monitors.place() == Place.NOTIFIED
-                || (resident.holder() == segment && resident.wasHolderNotified());
+        boolean notified =
+                segment.place() == Place.NOTIFIED || (resident.holder() == segment && resident.wasHolderNotified());
         if (resident.holder() == segment) {
             free(segment, resident);
         }
@@ -300,7 +328,7 @@ public final class Monitors {
     public void free(ThreadSegment segment, ResidentObject resident) {
         ThreadSegment next = resident.endHold(segment);
         if (next != null) {
-            meters.dequeued(next, resident);
+            meters.dequeued(next);
             grant(next, resident);
         }
         residents.leave(resident);

@@ -6,9 +6,10 @@ import dev.weft.model.Stamp;
 import dev.weft.replication.Shards;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
-import dev.weft.thread.message.Deps;
+import dev.weft.thread.change.StoredValue;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.state.ThreadSegment;
+import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
@@ -29,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * The reader sends RESUME only once every node has answered CUT. If no stamp has moved in between, then at that moment
- * every shard stood at its cut. That is the whole argument: holding back only makes it likely, and ends by itself.
+ * every shard stood at its cut. Holding back only makes that likely, and ends by itself. Every shard was open then, so each
+ * write that another had followed was applied in its own shard.
  */
 public final class BackupExports {
     private static final long HOLD_NANOS = 1_000 * Limits.MILLI;
@@ -105,17 +107,21 @@ public final class BackupExports {
         local.wakeStalled();
     }
 
+    /** A log's guests change no value, so a shard stands at its cut until a write or a new term. */
     private Reply stamps(Export export) {
         Out out = new Out();
         for (int shard : export.cuts.keySet()) {
             if (local.serves(shard)) {
-                out.varint(shard).varint(local.shards().written(shard));
+                Cut cut = export.cuts.get(shard);
+                boolean stands = cut.replaced.isEmpty()
+                        && Stamp.term(cut.stamp) == local.shards().term(shard);
+                out.varint(shard).varint(stands ? cut.stamp : local.shards().written(shard));
             }
         }
         return Reply.done(out.toBytes());
     }
 
-    /** Refs and stored values; an empty page is the last. The reader goes on only once the cut is saved. */
+    /** Refs and states; an empty page is the last. */
     public Reply page(ThreadSegment segment, int shard) {
         Shards shards = local.shards();
         Export export = exports.get(segment.id.origin());
@@ -135,13 +141,12 @@ public final class BackupExports {
             Ref ref = cut.unread.next();
             byte[] stored = cut.replaced.containsKey(ref) ? cut.replaced.get(ref) : shards.read(shard, ref);
             if (stored != null) {
-                new SavedState(ref, stored).write(page);
+                new SavedState(ref, StoredValue.state(new In(stored))).write(page);
             }
         }
         if (page.size() == 0) {
             export.cuts.remove(shard);
         }
-        segment.dependOn(Deps.of(shard, cut.stamp));
         return Reply.done(page.toBytes());
     }
 

@@ -5,9 +5,9 @@ import dev.weft.model.SavedState;
 import dev.weft.model.Stamp;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.causality.Causality;
-import dev.weft.thread.causality.SaveTracker;
-import dev.weft.thread.change.History;
-import dev.weft.thread.message.Deps;
+import dev.weft.thread.change.StoredValue;
+import dev.weft.thread.records.RecordSet;
+import dev.weft.thread.records.RecordSets;
 import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.wire.In;
@@ -39,8 +39,8 @@ public final class FencingTokens {
         long next;
         long mark;
 
-        /** Of the record that has the mark. */
-        long stamp;
+        /** The record that has the mark. */
+        RecordSet written = RecordSet.NONE;
 
         Range(int term, long first) {
             this.term = term;
@@ -52,15 +52,15 @@ public final class FencingTokens {
 
     private final LocalMember local;
     private final ShardWriter writer;
-    private final SaveTracker saveTracker;
+    private final RecordSets sets;
     private final Causality causality;
     private final Map<Integer, Range> ranges = new HashMap<>();
     private long count;
 
-    public FencingTokens(LocalMember local, ShardWriter writer, SaveTracker saveTracker, Causality causality) {
+    public FencingTokens(LocalMember local, ShardWriter writer, RecordSets sets, Causality causality) {
         this.local = local;
         this.writer = writer;
-        this.saveTracker = saveTracker;
+        this.sets = sets;
         this.causality = causality;
     }
 
@@ -96,7 +96,7 @@ public final class FencingTokens {
         if (stored == null || local.view().shards().wasSalvaged(shard)) {
             ranges.remove(shard);
         } else {
-            long mark = read(History.decode(stored, saveTracker.unsaved).state());
+            long mark = read(StoredValue.state(new In(stored)));
             ranges.put(shard, new Range(local.shards().term(shard), mark));
             local.loop.execute(() -> reserve(shard));
         }
@@ -109,8 +109,8 @@ public final class FencingTokens {
                 && local.serves(shard)
                 && local.shards().term(shard) == range.term) {
             range.mark += RESERVED;
-            range.stamp = writer.write(
-                    shard, MARK, History.of(markAt(range.mark).state()).encode());
+            range.written = writer.writeNow(
+                    shard, MARK, StoredValue.of(markAt(range.mark).state()), RecordSet.NONE);
         }
     }
 
@@ -126,8 +126,8 @@ public final class FencingTokens {
             holder.kill(resident.ref + " has no fencing token left until it has moved to its shard's new node");
             holder.checkAlive();
         }
-        if (saveTracker.unsaved.keeps(resident.shard, range.stamp)) {
-            holder.dependOn(Deps.of(resident.shard, range.stamp));
+        if (!sets.isSaved(range.written)) {
+            holder.dependOn(range.written);
             if (!causality.allSaved(holder)) {
                 return false;
             }

@@ -10,36 +10,45 @@ import org.jspecify.annotations.Nullable;
 public final class LoanMessages {
     private LoanMessages() {}
 
-    /** From the borrower of an object to its shard's primary: write this value, or take the object back. */
-    public record LoanWrite(long request, Ref ref, int term, boolean giveBack, byte @Nullable [] value)
+    /**
+     * From the borrower of an object to its shard's primary: write this value, or take the object back.
+     *
+     * @param followed the open records that the value follows
+     */
+    public record LoanWrite(long request, Ref ref, int term, boolean giveBack, byte[] followed, byte @Nullable [] value)
             implements Message {
         public static final int TAG = 11;
 
         public static LoanWrite read(In in) {
-            return new LoanWrite(in.varint(), Ref.read(in), in.count(), in.bool(), in.bool() ? in.bytes() : null);
+            return new LoanWrite(
+                    in.varint(), Ref.read(in), in.count(), in.bool(), in.bytes(), in.bool() ? in.bytes() : null);
         }
 
         @Override
         public void write(Out out) {
             ref.write(out.u8(TAG).varint(request));
-            out.varint(term).bool(giveBack).bool(value != null);
+            out.varint(term).bool(giveBack).bytes(followed).bool(value != null);
             if (value != null) {
                 out.bytes(value);
             }
         }
     }
 
-    /** The record's stamp, or 0 if the receiver does not serve the shard. */
-    public record LoanWritten(long request, long stamp) implements Message {
+    /**
+     * The answer. A request that is not {@code taken} must be sent again.
+     *
+     * @param records the object's open records after the write, or none if they are all saved
+     */
+    public record LoanWritten(long request, boolean taken, byte[] records) implements Message {
         public static final int TAG = 12;
 
         public static LoanWritten read(In in) {
-            return new LoanWritten(in.varint(), in.varint());
+            return new LoanWritten(in.varint(), in.bool(), in.bytes());
         }
 
         @Override
         public void write(Out out) {
-            out.u8(TAG).varint(request).varint(stamp);
+            out.u8(TAG).varint(request).bool(taken).bytes(records);
         }
     }
 

@@ -4,11 +4,11 @@ import dev.weft.membership.View;
 import dev.weft.model.Ref;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
-import dev.weft.thread.causality.Causality;
-import dev.weft.thread.change.History;
-import dev.weft.thread.message.Deps;
+import dev.weft.thread.change.StoredValue;
 import dev.weft.thread.message.Inbox;
 import dev.weft.thread.message.Reply;
+import dev.weft.thread.records.RecordSet;
+import dev.weft.thread.records.RecordSets;
 import dev.weft.thread.resident.LoanMessages.LoanClaim;
 import dev.weft.thread.resident.LoanMessages.LoanClaimed;
 import dev.weft.thread.resident.LoanMessages.LoanWrite;
@@ -34,9 +34,10 @@ import org.jspecify.annotations.Nullable;
  * <p>The old primary is the <em>borrower</em>. A <em>stamp</em> is a record's place in its shard's log, which only the
  * primary can give.
  *
- * <p>A hot object may never fall idle, so a write does not hold its monitor until the primary has answered. The record
- * then has no stamp to depend on yet. So a thread waits for the stamp before it takes what it has seen out of the
- * object, and before it runs in one that is exposed.
+ * <p>A hot object may never fall idle, so a write does not hold its monitor until the primary has answered. The request
+ * carries the open records that the write follows, and the answer brings the write's own. Until then there is no record that
+ * a thread could take along. So a thread waits for the stamp before it takes what it has seen out of the object, and before it
+ * runs in one that is exposed.
  *
  * <p>A loan ends when the object goes home, or once its borrower's eviction is stable. It outlives the primary:
  *
@@ -58,7 +59,12 @@ public final class Loans {
         private int generation;
 
         /** Null deletes the object. */
-        private @Nullable History value;
+        private byte @Nullable [] state;
+
+        private RecordSet followed = RecordSet.NONE;
+
+        /** Whether that set is too large to send, and is being saved. Later writes stay out, or it might never catch up. */
+        private boolean isSaving;
 
         /** Who has it now; 0 if it must be sent. */
         private long sentTo;
@@ -70,6 +76,11 @@ public final class Loans {
             super(resident, madeNanos);
             this.number = number;
             this.giveBack = giveBack;
+        }
+
+        private void takeValue() {
+            state = resident.stateOrIntent();
+            followed = resident.deps();
         }
     }
 
@@ -89,7 +100,7 @@ public final class Loans {
 
     private final LocalMember local;
     private final ResidentObjects residents;
-    private final Causality causality;
+    private final RecordSets sets;
     private final ShardWriter writer;
     private final Runnable reportToBarrier;
     private final Map<Ref, Loan> lent = new HashMap<>();
@@ -104,12 +115,12 @@ public final class Loans {
     public Loans(
             LocalMember local,
             ResidentObjects residents,
-            Causality causality,
+            RecordSets sets,
             ShardWriter writer,
             Runnable reportToBarrier) {
         this.local = local;
         this.residents = residents;
-        this.causality = causality;
+        this.sets = sets;
         this.writer = writer;
         this.reportToBarrier = reportToBarrier;
     }
@@ -207,12 +218,12 @@ public final class Loans {
     /** Sends the object's value to the primary, together with any other writes that come before its turn. */
     public void write(ResidentObject resident) {
         Request last = (Request) resident.loan().unstamped();
-        if (last != null && last.sentTo == 0) {
-            last.value = resident.history();
+        if (last != null && last.sentTo == 0 && !last.isSaving) {
+            last.takeValue();
             return;
         }
         Request request = new Request(++lastRequest, resident, false, local.loop.nanoTime());
-        request.value = resident.history();
+        request.takeValue();
         ResidentLoan.setUnstamped(resident, request);
         residents.use(resident);
         if (last == null) {
@@ -237,10 +248,14 @@ public final class Loans {
                 segment.kill("the service of " + resident.ref + " was broken off as it left");
             }
             segment.checkAlive();
-            if (request != null && request.isStamped(segment)) {
-                segment.dependOn(Deps.of(resident.shard, request.stamp()));
+            if (request == null) {
+                return true;
             }
-            return request == null || request.stamp() != 0;
+            boolean isStamped = request.isStamped(segment);
+            if (isStamped) {
+                segment.dependOn(request.records());
+            }
+            return isStamped;
         });
     }
 
@@ -257,30 +272,55 @@ public final class Loans {
     private void send(Request request) {
         ResidentObject resident = request.resident;
         long primary = local.view().shards().primary(resident.shard);
-        if (request.sentTo == 0 && !local.isGone(primary) && !claims.containsKey(resident.shard)) {
-            request.sentTo = primary;
-            byte[] value = request.value == null ? null : request.value.encode();
-            local.send(primary, new LoanWrite(request.number, resident.ref, resident.term, request.giveBack, value));
+        if (request.sentTo != 0 || request.isSaving || local.isGone(primary) || claims.containsKey(resident.shard)) {
+            return;
         }
+        byte[] followed = sets.encode(request.followed, RecordSets.LARGE_BOUND);
+        if (followed == null) {
+            request.isSaving = true;
+            sets.save(request.followed, () -> {
+                request.isSaving = false;
+                if (requests.containsKey(request.number)) {
+                    send(request);
+                }
+            });
+            return;
+        }
+        request.sentTo = primary;
+        byte[] value = request.state == null ? null : StoredValue.of(request.state);
+        local.send(
+                primary, new LoanWrite(request.number, resident.ref, resident.term, request.giveBack, followed, value));
     }
 
     private void written(long from, LoanWrite write) {
         int shard = write.ref().shard(local.view().shards().count());
-        long stamp = 0;
-        if (local.serves(shard)) {
-            Loan loan = lent.get(write.ref());
-            boolean current = loan != null && loan.borrower == from && loan.term == write.term();
-            if (write.giveBack()) {
-                stamp = 1;
-                if (current) {
-                    lent.remove(write.ref());
-                    local.wakeStalled();
-                }
-            } else if (current && writer.takesWrites(shard)) {
-                stamp = writer.write(shard, write.ref(), write.value());
+        Loan loan = local.serves(shard) ? lent.get(write.ref()) : null;
+        boolean current = loan != null && loan.borrower == from && loan.term == write.term();
+        if (write.giveBack()) {
+            if (current) {
+                lent.remove(write.ref());
+                local.wakeStalled();
             }
+            local.send(from, new LoanWritten(write.request(), local.serves(shard), Reply.EMPTY));
+        } else if (current && writer.takesWrites(shard)) {
+            RecordSet made = writer.writeNow(shard, write.ref(), write.value(), sets.arrive(write.followed()));
+            answer(from, write.request(), shard, made);
+        } else {
+            local.send(from, new LoanWritten(write.request(), false, Reply.EMPTY));
         }
-        local.send(from, new LoanWritten(write.request(), stamp));
+    }
+
+    /** Sends the borrower the records of the write that has just been made, or waits until it needs none. */
+    private void answer(long borrower, long request, int shard, RecordSet made) {
+        byte[] records = sets.encode(made, RecordSets.LARGE_BOUND);
+        if (records != null) {
+            local.send(borrower, new LoanWritten(request, true, records));
+        } else {
+            sets.whenSavedAtHome(
+                    shard,
+                    local.shards().written(shard),
+                    saved -> local.send(borrower, new LoanWritten(request, saved, Reply.EMPTY)));
+        }
     }
 
     private void answered(LoanWritten answer) {
@@ -288,18 +328,18 @@ public final class Loans {
         if (request == null) {
             return;
         }
-        if (answer.stamp() == 0) {
+        if (!answer.taken()) {
             request.sentTo = 0;
             retrySoon();
             return;
         }
         requests.remove(answer.request());
-        request.stamped(answer.stamp());
+        request.stamped(sets.arrive(answer.records()));
         if (request.giveBack) {
             return;
         }
         ResidentObject resident = request.resident;
-        causality.saw(resident, request.stamp());
+        resident.dependOn(request.records());
         request.wakeWaiters();
         if (request.next == null) {
             ResidentLoan.setUnstamped(resident, null);

@@ -6,12 +6,13 @@ import dev.weft.thread.api.Application;
 import dev.weft.thread.base.HashedTable;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.base.Retention;
-import dev.weft.thread.causality.Causality;
-import dev.weft.thread.causality.SaveTracker;
-import dev.weft.thread.change.History;
+import dev.weft.thread.change.Intent;
+import dev.weft.thread.change.StoredValue;
 import dev.weft.thread.jvm.HeapUse;
+import dev.weft.thread.records.RecordSets;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.IdleObjects;
+import dev.weft.thread.state.KeptHold;
 import dev.weft.thread.state.ResidentLoan;
 import dev.weft.thread.state.ResidentLocks;
 import dev.weft.thread.state.ResidentObject;
@@ -44,9 +45,10 @@ public final class ResidentObjects {
 
     private final LocalMember local;
     private final Application app;
-    private final SaveTracker saveTracker;
-    private final Causality causality;
+    private final RecordSets sets;
+    private final RecentWrites recent = new RecentWrites();
     private final Consumer<ResidentObject> giveBack;
+    private final Consumer<ResidentObject> resolve;
     private final HashedTable<Ref, ResidentObject> table = new HashedTable<>() {
         @Override
         protected long hash(Ref ref) {
@@ -69,17 +71,20 @@ public final class ResidentObjects {
 
     private int reuses;
 
-    /** @param giveBack returns a borrowed object that has fallen idle to its primary */
+    /**
+     * @param giveBack returns a borrowed object that has fallen idle to its primary
+     * @param resolve finds out what has become of an object that is {@linkplain ResidentObject#isInDoubt in doubt}
+     */
     public ResidentObjects(
             LocalMember local,
             Application app,
-            SaveTracker saveTracker,
-            Causality causality,
-            Consumer<ResidentObject> giveBack) {
+            RecordSets sets,
+            Consumer<ResidentObject> giveBack,
+            Consumer<ResidentObject> resolve) {
+        this.resolve = resolve;
         this.local = local;
         this.app = app;
-        this.saveTracker = saveTracker;
-        this.causality = causality;
+        this.sets = sets;
         this.giveBack = giveBack;
     }
 
@@ -102,15 +107,24 @@ public final class ResidentObjects {
 
     public ResidentObject open(Ref ref, int shard) {
         In stored = local.shards().view(shard, ref);
-        History history = stored == null ? null : History.decode(stored, saveTracker.unsaved);
-        ResidentObject resident = new ResidentObject(ref, shard, local.shards().term(shard), history);
-        causality.opened(resident);
+        byte[] state = stored == null ? null : StoredValue.state(stored);
+        ResidentObject resident = new ResidentObject(ref, shard, local.shards().term(shard), state);
+        resident.setDeps(sets.ofKey(shard, ref));
         if (shard >= counts.length) {
             counts = Arrays.copyOf(counts, local.view().shards().count());
         }
         table.put(resident);
         counts[shard]++;
+        if (state != null && Intent.isOne(state)) {
+            KeptHold.found(resident, state);
+            resolve.accept(resident);
+        }
         return resident;
+    }
+
+    /** This node has written a record of the object. */
+    public void wrote(Ref ref) {
+        recent.wrote(ref, local.loop.heldNanos());
     }
 
     public void use(ResidentObject resident) {
@@ -131,10 +145,10 @@ public final class ResidentObjects {
         if (resident.loan().isBorrowed()
                 || resident.isDiscarded()
                 || resident.body() == null
-                || resident.history() == null) {
+                || resident.state() == null) {
             leaveForGood(resident);
         } else if (resident.retention() != Retention.ALWAYS) {
-            keepOrDrop(resident, resident.history().state().length);
+            keepOrDrop(resident, resident.state().length);
         }
     }
 
@@ -188,7 +202,7 @@ public final class ResidentObjects {
                 && bytes < COSTLY_BYTES
                 && !resident.isExposed()
                 && !resident.isCostlyToLoad()
-                && !causality.isHot(resident.shard, resident.ref)) {
+                && !recent.isHot(resident.ref, local.loop.heldNanos())) {
             drop(resident);
             return;
         }

@@ -2,27 +2,36 @@ package dev.weft.thread.resident;
 
 import dev.weft.model.Ref;
 import dev.weft.thread.base.LocalMember;
-import dev.weft.thread.causality.Causality;
-import dev.weft.thread.change.History;
-import java.util.function.IntConsumer;
+import dev.weft.thread.change.StoredValue;
+import dev.weft.thread.records.RecordSet;
+import dev.weft.thread.records.RecordSets;
+import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** The one way in which a record enters the log of a shard that this node serves. */
+/**
+ * The one way in which a value changes in a shard that this node serves. Values are in their {@linkplain StoredValue stored form},
+ * and null deletes one.
+ *
+ * <p>A write first logs the open records that it has followed, and then its own. A log survives as a prefix, so no write outlives
+ * one that it followed. Each write returns the key's new set, which whoever relies on it must take on.
+ */
 public final class ShardWriter {
     private final LocalMember local;
     private final BackupExports exports;
-    private final Causality causality;
-    private final IntConsumer onVersions;
+    private final RecordSets sets;
+    private final Consumer<Ref> onWrite;
+
     private int stateFormat;
     private ObjIntConsumer<Ref> beforeOlderState = (_, _) -> {};
 
-    /** @param onVersions is told of each shard that may have got a value with versions */
-    public ShardWriter(LocalMember local, BackupExports exports, Causality causality, IntConsumer onVersions) {
+    /** @param onWrite is given the key of each record */
+    public ShardWriter(LocalMember local, BackupExports exports, RecordSets sets, Consumer<Ref> onWrite) {
         this.local = local;
         this.exports = exports;
-        this.causality = causality;
-        this.onVersions = onVersions;
+        this.sets = sets;
+        this.onWrite = onWrite;
     }
 
     /** The watcher is given the object and its shard, before a state of a format below that one is written. */
@@ -31,44 +40,63 @@ public final class ShardWriter {
         beforeOlderState = watcher;
     }
 
-    private void noteFormat(int shard, Ref ref, byte @Nullable [] value) {
-        if (value != null && value.length > 0 && (value[0] & 0xFF) < stateFormat && StoredKeys.isObject(ref)) {
-            beforeOlderState.accept(ref, shard);
-        }
-    }
-
     /** Of a shard that is served here. */
     public boolean takesWrites(int shard) {
         return !local.shards().congested(shard) && !exports.holdsWrites();
     }
 
-    public long write(int shard, Ref ref, byte @Nullable [] value) {
-        noteFormat(shard, ref, value);
-        if (value != null && History.hasVersions(value)) {
-            onVersions.accept(shard);
-        }
-        exports.beforeWrite(shard, ref);
-        long stamp = local.shards().write(shard, ref, value);
-        causality.wrote(shard, ref, stamp);
-        return stamp;
+    /** Returns null, and writes nothing, if the followed set is too large to log. That set must then be saved first. */
+    public @Nullable RecordSet write(int shard, Ref ref, byte @Nullable [] value, RecordSet followed) {
+        return write(shard, ref, value, followed, RecordSets.LARGE_BOUND);
     }
 
-    /** Writes a history that has no versions in place of one whose versions are decided. */
-    void settle(int shard, Ref ref, History history) {
-        noteFormat(shard, ref, history.state());
-        // Nobody depends on this record: if it is lost, the versions are decided again in the same way.
-        exports.beforeWrite(shard, ref);
-        var _ = local.shards().write(shard, ref, history.encode());
+    /** As {@link #write}, for a writer that cannot wait. It logs the followed set whatever its size. */
+    public RecordSet writeNow(int shard, Ref ref, byte @Nullable [] value, RecordSet followed) {
+        return Objects.requireNonNull(write(shard, ref, value, followed, Integer.MAX_VALUE));
     }
 
-    /** As {@link #write}, with a patch that turns the stored value into that history's. */
-    public long patch(int shard, Ref ref, byte[] patch, History result) {
-        if (result.hasVersions()) {
-            onVersions.accept(shard);
+    private @Nullable RecordSet write(int shard, Ref ref, byte @Nullable [] value, RecordSet followed, int bound) {
+        RecordSet all = followed.union(noteFormat(shard, ref, value));
+        if (!sets.follow(shard, all, bound)) {
+            return null;
         }
         exports.beforeWrite(shard, ref);
-        long stamp = local.shards().patch(shard, ref, patch);
-        causality.wrote(shard, ref, stamp);
-        return stamp;
+        return wrote(shard, ref, local.shards().write(shard, ref, value), all);
+    }
+
+    /** As {@link #write}, with a patch of the stored value. */
+    public @Nullable RecordSet patch(int shard, Ref ref, byte[] patch, RecordSet followed) {
+        if (!sets.follow(shard, followed, RecordSets.LARGE_BOUND)) {
+            return null;
+        }
+        exports.beforeWrite(shard, ref);
+        return wrote(shard, ref, local.shards().patch(shard, ref, patch), followed);
+    }
+
+    /** Writes a key that also has private writes. The record is whole, since a rescue may bring it back without those. */
+    public void put(int shard, Ref ref, byte[] value) {
+        exports.beforeWrite(shard, ref);
+        var _ = wrote(shard, ref, local.shards().put(shard, ref, value), RecordSet.NONE);
+    }
+
+    /** Makes no record that could be rescued, so it survives only in its own log. No thread may rely on it until that has saved it. */
+    public void writePrivately(int shard, Ref ref, byte[] value) {
+        var _ = noteFormat(shard, ref, value); // the mark is before it in the same log
+        exports.beforeWrite(shard, ref);
+        var _ = local.shards().write(shard, ref, value);
+    }
+
+    private RecordSet wrote(int shard, Ref ref, long stamp, RecordSet followed) {
+        onWrite.accept(ref);
+        return sets.wrote(shard, ref, stamp, followed);
+    }
+
+    /** Returns what the write must follow. An older state must not survive under a mark which says that there are none. */
+    private RecordSet noteFormat(int shard, Ref ref, byte @Nullable [] value) {
+        if (value == null || (value[0] & 0xFF) >= stateFormat || !StoredKeys.isObject(ref)) {
+            return RecordSet.NONE;
+        }
+        beforeOlderState.accept(ref, shard);
+        return sets.ofKey(shard, StoredKeys.FORMAT_MARK);
     }
 }

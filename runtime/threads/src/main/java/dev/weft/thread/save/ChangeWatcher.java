@@ -174,6 +174,13 @@ public final class ChangeWatcher implements FrameReports.Observer {
         }
     }
 
+    @Override
+    public void forkedLate(Frame frame) {
+        try (var _ = loop.lock()) {
+            late.watchWorkers(frame);
+        }
+    }
+
     /** Where the frame's changes go, if anywhere. A watch that is no longer needed ends here. */
     private @Nullable ChangeLog logOf(Frame frame) {
         if (frame.saves().log() == null) {

@@ -6,7 +6,7 @@ import dev.weft.thread.api.Application;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.change.ContainerUpdate;
-import dev.weft.thread.jvm.WriteBarrier;
+import dev.weft.thread.jvm.Fences;
 import dev.weft.thread.resident.ResidentObjects;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FrameTasks;
@@ -134,7 +134,7 @@ public final class ContainerUpdates {
             return awaitHolder(saver, frame, update);
         } else if (update != null) {
             FrameUpdates.markAwaited(frame);
-            WriteBarrier.fenceAllThreads(); // the frame ends its update with no fence
+            Fences.atSafepoints(); // the frame ends its update with no fence
             saver.await(
                     () -> update != frame.updates().innermost() || needs(frame, saver) || frame.resident.sleep(saver));
         }
@@ -177,7 +177,7 @@ public final class ContainerUpdates {
     }
 
     private static boolean needs(Frame frame, ThreadSegment saver) {
-        ResidentObject awaited = frame.segment.monitors.awaited();
+        ResidentObject awaited = frame.segment.awaitedMonitor();
         return frame.segment == saver || (awaited != null && awaited.holder() == saver);
     }
 

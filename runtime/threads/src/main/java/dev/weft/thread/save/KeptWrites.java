@@ -79,7 +79,7 @@ public final class KeptWrites {
         }
         save.run(undoer, resident);
         if ((fields & save.unsavable) != 0) {
-            restorer.rollBack(undoer, resident, () -> withoutLiving(resident, fields & save.unsavable), () -> {});
+            restorer.rollBack(undoer, resident, () -> withoutLiving(resident, fields & save.unsavable));
         }
     }
 

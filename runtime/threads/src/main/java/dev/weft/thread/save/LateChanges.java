@@ -9,12 +9,15 @@ import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FrameFailure;
 import dev.weft.thread.state.FrameTasks;
 import dev.weft.thread.state.ResidentObject;
+import dev.weft.thread.state.StreamWorkers;
 import dev.weft.thread.state.ThreadSegment;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.AbstractOwnableSynchronizer;
 import java.util.concurrent.locks.Lock;
@@ -24,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * Keeps a failed call from overwriting a write that followed from its error. Such a call runs on until it is out of
  * library code and of its handlers, and an error at one of its stores would cut those short. So if it changes a field that
  * another thread has changed since, the object is discarded. The store then goes into a body that is never saved again.
- * The steps of the call's parallel streams count as the call, though their threads live.
+ * The steps of the call's parallel streams count as the call, even while their threads live. Where no barrier would see their
+ * stores, they count as changing all parts that the call has got at.
  *
  * <p>Invariant: from when a caller may have its error until the frame has left, the frame's thread is armed in the
  * {@link WriteBarrier}, and its object notes what living frames change. Guarded by the loop lock.
@@ -40,6 +44,9 @@ public final class LateChanges {
     private final Application app;
     private final ResidentObjects residents;
     private final Map<Frame, Failure> failures = new HashMap<>();
+
+    /** Those of them that may have parallel streams. A save must look at these even if they are paused. */
+    private final Set<Frame> forked = new HashSet<>();
 
     LateChanges(Loop loop, Application app, ResidentObjects residents) {
         this.loop = loop;
@@ -68,10 +75,18 @@ public final class LateChanges {
     }
 
     private void watch(Frame frame, long number) {
+        frame.segment.keepThread();
         Thread thread = frame.segment.thread();
         failures.put(frame, new Failure(thread, number));
         if (thread != null) {
             WriteBarrier.arm(thread);
+        }
+        watchWorkers(frame);
+    }
+
+    void watchWorkers(Frame frame) {
+        if (StreamWorkers.anyOf(frame) && failures.containsKey(frame)) {
+            forked.add(frame);
         }
     }
 
@@ -94,12 +109,19 @@ public final class LateChanges {
 
     /** Does nothing unless the frame is suspected. */
     void forget(Frame frame) {
+        boolean leavesStreams = forked.remove(frame) && FrameTasks.callOf(frame).isDead();
+        if (leavesStreams) {
+            assigning(frame, StreamWorkers.unseenStores(frame));
+        }
         Failure failure = failures.remove(frame);
         if (failure != null) {
             FrameFailure.endSuspicion(frame);
             if (failure.armed != null) {
                 WriteBarrier.disarm(failure.armed);
             }
+        }
+        if (leavesStreams && StreamWorkers.anyRunFor(frame) && StreamWorkers.unseenStores(frame) != 0) {
+            residents.failOver(frame.resident, "the parallel stream of a failed call may still be changing it");
         }
     }
 
@@ -134,6 +156,9 @@ public final class LateChanges {
                     reads.add(Map.entry(frame, input));
                 }
                 assigning(frame, frame.updates().earlierInputs());
+            }
+            for (Frame frame : List.copyOf(forked)) {
+                assigning(frame, frame.resident == resident ? StreamWorkers.unseenStores(frame) : 0);
             }
         }
         reads.forEach(read -> changing(read.getKey(), read.getValue())); // this may walk the state, so it has no lock

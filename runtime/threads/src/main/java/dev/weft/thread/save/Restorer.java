@@ -62,19 +62,15 @@ public final class Restorer {
     }
 
     /**
-     * For a thread of the runtime's own. The action runs first, under the lock, with no save under way. The fields are
-     * asked for once no other thread runs in the object. If the undoer has the monitor, they are those of that hold.
+     * For a thread of the runtime's own. The fields are asked for once no other thread runs in the object.
+     * If the undoer has the monitor, they are those of that hold.
      */
-    public void rollBack(ThreadSegment undoer, ResidentObject resident, LongSupplier fields, Runnable first) {
+    public void rollBack(ThreadSegment undoer, ResidentObject resident, LongSupplier fields) {
         undoer.await(() -> {
             if (resident.holder() == undoer && resident.isDeletedInHold()) {
                 failUsersOfNewBody(undoer, resident); // a maker may be queueing for the monitor
             }
-            if (resident.maker() != null ? resident.sleep(undoer) : Snapshots.claim(undoer, resident)) {
-                first.run();
-                return true;
-            }
-            return false;
+            return resident.maker() != null ? resident.sleep(undoer) : Snapshots.claim(undoer, resident);
         });
         try {
             if (resident.holder() == undoer) {
@@ -93,7 +89,7 @@ public final class Restorer {
             resident.beginUndoingHold(saver);
             voiding(resident);
         }
-        boolean deleted = resident.isDeletedInHold();
+        boolean deleted = resident.isDeletedInHold() || (resident.kept() != null && resident.state() == null);
         if (!deleted) {
             restore(saver, resident, UnsavedChanges::toUndoWithHold);
         }
@@ -182,7 +178,9 @@ public final class Restorer {
                 && !resident.holdIsVoid()
                 && resident.holder() != null
                 && resident.holder().death() == null;
-        long kept = holdStays ? changes.ofHolder() : 0;
+        // A transaction may have committed, whatever has become of its thread.
+        boolean mayCommit = !holdGoes && resident.kept() != null;
+        long kept = holdStays || mayCommit ? changes.ofHolder() : 0;
         List<Frame> losers = new ArrayList<>();
         long lent = holdGoes ? changes.lentBy(frame -> FrameTasks.stemsFrom(frame, resident.tasks())) : 0;
         long undone = withLosers(saver, changes, (fields.applyAsLong(changes) | lent) & ~kept, kept, losers);
@@ -215,7 +213,7 @@ public final class Restorer {
         // Caches are looked for only now, since a part that has come back may have one.
         if ((differs || (holdGoes && mayHaveUsedCaches(saver, resident)))
                 && app.undoing().hasCaches(body)) {
-            giveUp(resident, saver, "and its transient fields start again");
+            restartTransients(resident, saver, holdGoes);
             return true;
         }
         try (var _ = local.loop.lock()) {
@@ -238,6 +236,22 @@ public final class Restorer {
             }
         }
         return true;
+    }
+
+    /** A transaction is undone without any fault, so only its body goes, and those who queue for its monitor load the next. */
+    private void restartTransients(ResidentObject resident, ThreadSegment saver, boolean holdGoes) {
+        try (var _ = local.loop.lock()) {
+            if (holdGoes
+                    && resident.kept() != null
+                    && resident.maker() == null
+                    && !resident.locks().isPinnedBeside(saver, Frame.ALL_FIELDS)
+                    && resident.frames.all().stream().noneMatch(FrameLocks::mayHoldPrivateLock)) {
+                failAll(saver, resident.frames.all());
+                resident.dropBody();
+                return;
+            }
+        }
+        giveUp(resident, saver, "and its transient fields start again");
     }
 
     /** They give up their private locks as they fail. The saver then goes on to fill a body that nobody will use. */

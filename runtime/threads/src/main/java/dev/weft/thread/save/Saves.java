@@ -5,10 +5,14 @@ import dev.weft.thread.api.Application;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.causality.Causality;
-import dev.weft.thread.change.History;
+import dev.weft.thread.change.Intent;
+import dev.weft.thread.change.StoredValue;
+import dev.weft.thread.records.RecordSet;
+import dev.weft.thread.resident.Growth;
 import dev.weft.thread.resident.Loans;
 import dev.weft.thread.resident.ShardWriter;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.KeptHold;
 import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.ResidentRefusal;
 import dev.weft.thread.state.Snapshots;
@@ -26,10 +30,6 @@ import org.jspecify.annotations.Nullable;
  * {@link Causality} waits for it. The rule is in {@code docs/internals/unlocked-writes.md}.
  */
 public final class Saves {
-
-    /** A larger state waits for its dependencies, rather than be compared and stored with a patch. */
-    private static final int LARGE_BYTES = 16 * 1024;
-
     /** One kind of save. Both methods run on the object's saver. */
     interface Kind {
         /** The state to write. It freezes the object if it reads it. */
@@ -42,6 +42,11 @@ public final class Saves {
         default boolean isNeedless() {
             return false;
         }
+
+        /** Whether it waits for a transaction whose writes it would save. Otherwise it throws {@link Uncommitted}. */
+        default boolean awaitsCommit() {
+            return true;
+        }
     }
 
     private final LocalMember local;
@@ -49,7 +54,7 @@ public final class Saves {
     private final Causality causality;
     private final ShardWriter writer;
     private final Loans loans;
-    private final Restorer restorer;
+    final Restorer restorer;
     private final Kind release = new Release();
     private boolean congested;
 
@@ -93,7 +98,7 @@ public final class Saves {
                     return false;
                 }
             }
-            write(holder, resident, null);
+            write(holder, resident, null, null);
             try (var _ = local.loop.lock()) {
                 resident.settleDeletion();
                 resident.holdSaved();
@@ -106,7 +111,14 @@ public final class Saves {
 
     /** Saves a body that is being made, as it stands. From then on it is saved like any other. */
     public void saveMade(ThreadSegment segment, ResidentObject resident) {
-        save(segment, resident, new Made());
+        KeptHold hold = resident.kept();
+        if (hold == null || hold.isReloading() || resident.holder() != segment) {
+            save(segment, resident, new Made());
+        } else {
+            try (var _ = local.loop.lock()) {
+                resident.beginFinishing(); // the transaction's intent will have it
+            }
+        }
     }
 
     private final class Made implements Kind {
@@ -156,19 +168,32 @@ public final class Saves {
     public void delete(ThreadSegment segment, ResidentObject resident) {
         segment.await(() -> Snapshots.claim(segment, resident));
         try {
-            write(segment, resident, null);
+            write(segment, resident, null, null);
         } finally {
             Snapshots.finish(resident);
         }
     }
 
     /** For the saver: the live state, with everybody's changes. */
-    byte[] whole(ThreadSegment saver, ResidentObject resident) {
+    private byte[] snapshot(ThreadSegment saver, ResidentObject resident) {
         Object body = Objects.requireNonNull(resident.body());
         Snapshots.freeze(saver, resident);
         requireNoUpdate(resident, body);
         byte[] state = app.encoding().save(body);
         requireNoUpdate(resident, body); // a thread that waited in a queue may have woken meanwhile
+        Growth.requireRoom(local, resident, state);
+        return state;
+    }
+
+    /** The same, for an intent. An undoing may still go back to the committed state, and no call's changes count as saved. */
+    byte[] tentative(ThreadSegment saver, ResidentObject resident, byte @Nullable [] committed) {
+        return app.encoding()
+                .tentatively(Objects.requireNonNull(resident.body()), committed, () -> snapshot(saver, resident));
+    }
+
+    /** The same, for a save that the calls in the object can rely on. */
+    byte[] whole(ThreadSegment saver, ResidentObject resident) {
+        byte[] state = snapshot(saver, resident);
         if (resident.frames.anyWatchedOrUnsaved()
                 || resident.hasTakeBacks()
                 || resident.frames.isCrowded()
@@ -207,6 +232,11 @@ public final class Saves {
             try {
                 saveOnce(segment, resident, kind);
                 return;
+            } catch (Uncommitted uncommitted) {
+                if (!kind.awaitsCommit()) {
+                    throw uncommitted;
+                }
+                uncommitted.await(segment, resident);
             } catch (ContainerUpdates.Midway midway) {
                 if (!ContainerUpdates.await(segment, midway.frame)) {
                     saveOnce(segment, resident, new Refused(kind, ContainerUpdates.awaitedByHolder(resident)));
@@ -239,9 +269,10 @@ public final class Saves {
         boolean written = false;
         try {
             byte[] state = encode(segment, resident, kind);
+            Intent intent = resident.kept() == null ? null : revisedIntent(segment, resident, kind, state);
             Snapshots.thaw(resident);
-            if (!Arrays.equals(state, resident.state())) {
-                write(segment, resident, state);
+            if (intent != null || !Arrays.equals(state, resident.state())) {
+                write(segment, resident, state, intent);
             }
             written = true;
             if (kind == release && resident.holder() == segment) {
@@ -259,20 +290,63 @@ public final class Saves {
     private static byte[] encode(ThreadSegment segment, ResidentObject resident, Kind kind) {
         try {
             return kind.encode(segment, resident);
-        } catch (ContainerUpdates.Midway midway) {
-            throw midway;
         } catch (RuntimeException | Error e) {
-            segment.checkAlive();
-            kind.refused(segment, resident);
-            try (var _ = segment.loop().lock()) {
-                ResidentRefusal.note(resident, e);
-            }
+            brokenOff(segment, resident, kind, e);
             throw e;
         }
     }
 
-    private void write(ThreadSegment segment, ResidentObject resident, byte @Nullable [] state) {
-        segment.await(new Write(segment, resident, state));
+    /**
+     * What a call saves beside a transaction must stay however that ends, so it goes into the intent too. A transaction that is in the object
+     * does that itself when it leaves. Null if there is no intent, or nothing to write.
+     */
+    private @Nullable Intent revisedIntent(ThreadSegment saver, ResidentObject resident, Kind kind, byte[] state) {
+        Snapshots.freeze(saver, resident);
+        Intent last;
+        boolean isInside;
+        try (var _ = local.loop.lock()) {
+            KeptHold hold = resident.kept();
+            last = hold == null ? null : hold.intent();
+            isInside = hold != null && hold.operations() > 0;
+        }
+        if (last == null) {
+            return null;
+        }
+        try {
+            byte[] after = isInside ? last.after() : tentative(saver, resident, state);
+            return Arrays.equals(state, resident.state()) && Arrays.equals(after, last.after())
+                    ? null
+                    : new Intent(last.decision(), after);
+        } catch (RuntimeException | Error e) {
+            brokenOff(saver, resident, kind, e);
+            throw e;
+        }
+    }
+
+    private static void brokenOff(ThreadSegment segment, ResidentObject resident, Kind kind, Throwable thrown) {
+        if (thrown instanceof ContainerUpdates.Midway || thrown instanceof Uncommitted) {
+            return; // it will be tried again
+        }
+        segment.checkAlive();
+        kind.refused(segment, resident);
+        try (var _ = segment.loop().lock()) {
+            ResidentRefusal.note(resident, thrown);
+        }
+    }
+
+    /** Writes the state, and with it the intent if there is one. */
+    void write(ThreadSegment segment, ResidentObject resident, byte @Nullable [] state, @Nullable Intent intent) {
+        segment.await(new Write(segment, resident, state, intent));
+    }
+
+    /** Under the lock, for a holder that need not be running. Writes the state unless that would take a wait or a large copy. */
+    boolean tryToWrite(ThreadSegment holder, ResidentObject resident, byte @Nullable [] state) {
+        return !resident.loan().isBorrowed()
+                && (state == null || state.length <= Bytes.HUGE)
+                && local.serves(resident.shard)
+                && !local.hasLeaseLapsed()
+                && writer.takesWrites(resident.shard)
+                && new Write(holder, resident, state, null).append();
     }
 
     /** A step: done once the record is in the log or on its way there, saved or not. A null state deletes. */
@@ -280,30 +354,37 @@ public final class Saves {
         private final ThreadSegment segment;
         private final ResidentObject resident;
         private final byte @Nullable [] state;
+        private final @Nullable Intent intent;
 
-        /** A huge state's stored form if it has no versions. It is a copy, so it is made before the lock is taken. */
+        /** The state, or else the intent with it. */
+        private final byte @Nullable [] value;
+
+        /** A huge state's stored form. It is a copy, so it is made before the lock is taken. */
         private final byte @Nullable [] stored;
 
         private long deadline;
 
-        Write(ThreadSegment segment, ResidentObject resident, byte @Nullable [] state) {
+        Write(ThreadSegment segment, ResidentObject resident, byte @Nullable [] state, @Nullable Intent intent) {
             this.segment = segment;
             this.resident = resident;
             this.state = state;
-            this.stored = state != null && state.length > Bytes.HUGE
-                    ? History.of(state).encode()
-                    : null;
+            this.intent = intent;
+            this.value = intent == null ? state : intent.toBytes(state);
+            this.stored = value != null && value.length > Bytes.HUGE ? StoredValue.of(value) : null;
         }
 
         @Override
         public boolean getAsBoolean() {
-            if (!isReady()) {
+            if (!causality.exchangeDeps(segment, resident)) {
                 return false;
             }
-            if (resident.loan().isBorrowed() || (local.serves(resident.shard) && writer.takesWrites(resident.shard))) {
-                send();
-                Causality.exchangeDepsOnExit(segment, resident);
+            if (resident.loan().isBorrowed()) {
+                written();
+                loans.write(resident);
                 return true;
+            }
+            if (local.serves(resident.shard) && writer.takesWrites(resident.shard)) {
+                return append() || (causality.allSaved(segment) && append());
             }
             long now = local.loop.nanoTime();
             if (deadline == 0) {
@@ -317,45 +398,36 @@ public final class Saves {
             return false;
         }
 
-        /** An object's existence is never undone, so making and deleting wait for their dependencies. */
-        private boolean isReady() {
-            boolean undoable = state != null
-                    && state.length < LARGE_BYTES
-                    && resident.history() != null
-                    && resident.history().state().length < LARGE_BYTES;
-            if (!causality.exchangeDeps(segment, resident)) {
+        /** False if the log lacks too many of the records that this one follows. */
+        private boolean append() {
+            byte[] before = resident.storedState();
+            byte[] patch = before == null || value == null ? null : StoredValue.patch(before, value);
+            RecordSet record = patch != null
+                    ? writer.patch(resident.shard, resident.ref, patch, resident.deps())
+                    : writer.write(resident.shard, resident.ref, storedForm(), resident.deps());
+            if (record == null) {
                 return false;
             }
-            if (undoable) {
-                return true;
-            }
-            boolean settled = causality.allSaved(segment);
-            resident.setDeps(segment.deps());
-            return settled;
+            written();
+            resident.setDeps(record);
+            resident.setRunningDeps(RecordSet.NONE); // the record has followed them
+            segment.wrote(resident.shard, record);
+            return true;
         }
 
-        private void send() {
-            History history = state == null ? null : causality.nextHistory(resident, state);
-            byte[] patch = null;
-            if (history != null
-                    && resident.history() != null
-                    && !resident.loan().isBorrowed()) {
-                patch = history.patchFrom(resident.history());
-            }
-            resident.setHistory(history);
-            resident.frames.countSave();
-            if (resident.loan().isBorrowed()) {
-                loans.write(resident);
-            } else if (history != null && patch != null) {
-                causality.saw(resident, writer.patch(resident.shard, resident.ref, patch, history));
-            } else {
-                causality.saw(
-                        resident, writer.write(resident.shard, resident.ref, history == null ? null : encode(history)));
-            }
+        private byte @Nullable [] storedForm() {
+            return stored != null || value == null ? stored : StoredValue.of(value);
         }
 
-        private byte[] encode(History history) {
-            return stored != null && !history.hasVersions() ? stored : history.encode();
+        private void written() {
+            KeptHold hold = resident.kept();
+            if (hold == null || !Arrays.equals(state, resident.state())) {
+                resident.frames.countSave();
+            }
+            resident.setState(state);
+            if (hold != null) {
+                hold.wrote(intent, value);
+            }
         }
     }
 

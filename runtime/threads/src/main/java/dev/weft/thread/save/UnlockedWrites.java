@@ -7,6 +7,7 @@ import dev.weft.thread.causality.Causality;
 import dev.weft.thread.change.ChangeLog;
 import dev.weft.thread.change.SharedHold;
 import dev.weft.thread.metrics.Meters;
+import dev.weft.thread.resident.Growth;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FrameReports;
 import dev.weft.thread.state.FrameSaves;
@@ -216,7 +217,7 @@ public final class UnlockedWrites {
             kept.saveIfSeenBy(frame);
         }
         if (frame != null && !ContainerUpdates.isMidway(frame) && !frame.isInHold() && !leavesSaveToCaller(frame)) {
-            save(frame);
+            saveOrOwe(frame);
             if (frame.saves().isUnsaved() && segment.death() == null) {
                 try (var _ = local.loop.lock()) {
                     FrameSaves.setUnsaved(frame, frame.saves().owed() != 0);
@@ -278,7 +279,7 @@ public final class UnlockedWrites {
                     return Objects.requireNonNull(resident.state());
                 }
             }
-            return new WithoutMonitor(task).byTheRule(saver, resident);
+            return new WithoutMonitor(task, true).byTheRule(saver, resident);
         }
 
         @Override
@@ -306,14 +307,29 @@ public final class UnlockedWrites {
         }
     }
 
+    /** A call must not wait for a transaction under a private lock, which that may need. So such a save is left to its return. */
+    private void saveOrOwe(Frame frame) {
+        try {
+            save(frame, false);
+        } catch (Uncommitted _) {
+            try (var _ = local.loop.lock()) {
+                FrameSaves.owe(frame, frame.touched());
+            }
+        }
+    }
+
     private void save(Frame frame) {
+        save(frame, true);
+    }
+
+    private void save(Frame frame, boolean awaitsCommit) {
         boolean clean = frame.saves().log() != null
                 ? isSurelyClean(frame)
                 : (frame.touched() | frame.saves().saving()) == 0;
         if (!clean && frame.segment.death() == null && frame.resident.maySave(frame)) {
             FrameSaves.awaitSave(frame, true);
             try {
-                saves.save(frame.segment, frame.resident, new WithoutMonitor(frame));
+                saves.save(frame.segment, frame.resident, new WithoutMonitor(frame, awaitsCommit));
             } finally {
                 FrameSaves.awaitSave(frame, false);
             }
@@ -324,9 +340,16 @@ public final class UnlockedWrites {
     /** The three cases of the rule. */
     private final class WithoutMonitor implements Saves.Kind {
         private final Frame frame;
+        private final boolean awaitsCommit;
 
-        WithoutMonitor(Frame frame) {
+        WithoutMonitor(Frame frame, boolean awaitsCommit) {
             this.frame = frame;
+            this.awaitsCommit = awaitsCommit;
+        }
+
+        @Override
+        public boolean awaitsCommit() {
+            return awaitsCommit;
         }
 
         @Override
@@ -339,6 +362,7 @@ public final class UnlockedWrites {
             if (values != null) {
                 Snapshots.thaw(resident);
                 byte[] state = app.encoding().compare(frame.body(), last).save(0, values);
+                Growth.requireRoom(local, resident, state);
                 cover(resident, List.of(frame));
                 return state;
             }
@@ -448,12 +472,14 @@ public final class UnlockedWrites {
         if (own.all() != 0) {
             ContainerUpdates.requireWhole(resident, changes.diff, own.all());
             state = changes.diff.save(own.fields(), own.values());
+            Growth.requireRoom(local, resident, state);
         }
         cover(resident, own.frames());
         return state;
     }
 
     private byte[] withHolders(ThreadSegment saver, ResidentObject resident, long contested) {
+        Uncommitted.refuseIn(resident);
         try (var _ = local.loop.lock()) {
             if (hasFailedHolder(resident)) {
                 saver.kill("it changed what a failed holder of " + resident.ref + " had changed");

@@ -1,8 +1,12 @@
 package dev.weft.thread.state;
 
 import dev.weft.ThreadFailedError;
+import dev.weft.jdk.JdkAccess;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.base.Limits;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 public final class Death {
     /** A dead thread that swallows its error is stopped after this, unless the grace applies. */
     private static final long LAST_WORDS_NANOS = 5_000 * Limits.MILLI;
+
+    /** The error's private constructor, which can leave out the stack trace. */
+    private static final MethodHandle NEW_ERROR = findConstructor();
 
     public final String reason;
     public final long atNanos;
@@ -54,6 +61,7 @@ public final class Death {
     public static Death mark(ThreadSegment segment, String reason) {
         Death death = new Death(reason, segment.loop().nanoTime());
         segment.death = death;
+        segment.keepThread(); // unwound frames need one to fail on
         return death;
     }
 
@@ -83,8 +91,36 @@ public final class Death {
             return error;
         }
         String advice = retried ? ". A thread from Weft.start stays dead: to retry, start a new one." : "";
-        error = new ThreadFailedError(describe(segment.id) + advice);
+        String message = describe(segment.id) + advice;
+        error = mayBeSeen(segment) ? new ThreadFailedError(message) : withoutTrace(message);
         return error;
+    }
+
+    /** A visiting segment's error goes no further than its frames, since a dead thread sends no reply. */
+    private static boolean mayBeSeen(ThreadSegment segment) {
+        boolean seen = segment.isStarted() || segment.isOrdinary() || segment.frame() == null;
+        for (Frame frame = segment.frame(); frame != null && !seen; frame = frame.outer) {
+            seen = frame.mayCatch();
+        }
+        return seen || segment.loadingHere() != null;
+    }
+
+    private static ThreadFailedError withoutTrace(String message) {
+        try {
+            return (ThreadFailedError) NEW_ERROR.invokeExact(message, false);
+        } catch (Throwable e) {
+            throw JdkAccess.unchecked(e);
+        }
+    }
+
+    private static MethodHandle findConstructor() {
+        try {
+            return MethodHandles.privateLookupIn(ThreadFailedError.class, MethodHandles.lookup())
+                    .findConstructor(
+                            ThreadFailedError.class, MethodType.methodType(void.class, String.class, boolean.class));
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException("Weft's API is of another version than its runtime", e);
+        }
     }
 
     public String describe(ThreadId thread) {

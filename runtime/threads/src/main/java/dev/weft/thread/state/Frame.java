@@ -7,10 +7,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One call's time in one shared object. This class says where the call is and whether it runs. Each other concern is in a
- * file of its own: {@link FrameMarks} and {@link FrameTimes}, which every call has, and the five parts below, which an ordinary
+ * file of its own: {@link FrameMarks}, {@link FramePath} and {@link FrameTimes}, which every call has, and the five parts below, which an ordinary
  * call never makes. {@link FrameReports} passes on the changes that the call's code announces.
  */
-public final class Frame extends FrameMarks {
+public final class Frame extends FrameStack {
     /** The thread, while this is its innermost frame on this member; otherwise null. Woven code reads it. */
     public @Nullable Thread running;
 
@@ -132,6 +132,11 @@ public final class Frame extends FrameMarks {
         if (resident != null) {
             resident.setBody(constructed);
         }
+    }
+
+    /** Whether something knows the paused call by its Java thread, as the write barrier does for one that is watched. */
+    public boolean isTiedToThread() {
+        return saves().log() != null || updates().innermost() != null || tasks != null || failure != null;
     }
 
     // The monitor

@@ -70,7 +70,7 @@ public final class FrameFailure {
 
     /** Whether the frame runs on though its caller may have the error: it is dead, or a step of a suspected call. */
     public static boolean runsLate(Frame frame) {
-        return frame.isDead() || (isSuspected(frame) && frame.tasks().parent() != null);
+        return frame.isDead() || (isSuspected(frame) && FrameTasks.callOf(frame) != frame);
     }
 
     /** Under the lock: the frame's thread has just died, and is armed in the write barrier. */

@@ -60,7 +60,7 @@ public final class FrameLocks {
     }
 
     /** Under the lock, for a frame whose thread has long been stuck. Permits and stamps do not count: a failover frees them. */
-    static boolean mayHoldPrivateLock(Frame frame) {
+    public static boolean mayHoldPrivateLock(Frame frame) {
         return frame.locks().plainMonitors > 0 || frame.segment.locks.held() > 0;
     }
 

@@ -7,7 +7,7 @@ package dev.weft.thread.state;
  * <p>This is a layer of every {@link Frame}. Only the frame's own thread writes the marks, without the lock. The fields that the
  * hooks of woven code use at every access are public.
  */
-public abstract sealed class FrameMarks extends FrameTimes permits Frame {
+public abstract sealed class FrameMarks extends FrameTimes permits FramePath {
     /** The set of all fields. */
     public static final long ALL_FIELDS = -1L;
 

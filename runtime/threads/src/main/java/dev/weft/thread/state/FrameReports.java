@@ -31,6 +31,9 @@ public final class FrameReports {
 
         /** The frame has begun a step of a parallel stream, whose caller may have its error. */
         void beganLate(Frame step);
+
+        /** The frame may start its first parallel stream, and its caller may have its error. */
+        void forkedLate(Frame frame);
     }
 
     private FrameReports() {}
@@ -102,8 +105,14 @@ public final class FrameReports {
 
     /** The frame has just been tied to the call that it runs a step for, if there is one. */
     public static void beganStep(Frame frame) {
-        if (frame.tasks().parent() != null && FrameFailure.mayHaveFailed(FrameTasks.callOf(frame))) {
+        if (FrameTasks.callOf(frame) != frame && FrameFailure.mayHaveFailed(FrameTasks.callOf(frame))) {
             observer(frame).beganLate(frame);
+        }
+    }
+
+    static void forked(Frame frame) {
+        if (FrameFailure.isSuspected(frame)) {
+            observer(frame).forkedLate(frame);
         }
     }
 

@@ -22,8 +22,13 @@ public final class FrameTasks {
     /** The hold whose undoing stops this task. */
     private @Nullable TaskGroup startedBy;
 
+    private @Nullable Frame parent;
+
     /** A new step writes this and then asks whether its call is suspected. Whoever suspects a call does the reverse. */
-    private volatile @Nullable Frame parent;
+    private volatile @Nullable Frame stream;
+
+    /** Null unless the frame has {@linkplain #fork forked}. */
+    volatile @Nullable StreamWorkers workers;
 
     private boolean visiting;
     private volatile boolean published;
@@ -78,19 +83,24 @@ public final class FrameTasks {
                 && (part.group == hold || (part.startedBy == hold && frame.segment != frame.resident.holder));
     }
 
-    /** The frame runs a step of the waiting frame's parallel stream, if there is one. */
-    public static void runFor(Frame frame, @Nullable Frame waiting) {
-        inflate(frame).parent = waiting != null && waiting.resident == frame.resident ? waiting : null;
+    /** Ties a new frame to its thread's {@link StreamStep}, and to the frame that has given its function to a stream, if any. */
+    public static void runFor(Frame frame, @Nullable Frame giver) {
+        inflate(frame).parent = ifInSameObject(frame, giver);
+        inflate(frame).stream = ifInSameObject(frame, StreamStep.waiting());
     }
 
-    /** The frame that waits for this one, if this runs one step of its parallel stream. */
+    private static @Nullable Frame ifInSameObject(Frame frame, @Nullable Frame other) {
+        return other != null && other.resident == frame.resident ? other : null;
+    }
+
+    /** The frame that saves for this one, since this runs a function that it has given to a parallel stream. */
     public @Nullable Frame parent() {
         return parent;
     }
 
     /** The call for whose parallel stream the frame runs a step, however deeply nested. Any other frame is its own call. */
     public static Frame callOf(Frame frame) {
-        Frame waiting = frame.tasks().parent;
+        Frame waiting = frame.tasks().stream;
         return waiting == null ? frame : callOf(waiting);
     }
 
@@ -126,7 +136,12 @@ public final class FrameTasks {
 
     /** The call may start a parallel stream. */
     public static void fork(Frame frame) {
-        inflate(frame).takesSteps = true;
+        FrameTasks part = inflate(frame);
+        part.takesSteps = true;
+        if (part.workers == null) {
+            part.workers = new StreamWorkers();
+            FrameReports.forked(frame);
+        }
     }
 
     /** Whether the steps of the call's parallel streams may still leave their saves to it. */

@@ -43,6 +43,10 @@ public final class Lifetime implements Outcome {
     public final boolean ordinary;
 
     public final @Nullable String name;
+
+    /** The calls that the thread is bound to; see {@link StreamStep}. */
+    List<Frame> boundTo = List.of();
+
     public final long startNanos;
 
     private List<Joiner> joiners = List.of();
@@ -61,6 +65,7 @@ public final class Lifetime implements Outcome {
     private volatile boolean named;
     private volatile @Nullable Remains remains;
     private boolean auxiliary;
+    private boolean awaitsStart;
 
     /** A thread that the loop does not schedule has waited for the end. It only steers. */
     private volatile boolean joinedFromOutside;
@@ -126,6 +131,15 @@ public final class Lifetime implements Outcome {
 
     public boolean isAuxiliary() {
         return auxiliary;
+    }
+
+    /** Whether the thread waits here for room to start another. */
+    public boolean awaitsStart() {
+        return awaitsStart;
+    }
+
+    public void setAwaitsStart(boolean waits) {
+        awaitsStart = waits;
     }
 
     public void addJoiner(Joiner joiner) {

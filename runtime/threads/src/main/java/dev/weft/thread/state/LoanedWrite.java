@@ -1,15 +1,18 @@
 package dev.weft.thread.state;
 
 import dev.weft.thread.base.Limits;
+import dev.weft.thread.records.RecordSet;
 import java.util.LinkedHashSet;
+import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** A write of a borrowed object, on its way to the shard's primary. It has no stamp until the primary has taken it. */
 public class LoanedWrite {
     public final ResidentObject resident;
 
-    /** 0 until then. */
-    long stamp;
+    /** The record that the primary has made of it, with its open ancestors. Null until then. */
+    private @Nullable RecordSet records;
 
     private final long madeNanos;
     private final Set<ThreadSegment> waiters = new LinkedHashSet<>();
@@ -21,7 +24,7 @@ public class LoanedWrite {
 
     /** A step: done once the primary has taken the write. Fails the thread if that takes too long. */
     public final boolean isStamped(ThreadSegment segment) {
-        if (stamp != 0) {
+        if (records != null) {
             return true;
         }
         long waited = segment.loop().nanoTime() - madeNanos;
@@ -35,15 +38,16 @@ public class LoanedWrite {
         return false;
     }
 
-    public final void stamped(long given) {
-        stamp = given;
+    public final void stamped(RecordSet made) {
+        records = made;
     }
 
     public final void wakeWaiters() {
         waiters.forEach(ThreadSegment::wake);
     }
 
-    public long stamp() {
-        return stamp;
+    /** Only once it is stamped. */
+    public final RecordSet records() {
+        return Objects.requireNonNull(records);
     }
 }

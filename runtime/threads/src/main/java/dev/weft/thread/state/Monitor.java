@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * An object's monitor: its holder, its queue and its waiters. {@code Monitors} runs the protocol. This is a layer of every {@link ResidentObject}, and {@link ResidentHold} has what a holder has done. Guarded by the loop lock.
  *
- * <p>Both lines are first come, first served. They are rings of the segments themselves, so standing in one allocates
+ * <p>Both lines are first come, first served, but that transactions queue by age. They are rings of the segments themselves, so standing in one allocates
  * nothing. Invariant: the queue is empty while there is no holder.
  */
 public abstract sealed class Monitor permits ResidentHold {
@@ -44,7 +44,7 @@ public abstract sealed class Monitor permits ResidentHold {
     /** The holder had to queue, and left others in the queue. */
     private boolean holderQueued;
 
-    /** The monitor that the holder took on this member before this one. Only {@link MonitorUse} writes it. */
+    /** The monitor that the holder took on this member before this one. Only {@link SegmentMonitors} writes it. */
     @Nullable
     ResidentObject heldBelow;
 
@@ -59,67 +59,53 @@ public abstract sealed class Monitor permits ResidentHold {
     private int queueLength;
     private int waiterCount;
 
-    /** When the monitor last passed to a thread in its queue, and since when it has done so without standing still. */
-    private long passedNanos;
-
-    private long movingSinceNanos;
-
     private ResidentObject resident() {
         return (ResidentObject) this;
-    }
-
-    /** The monitor passes to a thread in its queue. Returns how long that has moved with no gap of the given length. */
-    public final long notePassedOn(long now, long stillNanos) {
-        if (Math.abs(now - passedNanos) > stillNanos) {
-            movingSinceNanos = now;
-        }
-        passedNanos = now;
-        return now - movingSinceNanos;
     }
 
     /** Moves the segment to the end of the queue, or of the waiters. */
     public final void putInLine(ThreadSegment segment, Place place) {
         move(segment, place);
-        segment.monitors.awaited = resident();
+        segment.awaitedMonitor = resident();
     }
 
     /** Takes the segment out of the queue or the waiters of a monitor, if it is in one. */
     public static void leaveLine(ThreadSegment segment) {
-        if (segment.monitors.awaited != null) {
-            segment.monitors.awaited.move(segment, Place.NONE);
-            segment.monitors.awaited = null;
+        if (segment.awaitedMonitor != null) {
+            segment.awaitedMonitor.move(segment, Place.NONE);
+            segment.awaitedMonitor = null;
         }
     }
 
     /** The monitor must be free. */
     public final void beginHold(ThreadSegment segment) {
         holder = segment;
-        holderNotified = segment.monitors.place == Place.NOTIFIED;
-        segment.monitors.add(resident());
+        holderNotified = segment.place == Place.NOTIFIED;
+        segment.addHeld(resident());
         leaveLine(segment);
     }
 
     /** Frees the monitor. Returns the first in the queue, which the caller must make the next holder. */
     public final @Nullable ThreadSegment endHold(ThreadSegment segment) {
-        segment.monitors.remove(resident());
+        segment.removeHeld(resident());
         holder = null;
         holderNotified = false;
         resident().holdEnded(segment);
         resident().wakeSleepers();
-        if (holderQueued && segment.monitors.contended > 0) {
-            segment.monitors.contended--;
+        if (holderQueued && segment.contended > 0) {
+            segment.contended--;
         }
         ThreadSegment next = firstQueued;
         holderQueued = queueLength > 1;
         if (next != null && holderQueued) {
-            next.monitors.contended++;
+            next.contended++;
         }
         return next;
     }
 
     final void changeHolder(ThreadSegment from, ThreadSegment to) {
-        from.monitors.remove(resident());
-        to.monitors.add(resident());
+        from.removeHeld(resident());
+        to.addHeld(resident());
         holder = to;
     }
 
@@ -179,46 +165,69 @@ public abstract sealed class Monitor permits ResidentHold {
 
     /** Takes the segment out of its line here, if it is in one, and puts it at the end of the line for that place. */
     final void move(ThreadSegment segment, Place to) {
-        if (segment.monitors.place.isWaiting()) {
+        if (segment.place.isWaiting()) {
             firstWaiter = without(firstWaiter, segment);
             waiterCount--;
-        } else if (segment.monitors.place != Place.NONE) {
+        } else if (segment.place != Place.NONE) {
             firstQueued = without(firstQueued, segment);
             queueLength--;
         }
-        segment.monitors.place = to;
+        segment.place = to;
         if (to.isWaiting()) {
             firstWaiter = with(firstWaiter, segment);
             waiterCount++;
         } else if (to != Place.NONE) {
-            firstQueued = with(firstQueued, segment);
+            firstQueued = segment.transaction == null
+                    ? with(firstQueued, segment)
+                    : byAge(firstQueued, segment, segment.transaction.birth);
             queueLength++;
         }
     }
 
     private static ThreadSegment with(@Nullable ThreadSegment first, ThreadSegment last) {
         ThreadSegment behind = first == null ? last : first;
-        ThreadSegment ahead = first == null ? last : Objects.requireNonNull(first.monitors.aheadInLine);
-        last.monitors.aheadInLine = ahead;
-        last.monitors.behindInLine = behind;
-        ahead.monitors.behindInLine = last;
-        behind.monitors.aheadInLine = last;
+        ThreadSegment ahead = first == null ? last : Objects.requireNonNull(first.aheadInLine);
+        last.aheadInLine = ahead;
+        last.behindInLine = behind;
+        ahead.behindInLine = last;
+        behind.aheadInLine = last;
         return behind;
     }
 
+    /**
+     * A transaction passes the younger ones at the queue's end. Otherwise each of those could get the monitor, deadlock with it and be
+     * undone, in turn. It passes no other thread, or two that restart for that one's sake could keep it out for ever.
+     */
+    private static ThreadSegment byAge(@Nullable ThreadSegment first, ThreadSegment segment, long birth) {
+        if (first == null) {
+            return with(null, segment);
+        }
+        ThreadSegment behind = first;
+        do {
+            ThreadSegment ahead = Objects.requireNonNull(behind.aheadInLine);
+            if (ahead.transaction == null || ahead.transaction.birth <= birth) {
+                var _ = with(behind, segment);
+                return first;
+            }
+            behind = ahead;
+        } while (behind != first);
+        var _ = with(first, segment);
+        return segment;
+    }
+
     private static @Nullable ThreadSegment without(@Nullable ThreadSegment first, ThreadSegment segment) {
-        ThreadSegment ahead = Objects.requireNonNull(segment.monitors.aheadInLine);
-        ThreadSegment behind = Objects.requireNonNull(segment.monitors.behindInLine);
-        ahead.monitors.behindInLine = behind;
-        behind.monitors.aheadInLine = ahead;
-        segment.monitors.aheadInLine = null;
-        segment.monitors.behindInLine = null;
+        ThreadSegment ahead = Objects.requireNonNull(segment.aheadInLine);
+        ThreadSegment behind = Objects.requireNonNull(segment.behindInLine);
+        ahead.behindInLine = behind;
+        behind.aheadInLine = ahead;
+        segment.aheadInLine = null;
+        segment.behindInLine = null;
         return behind == segment ? null : first == segment ? behind : first;
     }
 
     private static List<ThreadSegment> list(@Nullable ThreadSegment first, int count) {
         List<ThreadSegment> segments = new ArrayList<>(count);
-        for (ThreadSegment next = first; next != null && segments.size() < count; next = next.monitors.behindInLine) {
+        for (ThreadSegment next = first; next != null && segments.size() < count; next = next.behindInLine) {
             segments.add(next);
         }
         return segments;

@@ -27,12 +27,12 @@ public final class RemoteHold {
     private RemoteHold(Ref ref, ThreadSegment holder) {
         this.ref = ref;
         this.holder = holder;
-        this.outer = holder.monitors.remoteHolds;
+        this.outer = holder.remoteHolds;
     }
 
     /** A block on this member has taken a monitor on another. */
     public static void begin(ThreadSegment holder, Ref ref) {
-        holder.monitors.remoteHolds = new RemoteHold(ref, holder);
+        holder.remoteHolds = new RemoteHold(ref, holder);
     }
 
     /** The group of a new task. The function asks the owner for the hold's fencing token. */
@@ -50,7 +50,7 @@ public final class RemoteHold {
 
     /** The segment has made a call, in which it may have waited on one of these monitors and so got a new token. */
     public static void called(ThreadSegment segment) {
-        for (RemoteHold hold = segment.monitors.remoteHolds; hold != null; hold = hold.outer) {
+        for (RemoteHold hold = segment.remoteHolds; hold != null; hold = hold.outer) {
             hold.current = false;
         }
     }
@@ -59,13 +59,13 @@ public final class RemoteHold {
      * The segment's hold of that monitor has ended, if it is a remote one. Unless it only waited, the block ends too.
      */
     public static void end(ThreadSegment segment, Ref ref, TaskGroup.State outcome, boolean leaves) {
-        for (RemoteHold hold = segment.monitors.remoteHolds; hold != null; hold = hold.outer) {
+        for (RemoteHold hold = segment.remoteHolds; hold != null; hold = hold.outer) {
             if (hold.ref.equals(ref)) {
                 hold.groups.forEach(group -> group.become(outcome));
                 hold.groups.removeIf(group -> group.state != TaskGroup.State.OPEN);
                 hold.current = false;
                 if (leaves) {
-                    segment.monitors.remoteHolds = hold.outer;
+                    segment.remoteHolds = hold.outer;
                 }
                 return;
             }

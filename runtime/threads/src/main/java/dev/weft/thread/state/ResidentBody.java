@@ -58,7 +58,17 @@ public abstract sealed class ResidentBody extends ResidentHold permits ResidentR
 
     /** Whether the object exists, as its holder sees it. */
     public final boolean exists() {
-        return resident().history() != null && !(deletedInHold && (body == null || making == Making.CONSTRUCTING));
+        return resident().state() != null && !(deletedInHold && (body == null || making == Making.CONSTRUCTING));
+    }
+
+    /** The same for that thread. A transaction sees what it has made or deleted, and others do not. */
+    public final boolean existsFor(ThreadSegment segment) {
+        if (kept == null) {
+            return exists();
+        }
+        return holder == segment
+                ? exists() || (body != null && making != Making.CONSTRUCTING)
+                : resident().state() != null;
     }
 
     // Making
@@ -118,7 +128,7 @@ public abstract sealed class ResidentBody extends ResidentHold permits ResidentR
 
     /** Comes before {@link #dropBody}. */
     public final void deleteInHold() {
-        deletedInHold = resident().history() != null;
+        deletedInHold = resident().state() != null;
     }
 
     /**

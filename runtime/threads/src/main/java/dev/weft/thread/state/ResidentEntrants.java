@@ -86,11 +86,11 @@ public final class ResidentEntrants {
         ResidentEntrants part = inflate(resident);
         part.bodyWaiters = part.bodyWaiters == null ? new LinkedHashSet<>() : part.bodyWaiters;
         part.bodyWaiters.add(segment);
-        segment.monitors.awaitedBody = resident;
+        segment.awaitedBody = resident;
     }
 
     public void endBodyWait(ThreadSegment segment) {
-        segment.monitors.awaitedBody = null;
+        segment.awaitedBody = null;
         if (bodyWaiters != null && bodyWaiters.remove(segment) && bodyWaiters.isEmpty()) {
             bodyWaiters = null;
         }

@@ -27,6 +27,10 @@ public abstract sealed class ResidentHold extends Monitor permits ResidentBody {
     @Nullable
     TaskGroup tasks;
 
+    /** Null unless the hold is a transaction's. */
+    @Nullable
+    KeptHold kept;
+
     private ResidentObject resident() {
         return (ResidentObject) this;
     }
@@ -73,6 +77,7 @@ public abstract sealed class ResidentHold extends Monitor permits ResidentBody {
 
     /** The segment has just freed the monitor. */
     final void holdEnded(ThreadSegment segment) {
+        kept = null;
         heldTouched = 0;
         token = 0;
         holdIsVoid = false;
@@ -208,5 +213,9 @@ public abstract sealed class ResidentHold extends Monitor permits ResidentBody {
 
     public final @Nullable TaskGroup tasks() {
         return tasks;
+    }
+
+    public final @Nullable KeptHold kept() {
+        return kept;
     }
 }

@@ -2,9 +2,8 @@ package dev.weft.thread.state;
 
 import dev.weft.model.Ref;
 import dev.weft.thread.base.Limits;
-import dev.weft.thread.change.History;
 import dev.weft.thread.change.LaterChanges;
-import dev.weft.thread.message.Deps;
+import dev.weft.thread.records.RecordSet;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -19,22 +18,6 @@ import org.jspecify.annotations.Nullable;
  * An ordinary call makes none of the parts below. Guarded by the loop lock, unless a field says otherwise.
  */
 public final class ResidentObject extends ResidentSaver {
-    /**
-     * Whether threads may enter.
-     *
-     * <pre>
-     * READY -> REPAIRING -> READY      it has built on a record that is lost, and those versions are undone
-     * READY, REPAIRING -> DISCARDED    its state is in doubt, or it was idle and has been dropped from the heap
-     * </pre>
-     */
-    private enum Status {
-        READY,
-        /** Newcomers wait. */
-        REPAIRING,
-        /** Whoever still uses it is dead. Newcomers wait until they have gone, and load the object afresh. */
-        DISCARDED
-    }
-
     public final Ref ref;
     public final int shard;
 
@@ -43,7 +26,7 @@ public final class ResidentObject extends ResidentSaver {
 
     public final FrameSet frames = new FrameSet();
 
-    private Status status = Status.READY;
+    private boolean discarded;
     private int users;
     private boolean exposed;
 
@@ -68,8 +51,8 @@ public final class ResidentObject extends ResidentSaver {
     /** Null unless a call that has failed, or may have, is in the object; see {@link FrameFailure}. It may be read without the lock. */
     volatile @Nullable LaterChanges laterChanges;
 
-    public ResidentObject(Ref ref, int shard, int term, @Nullable History history) {
-        super(history);
+    public ResidentObject(Ref ref, int shard, int term, byte @Nullable [] state) {
+        super(state);
         this.ref = ref;
         this.shard = shard;
         this.term = term;
@@ -117,28 +100,21 @@ public final class ResidentObject extends ResidentSaver {
         return --users <= 0;
     }
 
-    public boolean isRepairing() {
-        return status == Status.REPAIRING;
-    }
-
+    /**
+     * Whether its state is in doubt, or it was idle and has been dropped from the heap. Whoever still uses it is dead.
+     * Newcomers wait until they have gone, and load the object afresh.
+     */
     public boolean isDiscarded() {
-        return status == Status.DISCARDED;
+        return discarded;
     }
 
-    public void beginRepair() {
-        if (status == Status.READY) {
-            status = Status.REPAIRING;
-        }
-    }
-
-    public void endRepair() {
-        if (status == Status.REPAIRING) {
-            status = Status.READY;
-        }
+    /** See {@link KeptHold#isInDoubt}. */
+    public boolean isInDoubt() {
+        return kept != null && kept.isInDoubt;
     }
 
     public void discard() {
-        status = Status.DISCARDED;
+        discarded = true;
     }
 
     /** Whether all that is left of a discarded object is stuck threads that have none of its locks. */
@@ -222,7 +198,7 @@ public final class ResidentObject extends ResidentSaver {
         }
         frames.deactivate(segment);
         if (!frames.hasActive()) {
-            setRunningDeps(Deps.NONE);
+            setRunningDeps(RecordSet.NONE);
         }
     }
 

@@ -1,7 +1,6 @@
 package dev.weft.thread.state;
 
-import dev.weft.thread.change.History;
-import dev.weft.thread.message.Deps;
+import dev.weft.thread.records.RecordSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,52 +8,68 @@ import org.jspecify.annotations.Nullable;
  * {@link ResidentObject}. It is written under the loop lock.
  */
 public abstract sealed class ResidentRecords extends ResidentBody permits ResidentSaver {
-    private @Nullable History history;
-    private Deps deps;
-    private Deps runningDeps = Deps.NONE;
+    private byte @Nullable [] state;
 
-    ResidentRecords(@Nullable History history) {
-        this.history = history;
-        this.deps = history == null ? Deps.NONE : history.recorded();
+    /** Whether the stored value is an equivalent of the state, which no patch of the state would fit. */
+    private boolean storedOtherwise;
+
+    private RecordSet deps = RecordSet.NONE;
+    private RecordSet runningDeps = RecordSet.NONE;
+
+    ResidentRecords(byte @Nullable [] state) {
+        this.state = state;
     }
 
-    /** What was last written; null if the object does not exist. */
-    public final @Nullable History history() {
-        return history;
-    }
-
-    public final void setHistory(@Nullable History written) {
-        history = written;
-    }
-
+    /** What was last written, and so what the undoing of a hold brings back. Null if the object does not exist. */
     public final byte @Nullable [] state() {
-        return history == null ? null : history.state();
+        return state;
+    }
+
+    /** The state, if the stored value has those very bytes. */
+    public final byte @Nullable [] storedState() {
+        return storedOtherwise || (kept != null && kept.intent() != null) ? null : state;
+    }
+
+    /** What the object's key holds: the state, or a transaction's intent. */
+    public final byte @Nullable [] stateOrIntent() {
+        return kept != null && kept.intent() != null ? kept.stored() : state;
+    }
+
+    public final void setState(byte @Nullable [] written) {
+        state = written;
+        storedOtherwise = false;
+    }
+
+    /** That record has replaced the stored value by an equivalent one. */
+    public final void storedFormReplaced(RecordSet record) {
+        storedOtherwise = true;
+        dependOn(record);
     }
 
     /** The unsaved records that the body or the monitor may reflect. */
-    public final Deps deps() {
+    public final RecordSet deps() {
         return deps;
     }
 
-    public final void dependOn(Deps records) {
+    public final void dependOn(RecordSet records) {
         deps = deps.union(records);
     }
 
-    /** Any record that this drops must be saved, or undone here. */
-    public final void setDeps(Deps records) {
+    /** Any record that this drops must be saved. */
+    public final void setDeps(RecordSet records) {
         deps = records;
     }
 
     /** The dependencies of the threads that may be running in the object, and so may be writing it. */
-    public final Deps runningDeps() {
+    public final RecordSet runningDeps() {
         return runningDeps;
     }
 
-    public final void addRunningDeps(Deps records) {
+    public final void addRunningDeps(RecordSet records) {
         runningDeps = runningDeps.union(records);
     }
 
-    public final void setRunningDeps(Deps records) {
+    public final void setRunningDeps(RecordSet records) {
         runningDeps = records;
     }
 }

@@ -1,6 +1,5 @@
 package dev.weft.thread.state;
 
-import dev.weft.thread.change.History;
 import dev.weft.thread.jvm.WriteBarrier;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -27,8 +26,8 @@ public abstract sealed class ResidentSaver extends ResidentRecords permits Resid
     @Nullable
     List<Thread> stopping;
 
-    ResidentSaver(@Nullable History history) {
-        super(history);
+    ResidentSaver(byte @Nullable [] state) {
+        super(state);
     }
 
     private ResidentObject resident() {
@@ -42,11 +41,11 @@ public abstract sealed class ResidentSaver extends ResidentRecords permits Resid
     /** False while the object is under construction or deleted, and for a thread that was called back from its own save or load. */
     public final boolean maySave(ThreadSegment segment) {
         ThreadSegment busy = saver;
-        if (history() == null && busy != null && busy != segment) {
+        if (state() == null && busy != null && busy != segment) {
             // A constructor's task may be just too late for the constructor's save.
             segment.await(() -> saver == null || resident().sleep(segment));
         }
-        return history() != null
+        return state() != null
                 && body() != null
                 && busy != segment
                 && making() != Making.CONSTRUCTING

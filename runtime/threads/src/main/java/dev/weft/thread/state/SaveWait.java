@@ -1,27 +1,28 @@
 package dev.weft.thread.state;
 
-/**
- * One segment's wait until some records are saved, or one of them is lost. The wait is over, or given up, once the
- * segment no longer refers to it.
- */
+/** One segment's wait until some records are saved. */
 public final class SaveWait {
+    public static final int NO_SHARD = -1;
+
     public final ThreadSegment segment;
     public final long sinceNanos;
 
     /** When the segment began to wait, for these records or for earlier ones that others' writes have followed since. */
     public final long firstSinceNanos;
 
-    private int undecided;
+    /** The shard whose outage would explain a long wait, or {@link #NO_SHARD}. */
+    public final int shard;
 
-    public SaveWait(ThreadSegment segment, long sinceNanos, int records) {
-        this.firstSinceNanos = segment.progress.awaitSave(sinceNanos);
+    public SaveWait(ThreadSegment segment, long sinceNanos, int shard) {
+        this.firstSinceNanos =
+                segment.mayHaveWritten() ? segment.countSaveWait(sinceNanos) : segment.countWaitForOthers(sinceNanos);
         this.segment = segment;
         this.sinceNanos = sinceNanos;
-        this.undecided = records;
+        this.shard = shard;
     }
 
-    /** The fate of one of the records is known. Returns whether that ends the segment's wait. */
-    public boolean decided(boolean lost) {
-        return (--undecided == 0 || lost) && segment.saveWait() == this;
+    /** Whether the records are saved, or the segment has given this wait up. */
+    public boolean isOver() {
+        return segment.saveWait() != this;
     }
 }

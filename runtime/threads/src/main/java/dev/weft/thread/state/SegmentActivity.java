@@ -118,6 +118,16 @@ public abstract sealed class SegmentActivity extends SegmentLoading implements L
     }
 
     @Override
+    public final boolean isRunBy(Thread thread) {
+        return segment().thread == thread;
+    }
+
+    /** Its Java thread gives it up, and may stay on its carrier for a while. */
+    final void threadLeaves() {
+        mounted = false;
+    }
+
+    @Override
     public final boolean tryMount() {
         if (suspended && mustKeepOut()) {
             return false;
@@ -155,6 +165,6 @@ public abstract sealed class SegmentActivity extends SegmentLoading implements L
     /** A saver that yields would otherwise keep its object frozen for a whole trip through the ready queue. */
     @Override
     public final boolean isUrgent() {
-        return segment().monitors.contended > 0 || snapshots() > 0;
+        return segment().contended > 0 || snapshots() > 0;
     }
 }

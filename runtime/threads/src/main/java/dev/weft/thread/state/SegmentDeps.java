@@ -1,6 +1,6 @@
 package dev.weft.thread.state;
 
-import dev.weft.thread.message.Deps;
+import dev.weft.thread.records.RecordSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,24 +8,38 @@ import org.jspecify.annotations.Nullable;
  * {@link ThreadSegment}. It is written under the loop lock, and the segment's own thread reads it without in {@link #resume}.
  */
 public abstract sealed class SegmentDeps extends SegmentParking permits SegmentInterrupts {
-    private Deps deps = Deps.NONE;
+    private RecordSet deps = RecordSet.NONE;
     private @Nullable SaveWait saveWait;
+    private int writtenShard = SaveWait.NO_SHARD;
 
     private ThreadSegment segment() {
         return (ThreadSegment) this;
     }
 
-    public final Deps deps() {
+    public final RecordSet deps() {
         return deps;
     }
 
-    public final void dependOn(Deps records) {
+    public final void dependOn(RecordSet records) {
         deps = deps.union(records);
     }
 
     /** Any record that this drops must be saved. */
-    public final void setDeps(Deps records) {
+    public final void setDeps(RecordSet records) {
         deps = records;
+    }
+
+    /** The thread has written this record in that shard, after all its dependencies. */
+    public final void wrote(int shard, RecordSet record) {
+        writtenShard = shard;
+        noteWrite();
+        deps = record;
+        saveWait = null;
+    }
+
+    /** The shard of its last write on this member, or {@link SaveWait#NO_SHARD}. */
+    public final int writtenShard() {
+        return writtenShard;
     }
 
     /** Comes before application code goes on after anything that may have brought the segment new dependencies. */
@@ -58,7 +72,7 @@ public abstract sealed class SegmentDeps extends SegmentParking permits SegmentI
     }
 
     /** An interrupt has brought its sender's unsaved records. */
-    public final void inherit(Deps records) {
+    public final void inherit(RecordSet records) {
         dependOn(records);
         ResidentObject resident = activeIn();
         if (resident != null) {

@@ -1,11 +1,10 @@
 package dev.weft.thread.state;
 
 import dev.weft.model.Ref;
-import dev.weft.thread.head.OpenCalls;
-import dev.weft.thread.head.Outcall;
+import dev.weft.thread.head.PendingCall;
 import dev.weft.thread.message.Baggage;
-import dev.weft.thread.message.Call;
 import dev.weft.thread.message.CallChain;
+import dev.weft.wire.In;
 
 /**
  * Where a thread's <em>head</em> is, which is the place where it runs, and the call chain that leads there. This is a layer of every
@@ -28,8 +27,6 @@ public abstract sealed class SegmentHead extends SegmentLease permits ThreadSegm
         AHEAD
     }
 
-    public final OpenCalls calls = new OpenCalls();
-
     private Head head = Head.BEHIND;
     private CallChain callChain;
     private boolean named;
@@ -51,25 +48,15 @@ public abstract sealed class SegmentHead extends SegmentLease permits ThreadSegm
         head = Head.HERE;
     }
 
-    /** A call has come from that member. {@link #headArrives} follows. */
-    public final void receive(long from, Call call) {
-        callChain = call.callChain();
-        calls.receive(from, call, segment().loop().heldNanos());
-    }
-
-    /** The head is about to leave in a call. The call chain then names this member. */
-    public final Outcall pushOutcall(long target, boolean entersMonitor) {
-        long self = segment().member();
-        int before = callChain.size();
-        if (!callChain.names(self)) {
-            callChain.push(self, 0);
-        }
-        return calls.push(target, callChain.size(), before, entersMonitor);
+    /** A call has come with this call chain. {@link #headArrives} follows. */
+    public final void receive(PendingCall call, CallChain brought) {
+        callChain = brought;
+        setIncomingCall(call);
     }
 
     public final void headLeaves() {
         ThreadSegment segment = segment();
-        head = calls.outcall() == null ? Head.BEHIND : Head.AHEAD;
+        head = outcall() == null ? Head.BEHIND : Head.AHEAD;
         segment.locks.updateAnchors(segment.member(), segment.local.monitorNames);
     }
 
@@ -78,13 +65,15 @@ public abstract sealed class SegmentHead extends SegmentLease permits ThreadSegm
         ThreadSegment segment = segment();
         head = Head.HERE;
         interruptsArrive(baggage.raised(), returning);
-        setDeps(baggage.deps());
         setInsideLoad(baggage.loading());
         if (baggage.named()) {
             markNamed();
         }
-        segment.monitors.contended = baggage.contended();
-        calls.setContext(baggage.context());
+        segment.contended = baggage.contended();
+        setContext(baggage.context());
+        segment.transaction = baggage.transaction().length == 0
+                ? null
+                : Transaction.arrive(segment, new In(baggage.transaction()), returning);
         if (baggage.anchors().length > 0 || segment.locks != AppLocks.NONE) {
             segment.ownLocks().arrive(baggage.anchors());
         }
@@ -134,7 +123,7 @@ public abstract sealed class SegmentHead extends SegmentLease permits ThreadSegm
     public final void popHold(Ref ref) {
         callChain.pop(monitorName(ref));
         int top = callChain.size() - 1;
-        if (top >= (calls.outcall() == null ? 0 : calls.outcall().chainSize)
+        if (top >= (outcall() == null ? 0 : outcall().chainSize())
                 && callChain.member(top) == segment().member()
                 && callChain.monitor(top) == 0) {
             callChain.truncate(top);

@@ -4,13 +4,13 @@ import dev.weft.loop.SocketWaits;
 import dev.weft.thread.head.InterruptLog;
 import dev.weft.thread.head.ReportTrail;
 import java.util.Arrays;
-import java.util.Objects;
 
 /**
  * A thread's interrupt status on one member, and the waits outside the runtime during which that is kept off its Java thread. This is a
  * layer of every {@link ThreadSegment}. Its two parts are made and written under the loop lock, once the thread has something to put there.
  */
-public abstract sealed class SegmentInterrupts extends SegmentDeps implements SocketWaits.Waiter permits SegmentLease {
+public abstract sealed class SegmentInterrupts extends SegmentDeps implements SocketWaits.Waiter
+        permits SegmentVoucher {
     /** The interrupt status, while it is taken off the Java thread so that the thread can park. */
     private boolean interrupted;
 
@@ -58,6 +58,10 @@ public abstract sealed class SegmentInterrupts extends SegmentDeps implements So
         }
     }
 
+    final boolean isHurried() {
+        return hurried;
+    }
+
     @Override
     public final boolean takeHurry() {
         boolean was = hurried;
@@ -65,22 +69,35 @@ public abstract sealed class SegmentInterrupts extends SegmentDeps implements So
         return was;
     }
 
+    @Override
+    public final long interrupter() {
+        return interrupts.latestSender();
+    }
+
     // The interrupt status
 
     public final void interruptJavaThread() {
         ThreadSegment segment = segment();
-        segment.voucher.interruptRaised();
+        segment.letInterruptPassPolls();
         if (waitsForLock()) {
             interrupted = true;
             return;
         }
-        Thread running = Objects.requireNonNull(segment.thread);
+        Thread running = segment.thread;
+        if (running == null) {
+            // Its next Java thread gets the status, and goes first.
+            interrupted = true;
+            hurried = true;
+            wake();
+            return;
+        }
         running.interrupt();
         segment.loop().hurry(running);
     }
 
     public final boolean isInterrupted() {
-        return interrupted || Objects.requireNonNull(segment().thread).isInterrupted();
+        Thread running = segment().thread;
+        return interrupted || (running != null && running.isInterrupted());
     }
 
     public final boolean clearInterrupt() {

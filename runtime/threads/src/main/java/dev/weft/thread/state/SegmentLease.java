@@ -2,24 +2,18 @@ package dev.weft.thread.state;
 
 import dev.weft.ThreadFailedError;
 import dev.weft.thread.base.LocalMember;
-import dev.weft.thread.head.Progress;
-import dev.weft.thread.head.Voucher;
 import java.util.Objects;
 
 /**
- * The time limits on a thread: it is held back while its member's lease or its own {@link Voucher} has lapsed, and its waits for service
+ * The time limits on a thread: it is held back while its member's lease or its own {@linkplain SegmentVoucher voucher} has lapsed, and its waits for service
  * count towards its deadline. This is a layer of every {@link ThreadSegment}.
  */
-public abstract sealed class SegmentLease extends SegmentInterrupts permits SegmentHead {
-    public final Progress progress;
-    public final Voucher voucher;
-
+public abstract sealed class SegmentLease extends SegmentVoucher permits SegmentHead {
     /** The thread is in {@link #holdAtPoll}. Own thread only. */
     private boolean atPoll;
 
     SegmentLease(long nowNanos) {
-        progress = new Progress(nowNanos);
-        voucher = new Voucher(nowNanos);
+        super(nowNanos);
     }
 
     private ThreadSegment segment() {
@@ -47,17 +41,17 @@ public abstract sealed class SegmentLease extends SegmentInterrupts permits Segm
 
     /** An interrupted thread may pass a poll, and take back the monitor that it has waited on. */
     private boolean needsVoucher() {
-        return (atPoll || segment().monitors.released() != null) ? voucher.holdsAtPolls() : voucher.hasLapsed();
+        return (atPoll || segment().releasedMonitor() != null) ? isHeldAtPolls() : hasVoucherLapsed();
     }
 
     /** Has the segment woken when this member's circumstances change. The wait counts towards the call's deadline. */
     public final void stall() {
         LocalMember local = segment().local;
         local.retryLater(this);
-        progress.stall(local.loop.nanoTime());
+        stallAt(local.loop.nanoTime());
     }
 
-    /** The segment waits for the shard. If that is out of service, the thread's origin is told. */
+    /** The segment waits for the shard. If that is out of service, the thread's origin is told, or the thread dies. */
     public final void waitsFor(int shard) {
         segment().upcalls.waitsFor(segment(), shard);
     }
@@ -67,7 +61,7 @@ public abstract sealed class SegmentLease extends SegmentInterrupts permits Segm
      * in. Returns whether it had to.
      */
     public final boolean keepOut() {
-        if (voucher.hasLapsed() && !isDead() && snapshots() == 0) {
+        if (hasVoucherLapsed() && !isDead() && snapshots() == 0) {
             hold();
             return true;
         }

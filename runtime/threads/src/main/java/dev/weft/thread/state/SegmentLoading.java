@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
  * Whether a thread is in the middle of loading, encoding or restoring an object's state. The application's code can run meanwhile, such
  * as a key's {@code hashCode}, and its calls are then treated with more care. This is a layer of every {@link ThreadSegment}.
  */
-public abstract sealed class SegmentLoading permits SegmentActivity {
+public abstract sealed class SegmentLoading extends SegmentMonitors permits SegmentActivity {
     private @Nullable ResidentObject loadingHere;
     private boolean insideLoad;
     private int snapshots;

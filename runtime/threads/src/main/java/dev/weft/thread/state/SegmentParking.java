@@ -36,6 +36,9 @@ public abstract sealed class SegmentParking extends SegmentActivity implements L
     /** What the Java thread is to run before its next step; see {@link #ask}. */
     private @Nullable Runnable question;
 
+    /** It has been woken since the last step of {@link #await} began. A Java thread has its permit for this, but an unwound frame has none. */
+    private boolean woken;
+
     private ThreadSegment segment() {
         return (ThreadSegment) this;
     }
@@ -57,13 +60,26 @@ public abstract sealed class SegmentParking extends SegmentActivity implements L
     }
 
     public final void park() {
-        segment().stack.parked();
+        segment().noteParked();
         LockSupport.park(this);
     }
 
     /** As {@link #await}, whether or not the thread is alive and the lease runs. */
     public final void block(BooleanSupplier step) {
         parkUntil(step, false);
+    }
+
+    /** One try of {@link #block}. */
+    public final boolean attemptBlocked(BooleanSupplier step) {
+        return tryStep(step, false);
+    }
+
+    /** As {@link #block}, but it throws if the thread is dead. The segment takes on nothing from its object meanwhile. */
+    public final void awaitApart(BooleanSupplier step) {
+        block(() -> {
+            segment().checkAlive();
+            return step.getAsBoolean();
+        });
     }
 
     /** Waits that long, whatever interrupts come. */
@@ -85,8 +101,11 @@ public abstract sealed class SegmentParking extends SegmentActivity implements L
     @Override
     public final void wake() {
         ThreadSegment segment = segment();
+        woken = true;
         Thread parked = isBlocked() ? segment.thread : null;
-        if (parked != null && segment.isOrdinary()) {
+        if (segment.lacksThread() && segment.hasHead()) {
+            segment.findThread(segment.isHurried() || isUrgent());
+        } else if (parked != null && segment.isOrdinary()) {
             segment.loop().wakeOutsiders(() -> LockSupport.unpark(parked));
         } else {
             LockSupport.unpark(parked);
@@ -95,7 +114,7 @@ public abstract sealed class SegmentParking extends SegmentActivity implements L
 
     /** If the Java thread is parked in the runtime, has it run this under the lock, for what only that thread can tell. */
     public final void ask(Runnable asked) {
-        if (isBlocked()) {
+        if (isBlocked() && segment().thread != null) {
             Runnable earlier = question;
             question = earlier == null
                     ? asked
@@ -115,6 +134,10 @@ public abstract sealed class SegmentParking extends SegmentActivity implements L
         }
     }
 
+    public final boolean wasWoken() {
+        return woken;
+    }
+
     public final boolean isBlocked() {
         return waiting == Wait.STEP;
     }
@@ -125,37 +148,45 @@ public abstract sealed class SegmentParking extends SegmentActivity implements L
         }
     }
 
+    /** It is small, so that each caller inlines it and then knows its step, which need be no object. The two ends are shared. */
     private boolean tryStep(BooleanSupplier step, boolean alive) {
-        boolean done = tryLocked(step, alive);
-        if (done) {
+        boolean done = true;
+        Loop.Held lock = segment().local.loop.lock();
+        try {
+            done = beginStep(alive) && step.getAsBoolean();
+        } catch (OutOfMemoryError e) {
+            OutOfMemory.inRuntime(e);
+            throw e;
+        } finally {
+            endStep(done, lock);
+        }
+        if (done && isRunBy(Thread.currentThread())) {
             awaitSaver();
         }
         return done;
     }
 
-    private boolean tryLocked(BooleanSupplier step, boolean alive) {
+    /** Returns whether the step may run. */
+    private boolean beginStep(boolean alive) {
         ThreadSegment segment = segment();
-        try (var _ = segment.local.loop.lock()) {
-            boolean done = true;
-            try {
-                if (isBlocked()) {
-                    segment.collectInterrupt();
-                    answer();
-                }
-                done = (!alive || mayRun(segment)) && step.getAsBoolean();
-                return done;
-            } catch (OutOfMemoryError e) {
-                OutOfMemory.inRuntime(e);
-                throw e;
-            } finally {
-                waiting = done ? Wait.NOTHING : Wait.STEP;
-                if (segment.hasHead()) {
-                    segment.upcalls.stepped(segment);
-                }
-                updateActivity();
-                if (done) {
-                    segment.restoreInterrupt();
-                }
+        if (isBlocked()) {
+            segment.collectInterrupt();
+            answer();
+        }
+        woken &= !alive;
+        return !alive || mayRun(segment);
+    }
+
+    private void endStep(boolean done, Loop.Held lock) {
+        try (lock) {
+            ThreadSegment segment = segment();
+            waiting = done ? Wait.NOTHING : Wait.STEP;
+            if (segment.hasHead()) {
+                segment.upcalls.stepped(segment);
+            }
+            updateActivity();
+            if (done) {
+                segment.restoreInterrupt();
             }
         }
     }

@@ -192,8 +192,13 @@ public final class Snapshots {
     }
 
     public static void thaw(ResidentObject resident) {
-        resident.frozenBy = null;
-        resident.sparesInitialisers = false;
+        // Both are volatile, and the tests spare a save three fences.
+        if (resident.frozenBy != null) {
+            resident.frozenBy = null;
+        }
+        if (resident.sparesInitialisers) {
+            resident.sparesInitialisers = false;
+        }
         List<Thread> stopped = resident.stopping;
         if (stopped != null) {
             resident.stopping = null;

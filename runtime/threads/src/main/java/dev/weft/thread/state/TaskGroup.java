@@ -4,6 +4,7 @@ import dev.weft.RefusedError;
 import dev.weft.loop.SpinLock;
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
+import dev.weft.thread.jvm.ThreadLocals;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -34,6 +35,8 @@ public final class TaskGroup {
     /** It belongs to the Java thread, which may outlive its logical thread. */
     private static final ThreadLocal<Member> MEMBERS = ThreadLocal.withInitial(Member::new);
 
+    private static final Ref NO_OBJECT = Ref.of("", "");
+
     private static final SpinLock COUNTING = new SpinLock();
 
     /** Spares a process without such tasks the look-ups. Whoever gets a group sets it. */
@@ -53,6 +56,9 @@ public final class TaskGroup {
 
     /** A maker's tasks join its group and never leave it, since they would then wait for the maker's end. */
     private final boolean constructs;
+
+    /** Set in a group that stands for no hold, but marks the tasks of a transaction. They may use no object at all. */
+    private @Nullable Transaction transaction;
 
     /** The groups that some running code has joined, and those that have only started it. */
     public record Ties(List<TaskGroup> joined, List<TaskGroup> startedBy) {
@@ -183,7 +189,7 @@ public final class TaskGroup {
     }
 
     /** Runs a call that has come from code with those ties. */
-    public static byte[] serve(Ties ties, Supplier<byte[]> call) {
+    public static <T> T serve(Ties ties, Supplier<T> call) {
         Member member = member();
         Ties before = member.ties;
         member.setTies(ties);
@@ -214,10 +220,16 @@ public final class TaskGroup {
     public static List<TaskGroup> forNewTask(@Nullable ThreadSegment segment, boolean joinsConstructor) {
         List<TaskGroup> groups = new ArrayList<>(current().joined);
         groups.removeIf(group -> group.state == State.RELEASED || group.isRelayed());
-        if (segment != null && (segment.monitors.held != null || segment.frame != null)) {
+        current().startedBy.stream().filter(group -> group.transaction != null).forEach(groups::add);
+        Transaction active = Transaction.activeIn(segment);
+        if (active != null) {
+            groups.add(ofTransaction(active));
+        } else if (segment != null && (segment.heldMonitor != null || segment.frame != null)) {
             try (var _ = segment.loop().lock()) {
-                for (ResidentObject resident = segment.monitors.held; resident != null; resident = resident.heldBelow) {
-                    groups.add(of(resident));
+                for (ResidentObject resident = segment.heldMonitor; resident != null; resident = resident.heldBelow) {
+                    if (resident.kept == null || resident.kept.reloading) {
+                        groups.add(of(resident));
+                    }
                 }
                 ResidentObject here = segment.frame == null ? null : segment.frame.resident;
                 if (here != null && here.maker() == segment) {
@@ -226,6 +238,13 @@ public final class TaskGroup {
             }
         }
         return groups;
+    }
+
+    private static TaskGroup ofTransaction(Transaction transaction) {
+        TaskGroup group = new TaskGroup(NO_OBJECT, null, false);
+        group.transaction = transaction;
+        group.become(State.UNDONE);
+        return group;
     }
 
     /** Under the lock. */
@@ -238,7 +257,7 @@ public final class TaskGroup {
 
     /** The calling thread's ties. */
     public static Ties current() {
-        return any ? member().ties : Ties.NONE;
+        return any && ThreadLocals.areInUse() ? member().ties : Ties.NONE;
     }
 
     /** The open group of the object, if it has started the task that the calling thread runs. */
@@ -261,14 +280,31 @@ public final class TaskGroup {
     /** Comes before the calling thread uses the object. */
     public static void refuseIfUndone(Ref ref) {
         if (any) {
-            Ties ties = member().ties;
+            Ties ties = current();
             refuseIfUndone(ref, ties.joined);
             refuseIfUndone(ref, ties.startedBy);
         }
     }
 
+    /** Throws if the calling code is a task that a transaction has started. */
+    public static void refuseTaskOfTransaction() {
+        current().all().forEach(TaskGroup::refuseOutsideItsTransaction);
+    }
+
+    /** A task that the transaction's own thread runs is a part of it. */
+    private void refuseOutsideItsTransaction() {
+        if (transaction != null) {
+            ThreadSegment segment = ThreadSegments.of(Thread.currentThread());
+            if (segment == null || segment.transaction != transaction) {
+                throw new RefusedError(
+                        "This task was started in a transaction, so it may only compute: it cannot use a shared object or change one's state. Have it return its result, or start it after the transaction.");
+            }
+        }
+    }
+
     private static void refuseIfUndone(Ref ref, List<TaskGroup> groups) {
         for (TaskGroup group : groups) {
+            group.refuseOutsideItsTransaction();
             if (group.isUndone() && group.ref.equals(ref)) {
                 throw group.refusal();
             }

@@ -4,18 +4,21 @@ import dev.weft.loop.Loop;
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.base.LocalMember;
-import dev.weft.thread.jvm.StackUse;
+import dev.weft.thread.jvm.FrameMemo;
+import dev.weft.thread.jvm.Permits;
 import dev.weft.thread.message.CallChain;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The part of one logical thread that is on one member: its frames there, the monitors that it holds there, and the one
  * Java thread that runs them all. A call that comes back to this member runs on that same Java thread, on top of the
- * call that led to it.
+ * call that led to it. Frames that wait may be {@linkplain FrameStack unwound}, and then go on on a new Java thread.
  *
  * <p>This class says which thread that is, where it is, and whether it lives. Each other concern is in a file of its own. Every segment has
  * the layers {@link SegmentHead}, {@link SegmentParking}, {@link SegmentLease}, {@link SegmentInterrupts}, {@link SegmentDeps},
- * {@link SegmentLoading} and {@link SegmentActivity}.
+ * {@link SegmentLoading}, {@link SegmentActivity}, {@link SegmentMonitors}, {@link SegmentCalls} and {@link SegmentStack}.
  *
  * <p>Fields are guarded by the loop lock unless they say otherwise, here and in the layers.
  */
@@ -24,12 +27,15 @@ public final class ThreadSegment extends SegmentHead {
     public final Upcalls upcalls;
     public final ThreadId id;
 
-    public final MonitorUse monitors = new MonitorUse();
-    public final StackUse stack = new StackUse();
-
-    /** Null while the segment only holds monitors for a block that runs elsewhere. */
+    /** Null while the segment only holds monitors for a block that runs elsewhere, or {@link #lacksThread}. */
     @Nullable
     Thread thread;
+
+    /** Something may know the Java thread, so no other may take its place. */
+    private volatile boolean keepsThread;
+
+    /** It has a {@linkplain Loop#submit job} in the queue, which is to bring it a Java thread. */
+    private boolean awaitsJob;
 
     /** The innermost frame here. Written by the segment's own thread, under the lock. */
     @Nullable
@@ -45,6 +51,9 @@ public final class ThreadSegment extends SegmentHead {
     Lifetime lifetime;
 
     AppLocks locks = AppLocks.NONE;
+
+    @Nullable
+    Transaction transaction;
 
     /** Null while the thread is alive, as far as this member knows. It may be read without the lock. */
     volatile @Nullable Death death;
@@ -79,10 +88,69 @@ public final class ThreadSegment extends SegmentHead {
 
     public void attachThread(Thread runner) {
         thread = runner;
+        awaitsJob = false;
     }
 
+    /** Whether it has unwound frames, or a call that has just come, and no Java thread. */
+    public boolean lacksThread() {
+        return thread == null && (frame != null || incomingCall() != null);
+    }
+
+    /** The head has work to do, and no Java thread. A job would wait behind those that this thread must overtake. */
+    void findThread(boolean overtakes) {
+        if (overtakes) {
+            upcalls.startThread(this);
+        } else if (!awaitsJob) {
+            awaitsJob = true;
+            upcalls.submitJob(this);
+        }
+    }
+
+    @Override
+    public boolean adopt(Thread runner) {
+        try (var _ = local.loop.lock()) {
+            if (!awaitsJob) {
+                return false;
+            }
+            attachThread(runner);
+            return true;
+        }
+    }
+
+    /** For the Java thread itself, under the lock. */
     public void detachThread() {
         thread = null;
+        threadLeaves();
+        if (frame != null) {
+            frame.running = null;
+        }
+    }
+
+    /** For a new Java thread, before it runs anything. */
+    public void takeOverFrames() {
+        if (frame != null) {
+            frame.running = thread;
+        }
+    }
+
+    /** From now on one Java thread runs the segment for as long as it has frames. For that thread, or under the lock. */
+    public void keepThread() {
+        if (!keepsThread) {
+            keepsThread = true;
+        }
+        if (lacksThread()) {
+            upcalls.startThread(this);
+        }
+    }
+
+    /** The application has unparked the thread, whose head is here. The permit is its Java thread's. */
+    public void givePermit() {
+        keepThread();
+        Permits.give(Objects.requireNonNull(thread));
+    }
+
+    public boolean keepsThread() {
+        return keepsThread;
     }
 
     /** Gives a Java thread of the runtime's the ID as its name, which logs show. Most never log, so it is done late. */
@@ -103,7 +171,7 @@ public final class ThreadSegment extends SegmentHead {
 
     /** The thread enters the runtime. Throws {@link StackOverflowError} if it is recursing without end. */
     public void checkStack() {
-        stack.step(isMounted(), frame == null);
+        noteStep(isMounted(), frame == null);
     }
 
     // Its origin
@@ -130,11 +198,25 @@ public final class ThreadSegment extends SegmentHead {
 
     // Its frames and locks
 
+    private boolean isFrameMemoised;
+
     public @Nullable Frame frame() {
         return frame;
     }
 
+    /** For its own thread, which is loading no object; see {@link FrameMemo}. */
+    public void memoiseFrame() {
+        isFrameMemoised = true;
+        FrameMemo.note(
+                frame == null || frame.isExposed(),
+                frame == null || !frame.tasks().isVisiting());
+    }
+
     void setFrame(@Nullable Frame top) {
+        if (isFrameMemoised && thread != null) {
+            isFrameMemoised = false;
+            FrameMemo.forget(thread);
+        }
         if (frame != null) {
             frame.running = null;
         }
@@ -153,13 +235,13 @@ public final class ThreadSegment extends SegmentHead {
     /** Whether this member may still run code of the thread that is inside a shared call or monitor. */
     public boolean isInside() {
         if (lifetime == null) {
-            return thread != null;
+            return thread != null || lacksThread();
         }
         Death dead = death;
         // An application lock that is held between calls has no exit to wait for, but the thread must hear that it is
         // lost, unless it ends first.
         return frame != null
-                || calls.outcall() != null
+                || outcall() != null
                 || callChain().size() > 0
                 || (locks.anchors().length > 0
                         && (dead == null || (!dead.wasThrown() && thread != null && thread.isAlive())));
@@ -176,6 +258,36 @@ public final class ThreadSegment extends SegmentHead {
             locks = new AppLocks();
         }
         return locks;
+    }
+
+    /** Null unless the thread is in one. See also {@link Transaction#activeIn}. */
+    public @Nullable Transaction transaction() {
+        return transaction;
+    }
+
+    /** As {@link #await}, for a step that only the object's maker or holder can make true. The wait may close a cycle with a transaction. */
+    public void awaitHoldOf(ResidentObject resident, BooleanSupplier step) {
+        try {
+            await(() -> step.getAsBoolean() || sleepBehind(resident));
+        } finally {
+            try (var _ = loop().lock()) {
+                stopSleepingBehind();
+            }
+        }
+    }
+
+    /** A step of such a wait that is not yet done. {@link #stopSleepingBehind} must follow the last. */
+    public boolean sleepBehind(ResidentObject resident) {
+        if (awaitedHold != resident) {
+            awaitedHold = resident;
+            startWaitClock(loop().nanoTime());
+        }
+        upcalls.mayDeadlock(this);
+        return resident.sleep(this);
+    }
+
+    public void stopSleepingBehind() {
+        awaitedHold = null;
     }
 
     // Its death

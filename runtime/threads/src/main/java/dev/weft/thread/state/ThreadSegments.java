@@ -5,6 +5,7 @@ import dev.weft.model.ThreadId;
 import dev.weft.thread.base.HashedTable;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.base.SlicedScan;
+import dev.weft.thread.jvm.FrameMemo;
 import dev.weft.thread.jvm.ThreadMap;
 import dev.weft.thread.message.CallChain;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -30,6 +31,8 @@ public final class ThreadSegments {
             return segment.id;
         }
     }
+
+    public final ActiveSegments active = new ActiveSegments();
 
     private final LocalMember local;
     private final Upcalls upcalls;
@@ -62,8 +65,8 @@ public final class ThreadSegments {
         ThreadSegment joiner = of(Thread.currentThread());
         if (joiner != null) {
             try (var _ = joiner.loop().lock()) {
-                joiner.monitors.joined = thread;
-                joiner.monitors.startClock(joiner.loop().nanoTime());
+                joiner.joined = thread;
+                joiner.startWaitClock(joiner.loop().nanoTime());
             }
         }
     }
@@ -72,18 +75,20 @@ public final class ThreadSegments {
     public static void entering(@Nullable Object plain) {
         ThreadSegment segment = of(Thread.currentThread());
         if (segment != null) {
-            segment.monitors.setPlain(plain);
+            segment.setPlainMonitor(plain);
         }
     }
 
     /** One of the application's own threads has become a logical thread. Needs no lock. */
     public static void attached(Thread thread, ThreadSegment segment) {
         ORDINARY.put(thread, segment);
+        FrameMemo.forget(thread);
     }
 
     public ThreadSegment create(ThreadId id, CallChain callChain) {
         ThreadSegment segment = new ThreadSegment(local, upcalls, id, callChain);
         tableOf(id).put(segment);
+        active.add(segment);
         upcalls.created(segment);
         return segment;
     }
@@ -118,6 +123,7 @@ public final class ThreadSegments {
     /** Forgets the segment, unless a newer one of the same thread has taken its place. */
     public void remove(ThreadSegment segment) {
         tableOf(segment.id).remove(segment);
+        active.remove(segment);
     }
 
     public int size() {

@@ -11,6 +11,12 @@ public interface Upcalls {
     /** The segment is new on this member. */
     void created(ThreadSegment segment);
 
+    /** Starts a Java thread for a segment that {@linkplain ThreadSegment#lacksThread lacks one}. */
+    void startThread(ThreadSegment segment);
+
+    /** Queues a job that brings it one in its turn. The segment has the head. */
+    void submitJob(ThreadSegment segment);
+
     /** Declares the thread dead, unless it is already. */
     void kill(ThreadSegment segment, String reason);
 
@@ -28,6 +34,12 @@ public interface Upcalls {
 
     /** The segment waits for the shard, which may be out of service. */
     void waitsFor(ThreadSegment segment, int shard);
+
+    /**
+     * A step of the segment is not done, and either it or the thread that it waits for is in a transaction. Throws {@link dev.weft.RefusedError} if
+     * the segment's own must restart to end a cycle of such waits.
+     */
+    void mayDeadlock(ThreadSegment segment);
 
     /** The segment's Java thread was interrupted while the head is on another member. */
     void interruptHead(ThreadSegment segment);

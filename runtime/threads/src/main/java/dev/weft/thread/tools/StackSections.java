@@ -7,6 +7,7 @@ import dev.weft.thread.call.Calls;
 import dev.weft.thread.call.Invocations;
 import dev.weft.thread.call.Operations;
 import dev.weft.thread.head.Outcall;
+import dev.weft.thread.head.PendingCall;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.ThreadSegment;
@@ -25,11 +26,12 @@ import java.util.stream.Stream;
  * are.
  */
 final class StackSections {
-    private static final String PERFORM = Calls.class.getName() + ".perform";
+    private static final String PERFORM = Calls.class.getName() + ".proceed";
 
     /** An operation that goes on with this runs here. With anything else, it has left or is about to. */
     private static final String RUN = Operations.class.getName() + ".run";
 
+    private static final String WAIT = Calls.class.getName() + ".unwindOrPark";
     private static final String INVOKE = Invocations.class.getName() + ".invoke";
 
     /** A handle's method passes its call on with one of these, so the line before it is the callee's, and has not begun to run. */
@@ -64,7 +66,7 @@ final class StackSections {
             "dev.weft.objects.hooks.LockHooks.awaitPermits", "Semaphore.acquireUninterruptibly");
 
     private final List<Presence.Visit> visits = new ArrayList<>();
-    private final ArrayDeque<Frame> frames = new ArrayDeque<>();
+    private final ArrayDeque<Frame> frames;
     private final ArrayDeque<Outcall> outcalls = new ArrayDeque<>();
     private final ThreadSegment segment;
 
@@ -73,19 +75,55 @@ final class StackSections {
 
     private StackSections(ThreadSegment segment) {
         this.segment = segment;
-        for (Frame frame = segment.frame(); frame != null; frame = frame.outer) {
-            frames.push(frame);
-        }
-        for (Outcall call = segment.calls.outcall(); call != null; call = call.outer) {
+        this.frames = framesOf(segment);
+        for (Outcall call = segment.outcall(); call != null; call = call.outerOutcall()) {
             outcalls.push(call);
         }
     }
 
     /** Outermost first. */
     static List<Presence.Visit> of(ThreadSegment segment) {
-        return segment.thread() == null
+        Thread thread = segment.thread();
+        if (thread == null && segment.frame() == null) {
+            return List.of();
+        }
+        List<StackTraceElement> stack = thread == null
                 ? List.of()
-                : new StackSections(segment).cut(segment.thread().getStackTrace());
+                : Arrays.asList(thread.getStackTrace()).reversed();
+        return new StackSections(segment)
+                .cut(Stream.concat(unwound(segment).stream(), stack.stream()).toList());
+    }
+
+    /** What the unwound frames would have on a Java stack, outermost first. They all lie below the others. */
+    private static List<StackTraceElement> unwound(ThreadSegment segment) {
+        List<StackTraceElement> stack = new ArrayList<>();
+        ArrayDeque<PendingCall> calls = new ArrayDeque<>();
+        for (PendingCall call = segment.pendingCall(); call != null; call = call.outer) {
+            calls.push(call);
+        }
+        for (Frame frame : framesOf(segment)) {
+            if (!frame.isUnwound() || calls.isEmpty()) {
+                break;
+            }
+            stack.addAll(frame.callSite().stack().reversed());
+            stack.add(element(PERFORM));
+            stack.add(element(calls.pop().owner() == segment.member() ? RUN : WAIT));
+        }
+        return stack;
+    }
+
+    private static StackTraceElement element(String method) {
+        int dot = method.lastIndexOf('.');
+        return new StackTraceElement(method.substring(0, dot), method.substring(dot + 1), null, -1);
+    }
+
+    /** Outermost first. */
+    private static ArrayDeque<Frame> framesOf(ThreadSegment segment) {
+        ArrayDeque<Frame> frames = new ArrayDeque<>();
+        for (Frame frame = segment.frame(); frame != null; frame = frame.outer) {
+            frames.push(frame);
+        }
+        return frames;
     }
 
     private boolean isEntry(String method) {
@@ -95,12 +133,12 @@ final class StackSections {
                         || (next.tasks().isVisiting() && (method.equals(TASK) || method.startsWith(WRAPPER))));
     }
 
-    private List<Presence.Visit> cut(StackTraceElement[] stack) {
+    private List<Presence.Visit> cut(List<StackTraceElement> stack) {
         boolean inApplication = false;
         boolean invoking = false;
         boolean forwarding = false;
         String previous = "";
-        for (StackTraceElement element : Arrays.asList(stack).reversed()) {
+        for (StackTraceElement element : stack) {
             String type = element.getClassName();
             String method = type + "." + element.getMethodName();
             if (RUNTIME.stream().anyMatch(type::startsWith)) {
@@ -146,14 +184,17 @@ final class StackSections {
 
     private void enter(Ref ref) {
         if (!object.isEmpty() || !lines.isEmpty()) {
-            end("", 0, outcalls.isEmpty() ? Integer.MAX_VALUE : outcalls.element().chainSize);
+            end(
+                    "",
+                    0,
+                    outcalls.isEmpty() ? Integer.MAX_VALUE : outcalls.element().chainSize());
         }
         object = ref.toString();
     }
 
     private void callOut(String calledLine) {
         Outcall call = outcalls.pop();
-        end(calledLine, call.target, call.chainSize);
+        end(calledLine, call.target(), call.chainSize());
     }
 
     private void end(String calledLine, long callee, int progress) {

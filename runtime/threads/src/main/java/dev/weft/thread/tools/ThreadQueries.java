@@ -167,7 +167,7 @@ public final class ThreadQueries {
                         segment.id,
                         resident.ref.toString(),
                         ahead.id,
-                        segment.monitors.awaitingSinceNanos(),
+                        segment.awaitingSinceNanos(),
                         awaitedMillis(segment)));
             }
         };
@@ -194,7 +194,7 @@ public final class ThreadQueries {
             }
         };
         Consumer<ThreadSegment> visit = segment -> {
-            for (ResidentObject resident = segment.monitors.held(); resident != null; resident = resident.heldBelow()) {
+            for (ResidentObject resident = segment.heldMonitor(); resident != null; resident = resident.heldBelow()) {
                 consider.accept(resident);
             }
             ResidentObject awaited = awaitedBy(segment);
@@ -221,6 +221,7 @@ public final class ThreadQueries {
                 resident.ref.toString(),
                 holder == null ? null : holder.id,
                 isHeldByDead(resident),
+                resident.kept() != null,
                 queueLength(resident),
                 queue.isEmpty() ? 0 : awaitedMillis(queue.getFirst()),
                 ids(queue),
@@ -230,11 +231,15 @@ public final class ThreadQueries {
 
     /** The object whose monitor or body the segment waits for. */
     static @Nullable ResidentObject awaitedBy(ThreadSegment segment) {
-        return segment.monitors.awaited() != null ? segment.monitors.awaited() : segment.monitors.awaitedBody();
+        return segment.awaitedMonitor() != null
+                ? segment.awaitedMonitor()
+                : segment.awaitedBody() != null ? segment.awaitedBody() : segment.awaitedHold();
     }
 
     private static @Nullable ThreadSegment aheadOf(ThreadSegment segment, ResidentObject awaited) {
-        return segment.monitors.awaitedBody() == awaited ? awaited.awaitedForBody() : awaited.holder();
+        return segment.awaitedBody() == awaited
+                ? awaited.awaitedForBody()
+                : segment.awaitedHold() == awaited ? holderOrMaker(awaited) : awaited.holder();
     }
 
     /** A maker keeps threads out as a holder does. */
@@ -252,15 +257,15 @@ public final class ThreadQueries {
         ThreadSegment ahead = awaited == null ? null : aheadOf(segment, awaited);
         ResidentObject current = awaited != null || segment.frame() == null ? awaited : segment.frame().resident;
         List<String> holds = new ArrayList<>();
-        for (ResidentObject resident = segment.monitors.held(); resident != null; resident = resident.heldBelow()) {
+        for (ResidentObject resident = segment.heldMonitor(); resident != null; resident = resident.heldBelow()) {
             holds.addFirst(resident.ref.toString());
         }
         Set<Long> others = new LinkedHashSet<>();
         for (int i = 0; i < segment.callChain().size(); i++) {
             others.add(segment.callChain().member(i));
         }
-        for (Outcall call = segment.calls.outcall(); call != null; call = call.outer) {
-            others.add(call.target);
+        for (Outcall call = segment.outcall(); call != null; call = call.outerOutcall()) {
+            others.add(call.target());
         }
         ThreadSegment attempt =
                 segment.lifetime() == null ? null : segment.lifetime().standIn();
@@ -272,6 +277,7 @@ public final class ThreadQueries {
                 death == null ? "" : death.reason,
                 current == null ? "" : current.ref.toString(),
                 awaited == null ? null : new Presence.Awaited(ahead == null ? null : ahead.id, awaitedMillis(segment)),
+                segment.transaction() == null ? 0 : segment.transaction().repeats + 1,
                 holds,
                 List.copyOf(others),
                 withStack ? StackSections.of(segment) : List.of());
@@ -291,10 +297,12 @@ public final class ThreadQueries {
     private static ThreadState state(ThreadSegment segment) {
         if (segment.death() != null) {
             return ThreadState.DEAD;
-        } else if (!segment.hasHead() || segment.thread() == null) {
+        } else if (segment.hasHead() && awaitedBy(segment) != null) {
+            return segment.place().isWaiting() ? ThreadState.WAITING : ThreadState.BLOCKED;
+        } else if (!segment.hasHead()) {
             return ThreadState.CALLING;
-        } else if (awaitedBy(segment) != null) {
-            return segment.monitors.place().isWaiting() ? ThreadState.WAITING : ThreadState.BLOCKED;
+        } else if (segment.thread() == null) {
+            return ThreadState.RUNNING; // it has not had its turn
         }
         return switch (segment.thread().getState()) {
             case WAITING, TIMED_WAITING -> segment.isBlocked() ? ThreadState.STALLED : ThreadState.PARKED;
@@ -308,7 +316,7 @@ public final class ThreadQueries {
                 return true;
             }
         }
-        for (ResidentObject resident = segment.monitors.held(); resident != null; resident = resident.heldBelow()) {
+        for (ResidentObject resident = segment.heldMonitor(); resident != null; resident = resident.heldBelow()) {
             if (isNamed(resident, text)) {
                 return true;
             }
@@ -340,7 +348,7 @@ public final class ThreadQueries {
     }
 
     private static long awaitedMillis(ThreadSegment segment) {
-        return millisSince(segment, segment.monitors.awaitingSinceNanos());
+        return millisSince(segment, segment.awaitingSinceNanos());
     }
 
     private static long millisSince(ThreadSegment segment, long nanos) {

@@ -7,6 +7,15 @@ import org.junit.jupiter.api.Test;
 
 class PauseDetectorTest {
     @Test
+    void aPauseIsLeftOutOfTheTimeEvenBeforeATickHasNoticedIt() {
+        PauseDetector pauses = new PauseDetector(0);
+        long thawed = 20 * Limits.TICK_NANOS;
+        assertThat(pauses.withoutPauses(thawed)).isZero();
+        pauses.tick(thawed, false);
+        assertThat(pauses.withoutPauses(thawed + 1)).isOne();
+    }
+
+    @Test
     void lateTicksShowLoadButAPauseDoesNot() {
         PauseDetector paused = new PauseDetector(0);
         PauseDetector loaded = new PauseDetector(0);

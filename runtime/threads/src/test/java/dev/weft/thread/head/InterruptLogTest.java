@@ -3,15 +3,15 @@ package dev.weft.thread.head;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.model.ThreadId;
-import dev.weft.thread.message.Deps;
 import dev.weft.thread.message.Interrupt;
+import dev.weft.wire.Bytes;
 import org.junit.jupiter.api.Test;
 
 class InterruptLogTest {
     private final InterruptLog log = new InterruptLog();
 
     private static Interrupt from(long sender, long number) {
-        return new Interrupt(new ThreadId(1, 1), sender, number, Deps.NONE, Interrupt.Leg.TO_HEAD);
+        return new Interrupt(new ThreadId(1, 1), sender, number, Bytes.NONE, Interrupt.Leg.TO_HEAD);
     }
 
     @Test

@@ -4,113 +4,115 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.thread.base.Limits;
 import java.util.ArrayDeque;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 
 class AdmissionTest {
+    private static final int WINDOW = Admission.LEAST_WINDOW;
     private static final int FLOOD = 1_000;
-    private static final int LIVE = 10_000;
 
-    private long now = -7 * Limits.MILLI;
-    private final Admission admission = new Admission(now);
+    /** A cluster that ends threads at a given rate, and the starts that wait for it. */
+    private static final class Model implements Admission.Load {
+        long now = -7 * Limits.MILLI;
+        final Admission admission = new Admission(this, now);
+        final ArrayDeque<Long> waiting = new ArrayDeque<>();
+        boolean overloaded;
+        int inFlight;
+        int ended;
+        int refused;
 
-    /** Offers that many starts in each millisecond, and returns how many were let in. */
-    private int offer(int perMilli, int millis) {
-        int admitted = 0;
-        for (int i = 0; i < millis; i++, now += Limits.MILLI) {
-            for (int j = 0; j < perMilli && admission.admits(now, LIVE); j++) {
-                admission.started();
-                admitted++;
-            }
-        }
-        return admitted;
-    }
-
-    @Test
-    void aBurstIsNotHeldBackWhileAllIsWell() {
-        assertThat(offer(FLOOD, 100)).isEqualTo(100 * FLOOD);
-    }
-
-    @Test
-    void nothingStartsWhileThreadsQueueLongAndNoneEnds() {
-        offer(8, 5_000);
-        admission.queued(now, 100_000);
-        assertThat(offer(8, 15)).isZero();
-        offer(8, 200);
-        assertThat(offer(8, 100)).isEqualTo(8 * 100);
-    }
-
-    /** The open bug {@code lock-queues-hold-starts}. It is reported as skipped while it shows, and fails once it does not. */
-    @Test
-    void aMonitorThatHasFallenBehindHoldsBackNoStartThatNeedsAnother() {
-        int admitted = 0;
-        admission.queued(now, 2_000);
-        for (int i = 0; i < 600; i++) {
-            admission.queued(now, 1_000); // the monitor passes on every 10 ms, to a thread that has queued for a second
-            admission.ended(now);
-            admitted += offer(1, 10);
-        }
-        assertThat(admitted)
-                .as(
-                        "if lock-queues-hold-starts is fixed, require starts within these 6 s, and take its line from the known issues")
-                .isZero();
-        Assumptions.abort("the known bug lock-queues-hold-starts shows");
-    }
-
-    @Test
-    void oneSlowNodeAmongManyHoldsNobodyBack() {
-        offer(8, 5_000);
-        int admitted = 0;
-        for (int i = 0; i < 100; i++) {
-            admission.queued(now, 3 * 200); // 3 of 80 threads met a queue of 200 ms
-            admitted += offer(8, 10);
-        }
-        assertThat(admitted).isEqualTo(8 * 1_000);
-    }
-
-    /** A queue that serves 10 threads a millisecond is offered 30. */
-    @Test
-    void underOverloadTheServerStaysBusyAndItsQueueShort() {
-        ArrayDeque<Long> queue = new ArrayDeque<>();
-        int served = 0;
-        int longest = 0;
-        for (int milli = 0; milli < 20_000; milli++, now += Limits.MILLI) {
-            for (int i = 0; i < 30 && admission.admits(now, queue.size()); i++) {
-                admission.started();
-                queue.add(now);
-            }
-            for (int i = 0; i < 10 && !queue.isEmpty(); i++, served++) {
-                long millis = (now - queue.remove()) / Limits.MILLI;
-                admission.ended(now);
-                if (millis > 50) {
-                    admission.queued(now, millis);
+        /** Both rates are for a millisecond. */
+        void run(int millis, int offered, int capacity) {
+            for (int i = 0; i < millis; i++, now += Limits.MILLI) {
+                ended += Math.min(capacity, inFlight);
+                inFlight -= Math.min(capacity, inFlight);
+                for (int j = 0; j < offered; j++) {
+                    if (admission.refuses(now, waiting.size(), waitedNanos())) {
+                        refused++;
+                    } else {
+                        waiting.add(now);
+                    }
+                }
+                for (; !waiting.isEmpty() && admission.admits(now); inFlight++) {
+                    waiting.remove();
+                    admission.starting(now);
                 }
             }
-            longest = Math.max(longest, queue.size());
         }
-        assertThat(served).isGreaterThan(10 * 19_000);
-        assertThat(longest).isLessThan(10 * 300);
+
+        long waitedNanos() {
+            return waiting.isEmpty() ? 0 : now - waiting.element();
+        }
+
+        @Override
+        public int inFlight() {
+            return inFlight;
+        }
+
+        @Override
+        public int nodes() {
+            return 5;
+        }
+
+        @Override
+        public boolean isAnyOverloaded() {
+            return overloaded;
+        }
+    }
+
+    private final Model model = new Model();
+
+    @Test
+    void underOverloadTheClusterStaysBusyAndTheExcessIsRefused() {
+        model.run(20_000, 30, 10);
+        assertThat(model.ended).isGreaterThan(10 * 19_900);
+        assertThat(model.inFlight).isLessThan(WINDOW + 100);
+        assertThat(model.refused).isGreaterThan(20 * 19_000);
+        assertThat(model.waitedNanos()).isLessThan(400 * Limits.MILLI);
+
+        model.run(1_000, 5, 10);
+        int refused = model.refused;
+        model.run(5_000, 9, 10);
+        assertThat(model.refused).isEqualTo(refused);
     }
 
     @Test
-    void retriesAfterAFailureComeAtLittleOverTheUsualRate() {
-        offer(8, 10_000);
-        admission.failed(now);
-        assertThat(offer(FLOOD, 100)).isBetween(8 * 100, 3 * 8 * 100);
+    void aBurstOnlyWaits() {
+        model.run(100, FLOOD, 10);
+        model.run(10_000, 0, 10);
+        assertThat(model.ended).isEqualTo(100 * FLOOD);
     }
 
     @Test
-    void aPauseForAFailoverDoesNotMakeItForgetTheUsualRate() {
-        offer(8, 10_000);
-        offer(0, 2_000);
-        admission.failed(now);
-        assertThat(offer(8, 100)).isEqualTo(8 * 100);
+    void soDoTheBacklogAndTheRetriesOfAFault() {
+        model.run(1_500, 8, 0);
+        model.admission.sawFault(model.now);
+        model.run(1_500, 8, 0);
+        model.run(19, FLOOD, 10);
+        model.run(40_000, 8, 10);
+        assertThat(model.refused).isZero();
+        assertThat(model.waiting).isEmpty();
     }
 
     @Test
-    void theLimitEnds() {
-        admission.queued(now, 100_000);
-        offer(0, 6_000);
-        assertThat(offer(FLOOD, 10)).isEqualTo(10 * FLOOD);
+    void threadsThatAreStuckHoldBackNoModestRateUntilThereAreSeveralWindows() {
+        model.inFlight = WINDOW;
+        model.run(3_000, 2, 0);
+        assertThat(model.waitedNanos()).isLessThan(5 * Limits.MILLI);
+        model.run(10_000, 2, 0);
+        assertThat(model.inFlight).isEqualTo(Admission.MOST_WINDOWS * WINDOW);
+    }
+
+    @Test
+    void fewStartPastTheWindowWhileAMemberIsOverloaded() {
+        model.inFlight = WINDOW;
+        model.overloaded = true;
+        model.run(1_000, 2, 0);
+        assertThat(model.inFlight - WINDOW).isBetween(50, 150);
+    }
+
+    @Test
+    void aFewStartersAreNeverRefusedAtOnce() {
+        assertThat(model.admission.refuses(model.now, Admission.LONG_QUEUE - 1, 20_000 * Limits.MILLI))
+                .isFalse();
     }
 }

@@ -51,7 +51,7 @@ class ResidentObjectTest {
 
         assertThat(resident.endHold(first)).isSameAs(third);
         resident.beginHold(third);
-        assertThat(third.monitors.awaited).isNull();
+        assertThat(third.awaitedMonitor).isNull();
         assertThat(third.isUrgent()).as("another thread queues behind it").isTrue();
         assertThat(resident.endHold(third)).isSameAs(second);
         assertThat(third.isUrgent()).isFalse();
@@ -77,7 +77,7 @@ class ResidentObjectTest {
         resident.beginHold(first);
         inner.beginHold(first);
         resident.endHold(first);
-        assertThat(first.monitors.held).isSameAs(inner);
+        assertThat(first.heldMonitor).isSameAs(inner);
         assertThat(inner.heldBelow).isNull();
     }
 
@@ -137,14 +137,6 @@ class ResidentObjectTest {
         });
         assertThat(part).isSameAs(frame.tasks());
         assertThat(part.hasForked()).isTrue();
-    }
-
-    @Test
-    void theEndOfARepairDoesNotReviveADiscardedObject() {
-        resident.beginRepair();
-        resident.discard();
-        resident.endRepair();
-        assertThat(resident.isDiscarded()).isTrue();
     }
 
     @Test

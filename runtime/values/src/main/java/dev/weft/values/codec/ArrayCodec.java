@@ -38,6 +38,14 @@ public final class ArrayCodec extends TypeCodec {
         return primitive.width();
     }
 
+    /** Writes all that follows the type of an array of primitives. Its length is known, so a long head need not move up. */
+    public void writeWhole(Object array, WriteContext writer) {
+        long length = (long) Array.getLength(array) * width();
+        writer.need(length);
+        writeElements(array, writer.out().varint(length));
+        writer.out().u8(0);
+    }
+
     public void writeElements(Object array, Out out) {
         int length = Math.multiplyExact(Array.getLength(type.cast(array)), primitive.width());
         // With room for the numbers around it, lest they double a large buffer.

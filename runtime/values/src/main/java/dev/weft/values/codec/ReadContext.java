@@ -17,6 +17,11 @@ public interface ReadContext {
     /** The size to give a hash table. Past an allowance it gets what its entries need, and may change its order. */
     int tableSize(int saved, int entries);
 
+    /** The largest table that so many entries get without that allowance. */
+    static int tableSizeFor(int entries) {
+        return (int) Math.min(1 << 30, 4L * entries + 16);
+    }
+
     /** Returns the saved capacity of an ArrayBlockingQueue, unless the graph's queues would be too large. */
     int queueCapacity(int saved);
 

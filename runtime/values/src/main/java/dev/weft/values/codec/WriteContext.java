@@ -1,5 +1,6 @@
 package dev.weft.values.codec;
 
+import dev.weft.values.format.Text;
 import dev.weft.wire.Out;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +13,10 @@ public interface WriteContext {
     boolean isState();
 
     /** Writes a string of any length, within the graph's limit. */
-    void text(String text);
+    default void text(String text) {
+        need(text.length());
+        Text.write(out(), text);
+    }
 
     /** Refuses the graph, before anything is copied, if that many more bytes would take it past its limit. */
     void need(long bytes);

@@ -69,6 +69,10 @@ public enum Primitive {
     }
 
     public void write(Out out, long bits) {
+        write(out, bits, width);
+    }
+
+    public static void write(Out out, long bits, int width) {
         switch (width) {
             case 8 -> out.i64(bits);
             case 4 -> out.i32((int) bits);

@@ -21,8 +21,11 @@ public final class Tag {
     /** Before an object: its identity hash code. */
     public static final int HASHED = 9;
 
-    /** The tags from here to {@link #FIRST_TYPE} are kept for stable object numbers and patches. */
+    /** The tags from here to {@link #HOLDS_COPIES} are kept for stable object numbers and patches. */
     public static final int FIRST_RESERVED = 10;
+
+    /** Before a callback: a list after the graph names the objects that it holds in place of originals. */
+    public static final int HOLDS_COPIES = 15;
 
     /** The type that the graph declared first; later ones count up from here. */
     public static final int FIRST_TYPE = 16;
@@ -38,7 +41,7 @@ public final class Tag {
     }
 
     public static boolean isReserved(int tag) {
-        return tag >= FIRST_RESERVED && tag < FIRST_TYPE;
+        return tag >= FIRST_RESERVED && tag < HOLDS_COPIES;
     }
 
     public static boolean isKnownVersion(int version) {

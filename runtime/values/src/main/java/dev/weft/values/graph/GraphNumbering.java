@@ -1,7 +1,10 @@
 package dev.weft.values.graph;
 
 import dev.weft.values.codec.TypeCodec;
+import dev.weft.values.codec.WriteContext;
+import dev.weft.values.format.Tag;
 import dev.weft.values.reflect.IdentityIndex;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -16,17 +19,45 @@ public final class GraphNumbering {
     private final IdentityIndex objects = new IdentityIndex();
     private @Nullable Map<String, Integer> strings;
 
-    GraphNumbering() {}
-
-    int numberOfType(TypeCodec codec) {
+    public int numberOfType(TypeCodec codec) {
         return types.numberOrAdd(codec);
     }
 
-    int numberOfObject(Object value) {
+    public int numberOfObject(Object value) {
         return objects.numberOrAdd(value);
     }
 
-    int numberOfString(String text) {
+    /** The numbers of those that it has numbered, in rising order. */
+    int[] numbersOf(Collection<Object> values) {
+        return values.stream()
+                .mapToInt(objects::find)
+                .filter(number -> number >= 0)
+                .sorted()
+                .distinct()
+                .toArray();
+    }
+
+    public int objectCount() {
+        return objects.size();
+    }
+
+    public Object object(int number) {
+        return objects.items().get(number);
+    }
+
+    /** Writes the string in full the first time. After that it writes its number, and returns true. */
+    public boolean writeLongString(String text, WriteContext writer) {
+        int number = numberOfString(text);
+        if (number < 0) {
+            writer.out().u8(Tag.STRING);
+            writer.text(text);
+        } else {
+            writer.out().u8(Tag.SAME_STRING).varint(number);
+        }
+        return number >= 0;
+    }
+
+    private int numberOfString(String text) {
         if (strings == null) {
             strings = new HashMap<>();
         }
@@ -43,7 +74,7 @@ public final class GraphNumbering {
         return ObjectTable.of(objects.toArray());
     }
 
-    void clear() {
+    public void clear() {
         types.clear();
         objects.clear();
         strings = null;

@@ -3,6 +3,7 @@ package dev.weft.values.graph;
 import dev.weft.RefusedError;
 import dev.weft.values.codec.DeferredOrders;
 import dev.weft.values.codec.GraphNode;
+import dev.weft.values.codec.ReadContext;
 import dev.weft.values.codec.TypeCodec;
 import dev.weft.values.format.Scalars;
 import dev.weft.values.format.SizeLimits;
@@ -15,6 +16,7 @@ import dev.weft.values.object.ContentsCheck;
 import dev.weft.values.object.EvolvedCodec;
 import dev.weft.values.object.ObjectCodec;
 import dev.weft.values.reflect.WeakIdentityMap;
+import dev.weft.values.registry.CapturedCopies;
 import dev.weft.values.registry.CodecRegistry;
 import dev.weft.values.registry.OpaqueValue;
 import dev.weft.values.registry.TypeDescriptor;
@@ -66,6 +68,12 @@ final class GraphReader implements Settling.Graph {
 
     private @Nullable List<Object> carried;
     private boolean sharesObjects;
+
+    /** Null while the graph has none. */
+    private @Nullable ReadCallbacks callbacks;
+
+    /** How many of the objects were known beforehand. */
+    private int originals;
 
     /** A lambda or an inner object in the state has the body, and may read any of its collections. */
     private boolean reachesBody;
@@ -124,6 +132,7 @@ final class GraphReader implements Settling.Graph {
         body = null;
         wanted = null;
         sharesObjects = false;
+        callbacks = null;
         reachesBody = false;
         tablePlaces = 0;
         queuePlaces = 0;
@@ -154,7 +163,26 @@ final class GraphReader implements Settling.Graph {
         if (narrowed != null) {
             checkHolders(narrowed);
         }
+        if (callbacks != null) {
+            finishCallbacks(callbacks, version < Tag.VERSION);
+        }
         return roots;
+    }
+
+    private void finishCallbacks(ReadCallbacks read, boolean isOlder) {
+        CapturedCopies copies = codecs.capturedCopies();
+        Object keeper = live != null ? live : body;
+        read.finish(
+                in,
+                objects,
+                originals,
+                copies,
+                one -> keeper == null || (isOlder && copies.wasMadeElsewhere(one, keeper)));
+    }
+
+    private ReadCallbacks callbacks() {
+        callbacks = callbacks == null ? new ReadCallbacks() : callbacks;
+        return callbacks;
     }
 
     private void noteSupertypes(TypeDescriptor type, Object value) {
@@ -189,6 +217,7 @@ final class GraphReader implements Settling.Graph {
     Object[] readAfter(List<Object> known, @Nullable Reuse inUse, In from) {
         objects.addAll(known);
         finished.set(0, known.size());
+        originals = known.size();
         reuse = inUse;
         return readValues(from);
     }
@@ -273,6 +302,10 @@ final class GraphReader implements Settling.Graph {
     /** Returns the node whose parts come next. */
     private WalkNode readPart(WalkNode parent, int part) {
         int tag = in.count();
+        if (tag == Tag.HOLDS_COPIES) {
+            callbacks().expectList(objects.size());
+            tag = in.count();
+        }
         if (tag == Tag.HASHED) {
             int hash = in.i32();
             return open(parent, part, type(in.count()), hash);
@@ -368,6 +401,10 @@ final class GraphReader implements Settling.Graph {
                 || codec instanceof EvolvedCodec
                 || parent.codec().is(TypeCodec.CONSTANT)) {
             noteChanges(parent, codec, type, value, node.head());
+        }
+        TypeCodec today = codec instanceof EvolvedCodec ? codecs.of(value.getClass()) : codec;
+        if (today.is(TypeCodec.INNER) && codecs.isCallbackWithData(value)) {
+            callbacks().add(number);
         }
         node.number = number;
         node.lowest = number;
@@ -546,7 +583,7 @@ final class GraphReader implements Settling.Graph {
 
     @Override
     public int tableSize(int saved, int entries) {
-        int needed = (int) Math.min(1 << 30, 4L * entries + 16);
+        int needed = ReadContext.tableSizeFor(entries);
         if (saved > needed) {
             tablePlaces += saved;
         }

@@ -1,13 +1,12 @@
 package dev.weft.values.graph;
 
-import dev.weft.values.bytecode.HashUse;
 import dev.weft.values.codec.ArrayCodec;
 import dev.weft.values.codec.TypeCodec;
 import dev.weft.values.codec.WriteContext;
+import dev.weft.values.format.Heads;
 import dev.weft.values.format.Scalars;
 import dev.weft.values.format.SizeLimits;
 import dev.weft.values.format.Tag;
-import dev.weft.values.format.Text;
 import dev.weft.values.format.TypeLayout;
 import dev.weft.values.format.ValueException;
 import dev.weft.values.keys.DistinctKeys;
@@ -17,8 +16,8 @@ import dev.weft.values.object.ScalaEnums;
 import dev.weft.values.registry.CodecRegistry;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
-import java.lang.reflect.Array;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
@@ -93,6 +92,7 @@ final class GraphWriter implements WriteContext {
     private @Nullable KeyCheck keys;
     private @Nullable List<ObjectCodec> untried;
     private @Nullable List<Object> callbacks;
+    private @Nullable List<Collection<Object>> listsOfCopies;
 
     /** Null to write each layout as it is. */
     private @Nullable UnaryOperator<TypeLayout> layouts;
@@ -133,6 +133,7 @@ final class GraphWriter implements WriteContext {
         keys = null;
         untried = null;
         callbacks = null;
+        listsOfCopies = null;
     }
 
     // Whole graphs
@@ -182,6 +183,7 @@ final class GraphWriter implements WriteContext {
         out.u8(purpose == Purpose.COMPARISON ? Tag.FIRST_VERSION : Tag.VERSION).varint(top.parts().length);
         try {
             walk();
+            writeListsOfCopies();
         } catch (ValueException e) {
             throw e.refusal("cannot copy " + what + top.path(top.begun - 1));
         }
@@ -206,6 +208,7 @@ final class GraphWriter implements WriteContext {
             }
             open(body, codec.forValue(body));
             walk();
+            writeListsOfCopies();
             unrepeatableIf((keys != null && !keys.isEmpty()) || carried != null);
             if (keys != null) {
                 if (codecs.partsMayBeLocked()) {
@@ -312,14 +315,42 @@ final class GraphWriter implements WriteContext {
                 listener.repeatedObject(number);
             }
         } else {
-            if (codec.is(TypeCodec.INNER) && purpose == Purpose.CALL && codecs.isCallbackWithData(value)) {
-                callbacks = callbacks == null ? new ArrayList<>() : callbacks;
-                callbacks.add(value);
+            if (codec.is(TypeCodec.INNER) && purpose != Purpose.COMPARISON && codecs.isCallbackWithData(value)) {
+                beginCallback(value);
             }
             if (codec.hasIdentity() && needsHash(value, codec)) {
                 out.u8(Tag.HASHED).i32(System.identityHashCode(value));
             }
             open(value, codec);
+        }
+    }
+
+    private void beginCallback(Object callback) {
+        if (purpose == Purpose.CALL) {
+            callbacks = callbacks == null ? new ArrayList<>() : callbacks;
+            callbacks.add(callback);
+        }
+        Collection<Object> copies = codecs.capturedCopies().copiesToList(callback, purpose == Purpose.STATE);
+        if (!copies.isEmpty()) {
+            unrepeatableIf(true);
+            out.u8(Tag.HOLDS_COPIES);
+            listsOfCopies = listsOfCopies == null ? new ArrayList<>() : listsOfCopies;
+            listsOfCopies.add(copies);
+        }
+    }
+
+    /** They come last, when each object has its number. */
+    private void writeListsOfCopies() {
+        if (listsOfCopies == null) {
+            return;
+        }
+        for (Collection<Object> copies : listsOfCopies) {
+            int[] numbers = numbering.numbersOf(copies);
+            out.varint(numbers.length);
+            for (int number : numbers) {
+                out.varint(number);
+            }
+            need(0);
         }
     }
 
@@ -358,13 +389,8 @@ final class GraphWriter implements WriteContext {
     }
 
     private boolean needsHash(Object value, TypeCodec codec) {
-        if (hashes == Hashes.NONE || (hashes == Hashes.KEPT && top.keeper < 0) || codec instanceof ArrayCodec) {
-            return false;
-        }
-        // System.identityHashCode shows that of any object. But one such as List.of() may be a constant of each
-        // process.
-        return !(codec.isJdkObject() && codec.is(TypeCodec.IMMUTABLE))
-                || HashUse.of(value.getClass()).byIdentity();
+        return (hashes == Hashes.ALL || (hashes == Hashes.KEPT && top.keeper >= 0))
+                && HashedObjects.include(value.getClass(), codec);
     }
 
     /** Hooks are tried on a copy when their class is first written, lest a state be saved that never loads. */
@@ -387,15 +413,8 @@ final class GraphWriter implements WriteContext {
     }
 
     private void writeLongString(String text) {
-        int number = numbering.numberOfString(text);
-        if (number < 0) {
-            out.u8(Tag.STRING);
-            text(text);
-        } else {
-            out.u8(Tag.SAME_STRING).varint(number);
-            if (listener != null) {
-                listener.repeatedString();
-            }
+        if (numbering.writeLongString(text, this) && listener != null) {
+            listener.repeatedString();
         }
     }
 
@@ -429,14 +448,10 @@ final class GraphWriter implements WriteContext {
     @Nullable
     Object[] writeHead(Object value, TypeCodec codec) {
         if (codec instanceof ArrayCodec array && !(value instanceof Object[])) {
-            // Its length is known, so a long head need not move up.
-            long length = (long) Array.getLength(value) * array.width();
-            need(length);
-            array.writeElements(value, out.varint(length));
-            out.u8(0);
+            array.writeWhole(value, this);
             return TypeCodec.NO_PARTS;
         }
-        int headAt = out.u8(0).size();
+        int headAt = Heads.begin(out);
         @Nullable Object[] parts = codec.write(value, this);
         if (codec.is(TypeCodec.TABLE) && (isState() || purpose == Purpose.CALL) && !codecs.partsMayBeLocked()) {
             TableChecksum.Sums sums = codecs.withoutCalls(() -> maybeSums(value));
@@ -444,7 +459,7 @@ final class GraphWriter implements WriteContext {
                 sums.write(out);
             }
         }
-        setHeadLength(headAt);
+        Heads.end(out, headAt);
         if (codec.hasIdentity()) {
             out.varint(parts.length);
         }
@@ -492,20 +507,6 @@ final class GraphWriter implements WriteContext {
         return reader.table().objects().getFirst();
     }
 
-    /** One byte was left for the length; a longer head moves up to make room. */
-    private void setHeadLength(int headAt) {
-        int length = out.size() - headAt;
-        if (length < 0x80) {
-            out.array()[headAt - 1] = (byte) length;
-            return;
-        }
-        int extra = (31 - Integer.numberOfLeadingZeros(length)) / 7;
-        out.reserve(extra);
-        System.arraycopy(out.array(), headAt, out.array(), headAt + extra, length);
-        out.truncate(headAt - 1);
-        out.varint(length).truncate(headAt + extra + length);
-    }
-
     // What codecs ask
 
     @Override
@@ -516,12 +517,6 @@ final class GraphWriter implements WriteContext {
     @Override
     public Out out() {
         return out;
-    }
-
-    @Override
-    public void text(String text) {
-        need(text.length());
-        Text.write(out, text);
     }
 
     @Override

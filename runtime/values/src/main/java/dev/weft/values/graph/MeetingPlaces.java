@@ -7,10 +7,10 @@ import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.Semaphore;
 
 /** Locks, latches and plain objects, which exist only for threads to meet at. A call must not pass a copy of one. */
-final class MeetingPlaces {
+public final class MeetingPlaces {
     private MeetingPlaces() {}
 
-    static boolean includes(Class<?> type) {
+    public static boolean includes(Class<?> type) {
         return type == Object.class
                 || (Classes.isJdk(type)
                         && (type.getPackageName().equals("java.util.concurrent.locks")

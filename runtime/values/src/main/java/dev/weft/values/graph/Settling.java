@@ -11,6 +11,7 @@ import dev.weft.values.identity.IdentityHashes;
 import dev.weft.values.keys.DistinctKeys;
 import dev.weft.values.keys.KeyErrors;
 import dev.weft.values.object.SavedData;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -200,7 +201,12 @@ final class Settling {
 
     /** As in Java's serialisation, a part that refers back to a replaced object keeps the unresolved one. */
     private void resolve() {
-        List<WalkNode> due = nodes.stream().filter(node -> node.resolves).toList();
+        List<WalkNode> due = new ArrayList<>();
+        for (WalkNode node : nodes) {
+            if (node.resolves) {
+                due.add(node);
+            }
+        }
         if (due.isEmpty()) {
             return;
         }

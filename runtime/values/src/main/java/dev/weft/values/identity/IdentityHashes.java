@@ -1,5 +1,10 @@
 package dev.weft.values.identity;
 
+import static dev.weft.values.identity.ObjectHeaders.HASH_BITS;
+import static dev.weft.values.identity.ObjectHeaders.HASH_SHIFT;
+import static dev.weft.values.identity.ObjectHeaders.LOCK_BITS;
+import static dev.weft.values.identity.ObjectHeaders.UNLOCKED;
+
 import dev.weft.jdk.JdkField;
 import dev.weft.values.naming.FormerNames;
 import dev.weft.values.reflect.FieldSlot;
@@ -22,11 +27,6 @@ import org.jspecify.annotations.Nullable;
  * <p>HotSpot keeps the hash in an object's header, where zero means that there is none yet.
  */
 public final class IdentityHashes {
-    private static final int HASH_SHIFT = 11;
-    private static final long HASH_BITS = (long) Integer.MAX_VALUE << HASH_SHIFT;
-    private static final long LOCK_BITS = 3;
-    private static final long UNLOCKED = 1;
-
     /** The statics' objects that had been hashed before they were assigned. */
     private static final WeakIdentityMap<Boolean> LATE = new WeakIdentityMap<>();
 
@@ -102,7 +102,7 @@ public final class IdentityHashes {
 
     /** False only if nobody has asked for the object's identity hash. The first request is a slow call into the JVM. */
     public static boolean mayHaveOne(Object value) {
-        return (header(value) & (HASH_BITS | LOCK_BITS)) != UNLOCKED;
+        return ObjectHeaders.HASH_AND_LOCK.applyAsLong(value) != 0;
     }
 
     /** Gives the object this hash, unless it has one or is locked. */

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link WeakIdentityMap} for objects under construction. Such an object may become a constant, and {@link IdentityHashes} can give
- * it the hash of its name only if it has none yet. So the first entries of each class are found by a search, with no hash. Safe
- * for many threads, if only one at a time changes an object's entry.
+ * it the hash of its name only if it has none yet. So the first entries of each class are found by a search, with no hash, and so
+ * is each that is put in as a likely constant. Safe for many threads, if only one at a time changes an object's entry.
  */
 public final class NewObjectMap<V> {
     private static final int MOST_UNHASHED = 64;
@@ -29,8 +29,17 @@ public final class NewObjectMap<V> {
     private final WeakIdentityMap<V> hashed = new WeakIdentityMap<>();
 
     public void put(Object owner, V value) {
+        put(owner, value, MOST_UNHASHED);
+    }
+
+    /** As {@link #put}, but it never hashes the object. Each such entry slows the others of its class down until it is removed. */
+    public void putLikelyConstant(Object owner, V value) {
+        put(owner, value, Integer.MAX_VALUE);
+    }
+
+    private void put(Object owner, V value, int room) {
         Entry<V> entry = IdentityHashes.mayHaveOne(owner) ? null : new Entry<>(new WeakReference<>(owner), value);
-        if (find(replace(owner, entry), owner) == null) {
+        if (find(replace(owner, entry, room), owner) == null) {
             hashed.put(owner, value);
         }
     }
@@ -41,7 +50,7 @@ public final class NewObjectMap<V> {
     }
 
     public void remove(Object owner) {
-        var _ = replace(owner, null);
+        var _ = replace(owner, null, 0);
         if (mayBeHashed(owner)) {
             hashed.remove(owner);
         }
@@ -52,11 +61,11 @@ public final class NewObjectMap<V> {
     }
 
     /** Leaves the entry out if there is no room. Returns the new list. */
-    private List<Entry<V>> replace(Object owner, @Nullable Entry<V> entry) {
+    private List<Entry<V>> replace(Object owner, @Nullable Entry<V> entry, int room) {
         return unhashed.get(owner.getClass()).updateAndGet(old -> {
             List<Entry<V>> kept = new ArrayList<>(old);
             kept.removeIf(one -> one.owner.refersTo(owner) || one.owner.refersTo(null));
-            if (entry != null && kept.size() < MOST_UNHASHED) {
+            if (entry != null && kept.size() < room) {
                 kept.add(entry);
             }
             return kept;

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.concurrent.BlockingQueue;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -190,6 +191,17 @@ public class CollectionCodec extends TypeCodec {
     @Override
     public List<@Nullable Object> keys(GraphNode node) {
         return keys(node.value(), node.parts());
+    }
+
+    public final boolean allKeysMatch(GraphNode node, Predicate<@Nullable Object> test) {
+        @Nullable Object[] parts = node.parts();
+        int stride = node.value() instanceof Map ? 2 : 1;
+        for (int i = offset(); i < parts.length; i += stride) {
+            if (!test.test(parts[i])) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** The keys, or else the elements, among the parts of such a collection. */

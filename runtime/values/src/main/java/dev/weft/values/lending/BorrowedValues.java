@@ -28,10 +28,11 @@ public final class BorrowedValues {
     /** All objects of the request, lent or not, by their numbers. */
     private final List<Object> received;
 
+    private final List<Object> kept = new ArrayList<>();
     private final Shadow shadow;
     private final IdentityIndex changed = new IdentityIndex();
 
-    /** The hashes of the refs that the call has locked. */
+    /** The names of the shared monitors that the call has taken. */
     private final Set<Long> sharedLocks = new HashSet<>();
 
     public BorrowedValues(GraphCodec graphs, CodecRegistry codecs, In in) {
@@ -40,6 +41,9 @@ public final class BorrowedValues {
         GraphCodec.Numbered read = graphs.readNumbered(in);
         values = read.values();
         received = read.table().objects();
+        for (int left = in.count(); left > 0; left--) {
+            kept.add(received.get(in.count()));
+        }
         List<Object> lent = new ArrayList<>();
         while (in.remaining() > 0) {
             lent.add(received.get(in.count()));
@@ -55,6 +59,11 @@ public final class BorrowedValues {
     /** The lambdas and inner objects among the borrowed values. */
     public List<Object> innerObjects() {
         return shadow.innerObjects();
+    }
+
+    /** The borrowed objects whose originals are only a kept callback's copies, so that they may not be changed. */
+    public List<Object> keptCopies() {
+        return kept;
     }
 
     /** The result is kept open while the call runs. */

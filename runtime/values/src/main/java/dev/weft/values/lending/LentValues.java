@@ -6,6 +6,7 @@ import dev.weft.values.graph.GraphCodec;
 import dev.weft.values.graph.Reuse;
 import dev.weft.values.jdk.JdkTypes;
 import dev.weft.values.lending.Shadow.Entry;
+import dev.weft.values.reflect.IdentityIndex;
 import dev.weft.values.registry.CodecRegistry;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
@@ -18,14 +19,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The caller's side of a call whose changes to some values come back. {@link BorrowedValues} is the other side.
  *
- * <p>The request is a graph, and then the numbers of the objects from which all lent ones are reached. The reply has the count of its
- * objects, the count of the changed ones, each one's numbers in the request and in the reply, the count and the hashes of
- * the refs that the callback has locked, and a graph. That graph's numbers
+ * <p>The request is a graph, the count and the numbers of the objects that are a kept callback's copies, and then the numbers of
+ * the objects from which all lent ones are reached. The reply has the count of its
+ * objects, the count of the changed ones, each one's numbers in the request and in the reply, the count and the names of
+ * the shared monitors that the callback has taken, and a graph. That graph's numbers
  * go on from the request's, and its roots are the outcome and the changed objects.
  */
 public final class LentValues {
@@ -38,16 +41,21 @@ public final class LentValues {
         @Nullable
         Object maybeReenteredOwner(Object original);
 
-        /** The shared object that has the original in its state, if its ref's hash is among those, and the thread lacks its monitor now. */
+        /** The shared object that has the original in its state, if its monitor is among those, and the thread lacks that now. */
         @Nullable
         Object maybeUnlockedOwner(Object original, Set<Long> lockedMeanwhile);
 
-        /** Whether the original is itself a copy, which a callback has captured whose loan is over. */
-        boolean isCapturedByKeptCallback(Object original);
+        /** Keeps the threads that have taken those monitors since from overwriting the changes. The result is run once those are stored. */
+        Runnable storingAfterRelease(List<Object> originals, Set<Long> lockedMeanwhile);
 
         /** Runs the action, which changes those objects, so that they are saved and undone as after any other write. */
         void change(List<Object> originals, Runnable action);
     }
+
+    /** Why a kept callback may not make a change, and what to do instead. */
+    public static final String KEPT =
+            "the callback has been kept or returned, so what it has captured is only a copy. Reach the value"
+                    + " through a field of its shared object, or keep the callback's own data in a field of a new inner object";
 
     private static final String CHANGED_MEANWHILE =
             "other code changed the original meanwhile. Give each thread a value"
@@ -60,7 +68,10 @@ public final class LentValues {
     /** All objects of the request, lent or not, by their numbers. */
     private final List<Object> sent;
 
-    /** The hashes of the refs that the callback has locked. */
+    /** The lent objects that are themselves copies, which a kept callback has captured. */
+    private final IdentityIndex kept = new IdentityIndex();
+
+    /** The names of the shared monitors that the callback has taken. */
     private final Set<Long> lockedMeanwhile = new HashSet<>();
 
     private LentValues(GraphCodec graphs, CodecRegistry codecs, Shadow shadow, List<Object> sent) {
@@ -90,13 +101,15 @@ public final class LentValues {
                 List<Object> sent =
                         graphs.writeAfter(List.of(), out, values, what).objects();
                 if (!before.overlaps(shadow)) {
+                    LentValues loan = new LentValues(graphs, codecs, shadow, sent);
+                    loan.writeKept(out);
                     for (int i = 0; i < sent.size(); i++) {
                         Entry entry = shadow.maybeEntry(sent.get(i));
                         if (entry != null && entry.holder() == null) {
                             out.varint(i);
                         }
                     }
-                    return new LentValues(graphs, codecs, shadow, sent);
+                    return loan;
                 }
             } catch (ConcurrentModificationException e) {
                 if (!before.overlaps(null)) {
@@ -104,6 +117,19 @@ public final class LentValues {
                 }
             }
         }
+    }
+
+    private void writeKept(Out out) {
+        Predicate<Object> isKept = codecs.capturedCopies().keptCopies(shadow.innerObjects());
+        List<Integer> numbers = new ArrayList<>();
+        for (int i = 0; i < sent.size(); i++) {
+            if (isKept.test(sent.get(i)) && shadow.maybeEntry(sent.get(i)) != null) {
+                kept.numberOrAdd(sent.get(i));
+                numbers.add(i);
+            }
+        }
+        out.varint(numbers.size());
+        numbers.forEach(number -> out.varint(number));
     }
 
     /** False if the values are lent only so that the outcome has the originals. */
@@ -151,6 +177,7 @@ public final class LentValues {
             return roots[0];
         }
         in.rewind(start);
+        Runnable stored = lender.storingAfterRelease(changed, lockedMeanwhile);
         try (Refill refill = new Refill(changed)) {
             for (int i = 0; i < changed.size(); i++) {
                 Entry entry = shadow.maybeEntry(changed.get(i));
@@ -162,6 +189,8 @@ public final class LentValues {
                 requireUnused(changed.get(i), roots[i + 1], refill, lender);
             }
             lender.change(changed, () -> roots[0] = graphs.readAfter(sent, reuse, in)[0]);
+        } finally {
+            stored.run();
         }
         finish(patches, lender);
         return roots[0];
@@ -194,9 +223,8 @@ public final class LentValues {
         String reason;
         if (!isAlike) {
             reason = "that is copied as an object of another class. Return the new value instead";
-        } else if (lender.isCapturedByKeptCallback(original)) {
-            reason = "the callback has been kept or returned, so what it has captured is only a copy. Reach the value"
-                    + " through a field of its shared object, or keep the callback's own data in an inner class's field";
+        } else if (kept.find(original) >= 0) {
+            reason = KEPT;
         } else if (owner != null) {
             reason = "that is in the state of " + owner + ", which the thread entered again meanwhile. Make the change"
                     + " in a method of that object";

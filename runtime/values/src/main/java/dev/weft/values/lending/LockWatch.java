@@ -35,17 +35,22 @@ public final class LockWatch implements AutoCloseable {
         var _ = System.identityHashCode(copy);
     }
 
-    /** The calling thread locks the shared object whose ref has this hash. */
-    public static void lockingShared(long hash) {
-        LockWatch watch = BORROWERS.get() > 0 ? INNERMOST.get() : null;
+    /** Whether any call in this process has borrowed values. */
+    public static boolean any() {
+        return BORROWERS.get() > 0;
+    }
+
+    /** The calling thread takes the shared monitor of this name. */
+    public static void lockingShared(long name) {
+        LockWatch watch = any() ? INNERMOST.get() : null;
         if (watch != null) {
-            watch.onSharedLock.accept(hash);
+            watch.onSharedLock.accept(name);
         }
     }
 
     /** Any thread is about to lock a plain object. */
     public static void locking(@Nullable Object lock) {
-        if (BORROWERS.get() > 0 && lock != null && IdentityHashes.mayHaveOne(lock) && !includes(lock)) {
+        if (any() && lock != null && IdentityHashes.mayHaveOne(lock) && !includes(lock)) {
             LOCKED.put(lock, true);
         }
     }

@@ -206,6 +206,18 @@ public final class AppLambdas {
                 && !WholeCode.isNumbered(lambda.getImplMethodName());
     }
 
+    /** Whether the lambda has a body, and its first captured value is the object whose code has made it. */
+    public static boolean capturesThis(Class<?> type) {
+        SerializedLambda lambda = describe(type);
+        return lambda.getImplMethodKind() != MethodHandleInfo.REF_invokeStatic
+                && WholeCode.isNumbered(lambda.getImplMethodName());
+    }
+
+    /** The name of the method that the lambda runs. */
+    public static String targetName(Class<?> type) {
+        return describe(type).getImplMethodName();
+    }
+
     private static SerializedLambda describe(Class<?> type) {
         try {
             MethodHandle replace =

@@ -9,7 +9,10 @@ import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
  * Sees which transient fields a constructor changes. Woven code reports each use of such a field. Its contents are noted at the first
@@ -27,8 +30,15 @@ public final class Births {
         /** A constructor's tasks add to it too. */
         final Map<FieldSlot, FieldContents> noted = new ConcurrentHashMap<>();
 
+        final boolean isInInitialiser;
         String assigned = "";
+
+        Birth(boolean isInInitialiser) {
+            this.isInInitialiser = isInInitialiser;
+        }
     }
+
+    private record OwnedChange(WeakReference<Object> owner, Change change) {}
 
     private static final ClassValue<List<FieldSlot>> SLOTS = new ClassValue<>() {
         @Override
@@ -49,12 +59,27 @@ public final class Births {
 
     private static final NewObjectMap<List<Change>> CHANGES = new NewObjectMap<>();
 
+    /**
+     * The changes to what classes' initialisers have made. Any of those objects may yet become a constant, so none is hashed. There
+     * may be very many, so a change is only appended, and the search is left to the object's saves.
+     */
+    private static final ClassValue<Queue<OwnedChange>> IN_INITIALISERS = new ClassValue<>() {
+        @Override
+        protected Queue<OwnedChange> computeValue(Class<?> type) {
+            return new ConcurrentLinkedQueue<>();
+        }
+    };
+
     private Births() {}
 
     /** A constructor has called its superclass's, or another of its own class. Returns what it must pass to {@link #end}. */
-    public static Object begin(Object object) {
-        Birth birth = new Birth();
-        OPEN.put(object, new WeakReference<>(birth));
+    public static Object begin(Object object, boolean isInInitialiser) {
+        Birth birth = new Birth(isInInitialiser);
+        if (isInInitialiser) {
+            OPEN.putLikelyConstant(object, new WeakReference<>(birth));
+        } else {
+            OPEN.put(object, new WeakReference<>(birth));
+        }
         return birth;
     }
 
@@ -81,13 +106,21 @@ public final class Births {
         Birth birth = (Birth) begun;
         birth.noted.forEach((slot, contents) -> {
             if (contents.differFrom(slot.get(object))) {
-                List<Change> all = new ArrayList<>(changesOf(object));
-                all.add(new Change(slot.field(), birth.assigned));
-                CHANGES.put(object, all);
+                add(object, birth, new Change(slot.field(), birth.assigned));
             }
         });
         birth.noted.clear();
         birth.assigned = assigned;
+    }
+
+    private static void add(Object object, Birth birth, Change change) {
+        if (birth.isInInitialiser) {
+            IN_INITIALISERS.get(object.getClass()).add(new OwnedChange(new WeakReference<>(object), change));
+        } else {
+            List<Change> all = new ArrayList<>(Objects.requireNonNullElse(CHANGES.get(object), List.of()));
+            all.add(change);
+            CHANGES.put(object, all);
+        }
     }
 
     public static void end(Object object, Object begun) {
@@ -97,6 +130,15 @@ public final class Births {
 
     static List<Change> changesOf(Object object) {
         List<Change> changes = CHANGES.get(object);
-        return changes == null ? List.of() : changes;
+        if (changes != null) {
+            return changes;
+        }
+        Queue<OwnedChange> ofClass = IN_INITIALISERS.get(object.getClass());
+        return ofClass.isEmpty()
+                ? List.of()
+                : ofClass.stream()
+                        .filter(one -> one.owner.refersTo(object))
+                        .map(OwnedChange::change)
+                        .toList();
     }
 }

@@ -29,6 +29,17 @@ final class FieldContents {
         }
     };
 
+    /** The other classes change only in what they cache, or belong to the process or the cluster. */
+    private static final ClassValue<Boolean> HOLDS_DATA = new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+            return !(Classes.isAny(type, Thread.class, ClassLoader.class, Enum.class)
+                    || JdkValues.contains(type.getName())
+                    || Loggers.isLogger(type)
+                    || type.isAnnotationPresent(Shared.class));
+        }
+    };
+
     private final Object owner;
     private final Object value;
     private final boolean wasEmpty;
@@ -43,7 +54,7 @@ final class FieldContents {
         List<@Nullable Object> roots = new ArrayList<>(List.of(value));
         while (!roots.isEmpty()) {
             Reachable.walk(roots.removeLast(), part -> {
-                boolean isNew = part != owner && holdsData(part) && parts.numberOrAdd(part) < 0;
+                boolean isNew = part != owner && HOLDS_DATA.get(part.getClass()) && parts.numberOrAdd(part) < 0;
                 if (isNew) {
                     UNSAVED.get(part.getClass()).forEach(slot -> roots.add(slot.get(part)));
                 }
@@ -59,17 +70,6 @@ final class FieldContents {
         return Classes.isJdk(declarer)
                 ? declarer.getPackageName().equals("java.beans") || declarer == StringWriter.class
                 : Modifier.isTransient(field.getModifiers()) && !field.isSynthetic();
-    }
-
-    /** The others change only in what they cache, or belong to the process or the cluster. */
-    private static boolean holdsData(Object part) {
-        Class<?> type = part.getClass();
-        return !(part instanceof Thread
-                || part instanceof ClassLoader
-                || part instanceof Enum
-                || JdkValues.contains(type.getName())
-                || Loggers.isLogger(type)
-                || type.isAnnotationPresent(Shared.class));
     }
 
     /** A method that the constructor calls is about to give the field another value. */

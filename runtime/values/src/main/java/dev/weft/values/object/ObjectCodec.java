@@ -59,6 +59,7 @@ public final class ObjectCodec extends TypeCodec {
     private final @Nullable FieldSlot hashCache;
     private final FieldSlot[] primitives;
     private final boolean isBody;
+    private final boolean isOnlyFields;
     private final @Nullable SpecialCase specialCase;
     private final @Nullable Object jdkConstant;
 
@@ -97,6 +98,13 @@ public final class ObjectCodec extends TypeCodec {
         hashCache = hashUse.cache() == null ? null : slots.get(hashUse.cache());
         specialCase = SpecialCase.maybeOf(type, references);
         jdkConstant = Classes.isJdk(type) ? JdkConstants.maybeOf(type) : null;
+        isOnlyFields = base == null
+                && specialCase == null
+                && hashCache == null
+                && !dropsFields
+                && !is(HOOKED)
+                && layout().origin().isEmpty()
+                && !Classes.isJdk(type);
     }
 
     /** {@code naming} is the layout without its fields. */
@@ -307,13 +315,7 @@ public final class ObjectCodec extends TypeCodec {
 
     /** Whether its objects are all in their saved fields, and reading one is no more than setting those. */
     public boolean isOnlyFields() {
-        return base == null
-                && specialCase == null
-                && hashCache == null
-                && !dropsFields
-                && !is(HOOKED)
-                && layout().origin().isEmpty()
-                && !Classes.isJdk(type);
+        return isOnlyFields;
     }
 
     /** Whether some of its objects carry the values of fields that the class no longer has. */

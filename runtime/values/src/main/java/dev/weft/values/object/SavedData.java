@@ -31,8 +31,16 @@ public final class SavedData {
     private static final Set<String> INSIDES =
             Set.of("java.util", "java.util.concurrent", "java.util.concurrent.atomic");
 
-    /** {@code isCache} says that a change to the field need not be one of data. */
-    private record Place(FieldSlot slot, boolean inJdk, boolean isCache) {}
+    private record Place(FieldSlot slot, boolean inJdk, boolean transientToo) {
+        /** Whether a change to the owner's field need not be one of data. To find out reads its class file. */
+        boolean isCacheOf(Object owner) {
+            return !inJdk
+                    && (transientToo
+                            || slot.field()
+                                    .getName()
+                                    .equals(HashUse.of(owner.getClass()).cache()));
+        }
+    }
 
     private record Plan(List<Place> saved, List<FieldSlot> dropped) {}
 
@@ -44,10 +52,7 @@ public final class SavedData {
             for (Field field : Fields.of(type)) {
                 boolean inJdk = Classes.isJdk(field.getDeclaringClass());
                 if (inJdk || transientToo || !Modifier.isTransient(field.getModifiers())) {
-                    boolean isCache = !inJdk
-                            && (transientToo
-                                    || field.getName().equals(HashUse.of(type).cache()));
-                    plan.saved.add(new Place(new FieldSlot(field), inJdk, isCache));
+                    plan.saved.add(new Place(new FieldSlot(field), inJdk, transientToo));
                 } else if (!field.isSynthetic()) {
                     plan.dropped.add(new FieldSlot(field));
                 }
@@ -129,13 +134,13 @@ public final class SavedData {
                     Object now = slot.get(value);
                     if (now != then && !isAdded.test(value, slot.field()) && !isShownCopy(value, then, now)) {
                         slot.set(value, then);
-                        changed |= then != null && !place.isCache;
+                        changed |= then != null && !place.isCacheOf(value);
                     }
                 } else {
                     long then = numbers.getLong(nextNumber++);
                     if (slot.bits(value) != then && !isAdded.test(value, slot.field())) {
                         slot.setBits(value, then);
-                        changed |= !place.isCache;
+                        changed |= !place.isCacheOf(value);
                     }
                 }
             }

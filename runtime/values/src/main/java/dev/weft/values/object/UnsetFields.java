@@ -1,11 +1,13 @@
 package dev.weft.values.object;
 
 import dev.weft.values.format.ValueException;
+import dev.weft.values.identity.IdentityHashes;
 import dev.weft.values.reflect.Fields;
 import dev.weft.values.reflect.WeakIdentityMap;
 import java.lang.reflect.Field;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The transient fields that a load could not rebuild, because the code for that threw on the saved values. The object loads, so its
@@ -34,7 +36,7 @@ public final class UnsetFields {
     }
 
     public static void requireSet(Object owner, String field) {
-        Map<String, String> fields = any ? UNSET.get(owner) : null;
+        Map<String, String> fields = maybeOf(owner);
         String reason = fields == null ? null : fields.get(field);
         if (reason != null) {
             throw new IllegalStateException(reason);
@@ -42,9 +44,14 @@ public final class UnsetFields {
     }
 
     public static void assigning(Object owner, String field) {
-        Map<String, String> fields = any ? UNSET.get(owner) : null;
+        Map<String, String> fields = maybeOf(owner);
         if (fields != null) {
             fields.remove(field);
         }
+    }
+
+    /** A look-up would give the object a hash, and one that is being constructed may yet become a constant. */
+    private static @Nullable Map<String, String> maybeOf(Object owner) {
+        return any && IdentityHashes.mayHaveOne(owner) ? UNSET.get(owner) : null;
     }
 }

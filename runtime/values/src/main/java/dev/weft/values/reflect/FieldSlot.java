@@ -58,6 +58,11 @@ public final class FieldSlot {
         return offset;
     }
 
+    /** Whether it may hold a mark of Scala's that {@link #get} hides. */
+    public boolean isLazyVal() {
+        return isLazyVal;
+    }
+
     public boolean isReference() {
         return width == 0;
     }

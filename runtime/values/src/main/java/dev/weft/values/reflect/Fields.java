@@ -23,7 +23,22 @@ public final class Fields {
             JdkField.LONG_UPDATER_OFFSET,
             JdkField.REFERENCE_UPDATER_OFFSET);
 
+    private static final ClassValue<List<FieldSlot>> REFERENCES = new ClassValue<>() {
+        @Override
+        protected List<FieldSlot> computeValue(Class<?> type) {
+            return of(type).stream()
+                    .map(FieldSlot::new)
+                    .filter(FieldSlot::isReference)
+                    .toList();
+        }
+    };
+
     private Fields() {}
+
+    /** Those {@linkplain #of fields} that can hold objects. */
+    public static List<FieldSlot> references(Class<?> type) {
+        return REFERENCES.get(type);
+    }
 
     /** The instance fields of a class and its superclasses, those of superclasses first. */
     public static List<Field> of(Class<?> type) {

@@ -36,6 +36,11 @@ public final class WeakIdentityMap<V> {
         entries.remove(new Key(owner, null));
     }
 
+    /** Does nothing if the owner has another value. */
+    public void remove(Object owner, V value) {
+        entries.remove(new Key(owner, null), value);
+    }
+
     public boolean isEmpty() {
         return entries.isEmpty();
     }

@@ -109,6 +109,10 @@ public final class CodecRegistry {
         return references.isCallbackWithData(inner);
     }
 
+    public CapturedCopies capturedCopies() {
+        return references.capturedCopies();
+    }
+
     /** See {@link SharedReferences#captured}. */
     public void captured(Object inner, Object value) {
         references.captured(inner, value);

@@ -37,6 +37,10 @@ public interface SharedReferences {
         return false;
     }
 
+    default CapturedCopies capturedCopies() {
+        return new CapturedCopies() {};
+    }
+
     /** A lambda or an inner object is being read, and holds this value, which may be a new handle. */
     default void captured(Object inner, Object value) {}
 }

@@ -28,6 +28,9 @@ public final class TypeDescriptor {
     /** The last class that was found to have all the saved supertypes. Threads may race to set it. */
     private @Nullable Class<?> hasAllSupertypes;
 
+    /** What the short cut keeps for this type. Threads may race to set it. */
+    private @Nullable Object shortCut;
+
     private TypeDescriptor(byte[] bytes, Function<TypeLayout, TypeCodec> finder) {
         this.bytes = bytes;
         this.opaque = new OpaqueValue.Verbatim(this, TypeLayout.parse(bytes));
@@ -79,6 +82,14 @@ public final class TypeDescriptor {
         }
         hasAllSupertypes = value.getClass();
         return false;
+    }
+
+    public @Nullable Object shortCut() {
+        return shortCut;
+    }
+
+    public void setShortCut(Object found) {
+        shortCut = found;
     }
 
     /** Null if today's classes cannot read the type. */

@@ -1,5 +1,6 @@
 package dev.weft.values.revision;
 
+import dev.weft.values.direct.DirectCodec;
 import dev.weft.values.format.ValueException;
 import dev.weft.values.graph.GraphCodec;
 import dev.weft.values.graph.GraphNumbering;
@@ -20,12 +21,14 @@ public final class StateSaver {
 
     private static final int BYTES_PER_VALUE = 256;
 
+    private final DirectCodec direct;
     private final GraphCodec graphs;
     private final Scratch scratch;
     private final ObjectTables tables;
     private final RevisionCache cache = new RevisionCache();
 
-    public StateSaver(GraphCodec graphs, Scratch scratch, ObjectTables tables) {
+    public StateSaver(DirectCodec direct, GraphCodec graphs, Scratch scratch, ObjectTables tables) {
+        this.direct = direct;
         this.graphs = graphs;
         this.scratch = scratch;
         this.tables = tables;
@@ -76,7 +79,10 @@ public final class StateSaver {
 
     private byte[] write(Object body, RevisionCache.@Nullable Entry entry) {
         Out out = scratch.take();
-        ObjectTable table = graphs.writeState(out, body);
+        ObjectTable table = direct.writeState(out, body);
+        if (table == null) {
+            table = graphs.writeState(out, body);
+        }
         byte[] state = scratch.finish(out);
         tables.putTable(body, state, table);
         if (state.length >= LEAST_BYTES) {

@@ -194,4 +194,33 @@ class RevisionTest {
         key.clear();
         assertThatThrownBy(() -> codec.save(stock)).isInstanceOf(RefusedError.class);
     }
+
+    static final class Leaf {
+        boolean flag;
+        char letter = '\uffee';
+        int number = -1;
+        long amount;
+        double ratio;
+        Object note = "note";
+    }
+
+    @Test
+    void aChangeToAnyFieldOfALeafIsFound() {
+        Stock stock = stock();
+        Leaf leaf = new Leaf();
+        stock.tail = leaf;
+        List<Runnable> changes = List.of(
+                () -> leaf.flag = true,
+                () -> leaf.letter = '\u7fee',
+                () -> leaf.number = Integer.MAX_VALUE,
+                () -> leaf.amount = Long.MIN_VALUE,
+                () -> leaf.ratio = -0.0,
+                () -> leaf.note = null,
+                () -> leaf.note = new Pair(1, 2));
+        for (Runnable change : changes) {
+            Revision.LastSave last = logged(stock);
+            change.run();
+            assertThat(new Revision(graphs, last).run().state()).isEqualTo(afresh(stock));
+        }
+    }
 }

@@ -3,7 +3,6 @@ package dev.weft.tests.differential.programs;
 import dev.weft.Shared;
 import dev.weft.tests.differential.Differs;
 import dev.weft.tests.differential.Run;
-import dev.weft.tests.harness.KnownBug;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -450,7 +449,7 @@ public final class Borrowing {
         return carrier(run).home();
     }
 
-    @Differs({"IllegalStateException", "Berth.number", "has been kept", "field of its shared object"})
+    @Differs({"RefusedError", "Berth.number", "has been kept", "field of its shared object"})
     public static Object aKeptListener(Run run) {
         return fireTwice(run, "field");
     }
@@ -469,7 +468,7 @@ public final class Borrowing {
         return fireTwice(run, "counter");
     }
 
-    @KnownBug(value = "kept-listener", failsWith = "but was: \"0\"")
+    @Differs({"RefusedError", "Berth.number", "has been kept", "field of its shared object"})
     public static Object aKeptListenerThatRunsInItsKeeper(Run run) {
         return fireTwice(run, "alone");
     }

@@ -36,6 +36,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.eclipse.collections.api.factory.Lists;
 import org.eclipse.collections.api.factory.Maps;
 import org.eclipse.collections.api.map.ImmutableMapIterable;
@@ -231,6 +232,25 @@ public final class StaticValues {
                 run.box(1).call(() -> Watched.READ.hashCode()) == Watched.READ.hashCode(),
                 run.box(1).call(() -> Watched.FILLED.hashCode()) == Watched.FILLED.hashCode(),
                 run.box(1).call(() -> WatchedKind.ONLY.hashCode()) == WatchedKind.ONLY.hashCode());
+    }
+
+    /** It has more constants than a short list would hold, and the last is assigned long after it was made. */
+    static final class Dock {
+        static final List<Dock> ALL = Stream.generate(Dock::new).limit(200).toList();
+        static final Dock NEXT = new Dock();
+        static final Dock MIDDLE = ALL.get(100);
+
+        final transient List<String> cache = new ArrayList<>();
+
+        Dock() {
+            cache.add("warm");
+        }
+    }
+
+    public static Object soDoesAnyNumberOfThem(Run run) throws Exception {
+        return List.of(
+                run.box(1).call(() -> Dock.NEXT.hashCode()) == Dock.NEXT.hashCode(),
+                run.box(1).call(() -> Dock.MIDDLE.hashCode()) == Dock.MIDDLE.hashCode());
     }
 
     interface Discount {

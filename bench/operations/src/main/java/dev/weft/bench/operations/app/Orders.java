@@ -39,6 +39,8 @@ public final class Orders {
                 case "swap" -> changes.swap();
                 case "read" -> changes.read();
                 case "dijkstra" -> Computing.dijkstra(number);
+                case "library" -> Weft.get(Depot.class, "one").run(Depot.Job.valueOf(words[2]));
+                case "watched" -> Watched.begin();
                 case "trips" -> Trip.rate(number, Trip.Mode.valueOf(words[2]));
                 case "solve" -> Computing.throughput();
                 case "spinners" -> Computing.interrupts(number);

@@ -1,0 +1,31 @@
+package dev.weft.controller.lease;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weft.controller.state.ClusterState;
+import dev.weft.controller.state.Command;
+import dev.weft.membership.protocol.ToController.Claim;
+import dev.weft.model.Round;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class HorizonsTest {
+    @Test
+    void aClaimCountsOnlyOnceTheControllerHasTheClaimantsView() {
+        ClusterState state = ClusterState.empty(1, 1);
+        state.beginEra();
+        long epoch = state.view().epoch();
+        List<Claim> claims = List.of(new Claim(0, Round.of(epoch + 1, 0)));
+        Horizons horizons = new Horizons();
+        horizons.reset(state.view());
+
+        horizons.claimed(epoch + 1, claims);
+        assertThat(horizons.horizon().hasPassed(0, Round.of(epoch, 0))).isFalse();
+
+        state.apply(List.of(new Command.EndEpoch(epoch)));
+        horizons.applied(state.view());
+        horizons.claimed(epoch + 1, claims);
+        horizons.tick();
+        assertThat(horizons.horizon().hasPassed(0, Round.of(epoch, 0))).isTrue();
+    }
+}

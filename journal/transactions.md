@@ -1,0 +1,44 @@
+# Transactions
+
+## The problem
+
+A booking takes a vehicle, a dock and a charge. One kill left 14,219, 14,220 and 14,221 of them. A hand-written saga took 55 lines, and still broke under a caller's lock.
+[The protocol](../docs/internals/transactions.md) is rule 12 of [the design for saves](keep.md), with the changes below. An ordinary call was to pay only null tests and one bit.
+
+## Choices
+
+| question | chosen | not chosen, and why |
+| --- | --- | --- |
+| when an intent is written | As the thread leaves the object, where a release would be | A round of prepares at the end: one more visit to each node. An object that is called many times now writes many intents, as it would releases |
+| how monitors are kept | The call chain only grows, and returns carry it | A list beside the chain: each of fencing's five protocols would need to know it. The price is a chain of 10 bytes an object in each message, which is quadratic |
+| an abandoned intent without a decision | It is undone, and nothing is written | Writing "aborted", as the model does. The model has no fencing. The product asks only once the thread is dead everywhere, and deleting that record would rest on the very same fact |
+| when monitors pass on | After the decision is saved | Sending the decision along with each release. The origin runs exposed code, so it must wait for that save anyway, and a client cannot carry a record |
+| whether the origin awaits the owners | Yes | One-way releases save a message for each node. But the thread's next call could overtake one, and `exists` after a commit could still say no |
+| deleting decisions | Owners report saved states in batches | A visit to each object would double a transaction's calls. It remains for faults |
+| deadlocks | Probes, with the youngest as the victim | Wait-die and wound-wait repeat a body's outside effects where there is no cycle |
+| a backup | Its reader settles the intents | Storing them needs decisions that can be found in a cluster with other shards, and a new format |
+| `--single` | Refused | Its objects are plain, so no call on them is seen |
+
+## What failed, and wrong guesses
+
+- **Queues in order of arrival thrashed.** After a fault had left about 100 transfers queued on 8 accounts, the simulation finished one in 2 s. Each transaction ahead in a queue could get the monitor, deadlock and be undone in turn.
+  The accounts were also on loan, where a newcomer gives way until the next tick, and a transaction did so at each object while it held the earlier ones. Transactions now queue by age, and do not give way once they hold a monitor.
+  That seed then took 27 simulated seconds in all, where it had not ended in 144. The two changes were not timed apart.
+- **Queueing by age first let a transaction pass ordinary threads too.** Two that restarted for such a thread then took turns ahead of it for ever, in about one seed of six.
+- **A call without the monitor was to wait wherever it would save.** It saves as it leaves a private lock, which the transaction may need next. That save is now owed until the call returns.
+- **A wait for a transaction's end counted as a wait in the runtime,** so its origin would have failed the call after 4 s.
+- **Undoing an object with transient fields failed all who queued for it.** That is fair after a fault, but a transaction is undone with none. Only the body goes now.
+- **An intent's save replaced the table of the committed state's objects,** without which an undoing fails waiters that it could spare. Both tables are kept.
+- **An `@Atomic` call inside a transaction wrapped only the method's body,** so a constructor that threw did not doom the outer one.
+
+## Measured
+
+`weft bench plan` at 600 plans a second, on 3 nodes with 100,000 objects. All processes shared two cores. Each row is one run of 15 s after 30 s of warming up. **The highest rate of either has not been measured.**
+
+| plans | CPU a plan, ms | p50, ms | p99, ms |
+| --- | --- | --- | --- |
+| plain | 1.31 | 1.9 | 26 |
+| `--atomic` | 1.79 | 11.9 | 37 |
+
+The scenario `transfers` caught nine mutants, the rarest at seed 105. It did not catch a borrower that drops its intent in 67 seeds, so that has a unit test.
+Nor did it catch a sweeper that deletes a decision without its visits. That needs an object which nobody uses for seconds after a failover, and has no judge yet.

@@ -1,0 +1,84 @@
+package dev.weft.objects;
+
+import dev.weft.RefusedError;
+import dev.weft.thread.jvm.HeapUse;
+import java.time.Duration;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
+
+/**
+ * Bounds the bytes of the sizeable arguments that a process's open calls have. A caller keeps its copy until the call returns, since
+ * it may be sent on to another owner. Past the bound, callers wait in order, and have no copy meanwhile.
+ *
+ * <p>The open calls may be waiting for a thread that holds a monitor, or that is inside a call. Such an
+ * <em>awaited</em> thread goes ahead, and has twice the room.
+ * They may also be waiting for any other, so a wait during which no call returns ends in a refusal.
+ */
+public final class ArgumentRoom {
+    private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+
+    public static final ArgumentRoom OF_PROCESS =
+            new ArgumentRoom(() -> HEAP_BYTES / (HeapUse.isTight() ? 16 : 5), Duration.ofSeconds(30));
+
+    private final LongSupplier bound;
+    private final Duration patience;
+    private final AtomicLong bytes = new AtomicLong();
+    private final Queue<Thread> waiting = new ConcurrentLinkedQueue<>();
+    private volatile long givenBackNanos = System.nanoTime();
+
+    ArgumentRoom(LongSupplier bound, Duration patience) {
+        this.bound = bound;
+        this.patience = patience;
+    }
+
+    public long bytes() {
+        return bytes.get();
+    }
+
+    /** False if the caller must drop its copy, and {@link #take} its turn. */
+    boolean tryTake(long size, boolean isAwaited) {
+        Thread first = waiting.peek();
+        if (!isAwaited && first != null && !first.equals(Thread.currentThread())) {
+            return false;
+        }
+        long most = bound.getAsLong() * (isAwaited ? 2 : 1);
+        return bytes.getAndUpdate(taken -> taken < most ? taken + size : taken) < most;
+    }
+
+    /** An interrupt does not end the wait, and is not lost. The poll throws if the thread has failed. */
+    void take(long size, boolean isAwaited, Runnable poll) {
+        Thread thread = Thread.currentThread();
+        long askedNanos = System.nanoTime();
+        boolean interrupted = false;
+        waiting.add(thread);
+        try {
+            while (!tryTake(size, isAwaited)) {
+                long now = System.nanoTime();
+                long left = patience.toNanos() - Math.min(now - askedNanos, now - givenBackNanos);
+                if (left <= 0) {
+                    throw new RefusedError("A call with large arguments was not made. This process's open calls have "
+                            + (bytes() >> 20) + " MB of arguments, and none has returned for " + patience.toSeconds()
+                            + " s. Make fewer such calls at a time, or give the process more heap.");
+                }
+                LockSupport.parkNanos(this, left);
+                interrupted |= Thread.interrupted();
+                poll.run();
+            }
+        } finally {
+            waiting.remove(thread);
+            LockSupport.unpark(waiting.peek());
+            if (interrupted) {
+                thread.interrupt();
+            }
+        }
+    }
+
+    void giveBack(long size) {
+        bytes.addAndGet(-size);
+        givenBackNanos = System.nanoTime();
+        LockSupport.unpark(waiting.peek());
+    }
+}

@@ -1,0 +1,82 @@
+package dev.weft.objects;
+
+import dev.weft.objects.shared.Operation;
+import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.FrameStack;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The places from which frames {@linkplain FrameStack unwind}. All frames that wait at one have the same stack, so that is recorded once. */
+final class UnwindingSites {
+    /** Only a recursion has more paths than this. Frames on further paths keep their Java stacks. */
+    private static final int MAX_SITES = 4_096;
+
+    /** The same goes for a frame with more methods than this on the stack. */
+    private static final int MAX_DEPTH = 32;
+
+    /**
+     * One method's call of another, by one path.
+     *
+     * @param dispatch that of the call's session, which may have been closed by the time that the call fails
+     * @param callee null for {@code wait}
+     * @param stack empty if it is too deep
+     * @param trace the part of that which an exception shows
+     */
+    @SuppressWarnings("ArrayRecordComponent") // never compared
+    record Site(Dispatch dispatch, @Nullable Operation callee, List<StackTraceElement> stack, StackTraceElement[] trace)
+            implements FrameStack.CallSite {}
+
+    private record Key(
+            Operation caller, long path, @Nullable Operation callee) {
+        // A record's own methods are too deep for the compiler to inline here.
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof Key key && path == key.path && caller == key.caller && callee == key.callee;
+        }
+
+        @Override
+        public int hashCode() {
+            return Long.hashCode(path);
+        }
+    }
+
+    private final Map<Key, Site> sites = new ConcurrentHashMap<>();
+
+    private final Dispatch dispatch;
+
+    UnwindingSites(Dispatch dispatch) {
+        this.dispatch = dispatch;
+    }
+
+    /** The site of the call that the frame is beginning. Null if the frame must keep its Java stack. */
+    @Nullable
+    Site of(Frame frame, @Nullable Operation callee) {
+        if (!frame.canUnwind()) {
+            return null;
+        }
+        Operation caller = (Operation) Objects.requireNonNull(frame.code());
+        Site site = sites.get(new Key(caller, frame.path(), callee));
+        if (site == null && sites.size() < MAX_SITES) {
+            List<StackTraceElement> stack = callingStack();
+            site = new Site(dispatch, callee, stack, Traces.innermostFrame(stack.toArray(StackTraceElement[]::new)));
+            sites.put(new Key(caller, frame.path(), callee), site);
+        }
+        return site == null || site.stack.isEmpty() ? null : site;
+    }
+
+    private static List<StackTraceElement> callingStack() {
+        List<StackTraceElement> stack = Arrays.asList(new Throwable().getStackTrace());
+        for (int depth = 0; depth < Math.min(stack.size(), MAX_DEPTH); depth++) {
+            StackTraceElement element = stack.get(depth);
+            if (element.getClassName().equals(Invoker.class.getName())
+                    && element.getMethodName().equals("invoke")) {
+                return List.copyOf(stack.subList(0, depth + 1));
+            }
+        }
+        return List.of();
+    }
+}

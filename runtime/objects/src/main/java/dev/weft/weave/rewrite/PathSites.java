@@ -1,0 +1,202 @@
+package dev.weft.weave.rewrite;
+
+import dev.weft.objects.Dispatch;
+import dev.weft.objects.shared.Operation;
+import dev.weft.thread.state.FramePath;
+import dev.weft.values.bytecode.Fingerprints;
+import dev.weft.weave.analysis.Polls;
+import dev.weft.weave.code.Listing;
+import dev.weft.weave.code.Names;
+import dev.weft.weave.code.Operands;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.Instruction;
+import java.lang.classfile.Label;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.TypeKind;
+import java.lang.classfile.instruction.ExceptionCatch;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.LabelTarget;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * Hands a {@link FramePath} through the methods of a shareable class that call other shared objects or wait, by themselves or by way of
+ * <em>helpers</em>: methods of that class which cannot be overridden. No other method gets any code.
+ */
+final class PathSites {
+
+    /** The handler that compilers give a {@code synchronized} block. */
+    private static final List<Opcode.Kind> UNLOCKING = List.of(
+            Opcode.Kind.STORE, Opcode.Kind.LOAD, Opcode.Kind.MONITOR, Opcode.Kind.LOAD, Opcode.Kind.THROW_EXCEPTION);
+
+    private static final Set<String> WAITS = Names.words("wait()V wait(J)V wait(JI)V");
+
+    private final WovenMethod site;
+    private final String key;
+
+    /** The local that holds the path to this method, or -1. */
+    private int pathSlot = -1;
+
+    /** The local that holds the thread's frame, if the method has a path. */
+    private int frameSlot;
+
+    private boolean hasHandler;
+
+    PathSites(WovenMethod site) {
+        this.site = site;
+        this.key = Operation.methodKey(site.owner.info.name(), Polls.signature(site.method));
+    }
+
+    /** The signatures of the class's helpers that may lead to a call of another shared object. */
+    static Set<String> helpersOf(WovenClass owner) {
+        Set<String> helpers = new HashSet<>();
+        List<MethodModel> bound = owner.listings.keySet().stream()
+                .filter(method -> owner.shareable && !isInitialiser(method) && isBound(method))
+                .toList();
+        bound.stream()
+                .filter(method -> callsOut(owner, method))
+                .forEach(method -> helpers.add(Polls.signature(method)));
+        for (int known = 0; known < helpers.size(); ) {
+            known = helpers.size();
+            for (MethodModel method : bound) {
+                if (owner.listingOf(method).elements.stream()
+                        .anyMatch(element -> element instanceof InvokeInstruction call && isOf(owner, helpers, call))) {
+                    helpers.add(Polls.signature(method));
+                }
+            }
+        }
+        return helpers;
+    }
+
+    private static boolean isInitialiser(MethodModel method) {
+        return method.methodName().stringValue().startsWith("<");
+    }
+
+    private static boolean isBound(MethodModel method) {
+        return (method.flags().flagsMask() & (ClassFile.ACC_STATIC | ClassFile.ACC_PRIVATE | ClassFile.ACC_FINAL)) != 0;
+    }
+
+    private static boolean callsOut(WovenClass owner, MethodModel method) {
+        Listing listing = owner.listingOf(method);
+        Operands operands = new Operands(owner.desc, method, method.code().orElseThrow(), listing);
+        return IntStream.range(0, listing.size())
+                .anyMatch(i -> listing.at(i) instanceof InvokeInstruction call
+                        && (waits(call) || callsOut(owner, operands, i, call)));
+    }
+
+    private static boolean callsOut(WovenClass owner, Operands operands, int index, InvokeInstruction call) {
+        return !waits(call)
+                && call.opcode() != Opcode.INVOKESTATIC
+                && call.opcode() != Opcode.INVOKESPECIAL
+                && call.owner().asSymbol().isClassOrInterface()
+                && owner.hierarchy.isShareable(call.owner().asInternalName())
+                && !operands.input(index, 0).isThis;
+    }
+
+    private static boolean waits(InvokeInstruction call) {
+        return call.opcode() != Opcode.INVOKESTATIC && WAITS.contains(signature(call));
+    }
+
+    private static boolean isOf(WovenClass owner, Set<String> helpers, InvokeInstruction call) {
+        return call.owner().asInternalName().equals(owner.info.name()) && helpers.contains(signature(call));
+    }
+
+    private static String signature(InvokeInstruction call) {
+        return call.name().stringValue() + call.type().stringValue();
+    }
+
+    /** Follows the method's prologue. */
+    void begin() {
+        if (site.owner.shareable
+                && !isInitialiser(site.method)
+                && IntStream.range(0, site.listing.size()).anyMatch(this::isSite)) {
+            hasHandler = site.listing.elements.stream()
+                    .anyMatch(element -> element instanceof ExceptionCatch handler && !onlyUnlocks(handler));
+            pathSlot = site.newLocal(TypeKind.LONG);
+            frameSlot = site.newLocal(TypeKind.REFERENCE);
+            site.hook("currentFrame");
+            site.code.astore(frameSlot).aload(frameSlot).loadConstant(key.hashCode());
+            site.hook("pathTo");
+            site.code.lstore(pathSlot);
+        }
+    }
+
+    private boolean isSite(int index) {
+        return site.listing.at(index) instanceof InvokeInstruction call
+                && (waits(call)
+                        || callsOut(site.owner, site.operands, index, call)
+                        || isOf(site.owner, site.owner.helpers, call));
+    }
+
+    private boolean onlyUnlocks(ExceptionCatch handler) {
+        return site.listing.elements.stream()
+                .dropWhile(element ->
+                        !(element instanceof LabelTarget at && at.label().equals(handler.handler())))
+                .filter(Instruction.class::isInstance)
+                .limit(UNLOCKING.size())
+                .map(instruction -> ((Instruction) instruction).opcode().kind())
+                .toList()
+                .equals(UNLOCKING);
+    }
+
+    boolean beginsCatch(int index) {
+        return pathSlot >= 0
+                && site.listing.catches.stream()
+                        .anyMatch(range -> range.catchType().isPresent()
+                                && site.listing.next(site.listing.position(range.handler())) == index);
+    }
+
+    void inHandler() {
+        if (pathSlot >= 0) {
+            Names.hook(site.code.aload(frameSlot), "withdrawPath");
+        }
+    }
+
+    /** Comes right before the call. */
+    void before(int index, InvokeInstruction call) {
+        if (pathSlot < 0 || !isSite(index)) {
+            return;
+        }
+        long number = (Fingerprints.hash(key + index) & ~FramePath.FLAGS)
+                | FramePath.NEEDS_STACK
+                | (hasHandler ? FramePath.HAS_HANDLER : 0);
+        if (callsOut(site.owner, site.operands, index, call)) {
+            int[] slots = site.storeArguments(call.typeSymbol());
+            site.code
+                    .dup()
+                    .aload(frameSlot)
+                    .lload(pathSlot)
+                    .loadConstant(number)
+                    .loadConstant(signature(call).hashCode());
+            site.hook("callingShared");
+            site.loadArguments(call.typeSymbol(), slots);
+        } else {
+            int helper = waits(call)
+                    ? Dispatch.WAIT
+                    : Operation.methodKey(site.owner.info.name(), signature(call))
+                            .hashCode();
+            site.code.aload(frameSlot).lload(pathSlot).loadConstant(number).loadConstant(helper);
+            site.hook("callingHelper");
+        }
+    }
+
+    /** Comes right after the call. It leaves a branch to nowhere, whose stack map tells {@link UnwindSites} what there is to save. */
+    void after(int index, InvokeInstruction call) {
+        if (pathSlot < 0 || !isSite(index) || site.owner.model.majorVersion() < ClassFile.JAVA_7_VERSION) {
+            return;
+        }
+        // Rewinding calls a helper again, and has only the method's own object to call it on.
+        if (call.opcode() == Opcode.INVOKESTATIC
+                || waits(call)
+                || site.operands.input(index, 0).isThis
+                || callsOut(site.owner, site.operands, index, call)) {
+            Label next = site.code.newLabel();
+            Names.hook(site.code.aload(frameSlot), "isUnwinding");
+            site.code.ifeq(next).labelBinding(next);
+            site.owner.mayUnwind = true;
+        }
+    }
+}

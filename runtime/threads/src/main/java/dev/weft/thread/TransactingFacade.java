@@ -1,0 +1,27 @@
+package dev.weft.thread;
+
+import dev.weft.Action;
+import dev.weft.thread.api.Transacting;
+import dev.weft.thread.state.ThreadSegment;
+import dev.weft.thread.state.Transaction;
+import org.jspecify.annotations.Nullable;
+
+/** How {@link ThreadRuntime} implements {@link Transacting}. */
+interface TransactingFacade extends Transacting, Facade {
+    @Override
+    default <V extends @Nullable Object, X extends Exception> V atomically(Action<V, X> body) throws X {
+        ThreadSegment segment = process().segment();
+        return CallParts.of(segment).transactions().run(segment, body);
+    }
+
+    @Override
+    default <X extends Exception> byte[] atomically(String id, Action<byte[], X> body) throws X {
+        ThreadSegment segment = process().segment();
+        return CallParts.of(segment).transactions().runOnce(segment, id, body);
+    }
+
+    @Override
+    default @Nullable Transaction transaction() {
+        return Transaction.activeIn(process().segments().get());
+    }
+}

@@ -1,0 +1,166 @@
+package dev.weft.thread.call;
+
+import dev.weft.ThreadFailedError;
+import dev.weft.jdk.JdkAccess;
+import dev.weft.loop.Attention;
+import dev.weft.thread.jvm.FrameMemo;
+import dev.weft.thread.jvm.ThreadLocals;
+import dev.weft.thread.message.Reply;
+import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.ThreadSegment;
+import dev.weft.thread.state.ThreadSegments;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The life of a Java thread that runs another member's logical thread here. It serves incoming calls, and rewinds the
+ * {@linkplain dev.weft.thread.state.FrameStack unwound} frames whose calls have ended, the innermost first. When there is nothing to do it gives
+ * the segment up, unless something may know it. A thread that nothing has come to know may go on with another segment.
+ *
+ * <p>Invariant: a segment with frames lacks a Java thread only while it is alive, and blocked just as if it had parked in its innermost call.
+ */
+public final class Visits {
+    private final ThreadSegments segments;
+    private final IncomingCalls incoming;
+    private final Invocations invocations;
+    private final ClassLoader loader;
+    private final BooleanSupplier job = this::runJob;
+    private final Runnable alone = this::runAlone;
+
+    public Visits(ThreadSegments segments, IncomingCalls incoming, Invocations invocations, ClassLoader loader) {
+        this.loader = loader;
+        this.segments = segments;
+        this.incoming = incoming;
+        this.invocations = invocations;
+    }
+
+    /** See {@code Upcalls.submitJob}. */
+    public void submitJob(ThreadSegment segment) {
+        segment.loop().submit(job, segment);
+    }
+
+    /** See {@code Upcalls.startThread}. */
+    public void startThread(ThreadSegment segment) {
+        segments.newThread(segment, alone).start();
+    }
+
+    /** Whether the application or the runtime could tell another Java thread from the calling one, which runs the segment. */
+    static boolean needsItsThread(ThreadSegment segment) {
+        return segment.keepsThread() || segment.locks().held() > 0 || ThreadLocals.areInUse();
+    }
+
+    /** Returns whether the Java thread may run another segment. */
+    private boolean runJob() {
+        Thread own = Thread.currentThread();
+        // What the Java thread has noted was about the segment that it ran before.
+        FrameMemo.forget(own);
+        Attention.forgetExcuse();
+        if (own.getContextClassLoader() != loader) {
+            own.setContextClassLoader(loader);
+        }
+        ThreadSegment segment = Objects.requireNonNull(ThreadSegments.of(own));
+        run(segment, true);
+        return !segment.keepsThread() && !ThreadLocals.areInUse() && !own.isInterrupted();
+    }
+
+    private void runAlone() {
+        run(Objects.requireNonNull(ThreadSegments.of(Thread.currentThread())), false);
+    }
+
+    /** @param isDue whether the segment is known to have work. Otherwise the thread looks first, under the lock */
+    private void run(ThreadSegment segment, boolean isDue) {
+        segment.takeOverFrames();
+        boolean hasWork = isDue;
+        while (true) {
+            try {
+                if (!(hasWork || awaitWork(segment)) || !work(segment)) {
+                    return;
+                }
+            } catch (RuntimeException | Error e) {
+                if (!passDown(segment, e)) {
+                    return;
+                }
+            }
+            // Only this thread ends a call within the node, so that needs no lock to see.
+            Route unwound = unwoundCall(segment);
+            hasWork = unwound != null && ((unwound.isHere() && unwound.reply != null) || unwound.thrown != null);
+        }
+    }
+
+    /** The call that the innermost frame has made, if there is a frame. All are unwound while the thread is in this class. */
+    private static @Nullable Route unwoundCall(ThreadSegment segment) {
+        return (Route) segment.pendingCall();
+    }
+
+    private static boolean hasEnded(Route call) {
+        return call.reply != null || call.thrown != null || call.segment.isDead();
+    }
+
+    /** Returns whether the segment has more to do here. */
+    private boolean work(ThreadSegment segment) {
+        Route unwound = unwoundCall(segment);
+        boolean goesOn = unwound != null && (unwound.isHere() || hasEnded(unwound));
+        return goesOn ? rewind(segment) : incoming.serve(segment, true);
+    }
+
+    /** Runs the rest of the innermost frame. Its caller is the frame below it, or another member. */
+    private boolean rewind(ThreadSegment segment) {
+        Frame frame = Objects.requireNonNull(segment.frame());
+        Route call = (Route) frame.operation();
+        frame.beginRewinding();
+        try {
+            Reply reply = invocations.run(call);
+            if (reply.isUnwound()) {
+                return true;
+            }
+            call.reply = reply;
+        } catch (RuntimeException | Error e) {
+            call.thrown = e;
+        }
+        return !(call instanceof IncomingCalls.Incoming fromElsewhere) || incoming.finish(fromElsewhere);
+    }
+
+    /** False if the calling thread has given the segment up instead. */
+    private static boolean awaitWork(ThreadSegment segment) {
+        Route unwound = unwoundCall(segment);
+        if (unwound == null) {
+            segment.await(() -> segment.incomingCall() != null); // it holds a lock between two calls
+            return true;
+        }
+        Thread own = Thread.currentThread();
+        while (!segment.attemptBlocked(() -> hasWorkOrLeaves(segment, unwound))) {
+            if (segment.thread() != own) {
+                return false;
+            }
+            segment.park();
+        }
+        return true;
+    }
+
+    private static boolean hasWorkOrLeaves(ThreadSegment segment, Route unwound) {
+        boolean hasWork = hasEnded(unwound)
+                || (unwound.isHere() ? segment.wasWoken() || segment.isInterrupted() : segment.incomingCall() != null);
+        if (!hasWork && !needsItsThread(segment)) {
+            segment.detachThread();
+        }
+        return hasWork;
+    }
+
+    /** What a callback throws goes on to the frame that it ran on top of, as it would on a stack. False if there is none. */
+    private static boolean passDown(ThreadSegment segment, Throwable thrown) {
+        Route unwound = unwoundCall(segment);
+        if (unwound != null) {
+            unwound.thrown = thrown;
+            return true;
+        }
+        if (!(thrown instanceof ThreadFailedError)) {
+            throw JdkAccess.unchecked(thrown);
+        }
+        try (var _ = segment.loop().lock()) {
+            segment.clearIncomingCall();
+            segment.detachThread();
+        }
+        return false;
+    }
+}

@@ -1,0 +1,34 @@
+package dev.weft.thread.change;
+
+import dev.weft.store.delta.Patch;
+import dev.weft.wire.In;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The form in which a shard stores a state: the state, and then four zero bytes. Earlier releases kept versions after the state,
+ * with their length in those bytes. A shard is rid of them before it opens.
+ */
+public final class StoredValue {
+    private StoredValue() {}
+
+    public static byte[] of(byte[] state) {
+        return Arrays.copyOf(state, state.length + Integer.BYTES);
+    }
+
+    /** A copy of the state in a stored value. */
+    public static byte[] state(In stored) {
+        return stored.raw(stored.remaining() - Integer.BYTES);
+    }
+
+    /** What turns one state's stored value into another's. Null if that takes a search, which is then left to the store. */
+    public static byte @Nullable [] patch(byte[] before, byte[] after) {
+        if (!Patch.lineUp(before, after)) {
+            return null;
+        }
+        Patch patch = new Patch(after.length + Integer.BYTES);
+        patch.changeInPlace(before, after);
+        patch.addI32(0);
+        return patch.finish();
+    }
+}

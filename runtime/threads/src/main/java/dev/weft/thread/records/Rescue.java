@@ -1,0 +1,185 @@
+package dev.weft.thread.records;
+
+import dev.weft.model.Records;
+import dev.weft.placement.ShardMap;
+import dev.weft.thread.base.LocalMember;
+import dev.weft.wire.Out;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntImmutableList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends each closed shard the records of it that this node remembers, and tells the controllers how far that has come. They
+ * clear a shard once no node owes it anything.
+ *
+ * <p>It looks only at a node fence, and when a log is read or ends. A record that arrives at another time is still owed by its
+ * sender, whose eviction would be another fence.
+ */
+final class Rescue {
+    private record Id(int shard, long stamp, long round) {}
+
+    private record Report(long nodeFence, IntList owed, IntList read) {}
+
+    /** A set that a closed shard's log must save, while it is put together. */
+    private static final class Parcel {
+        final Out set = new Out();
+        final Set<Id> ids = new HashSet<>();
+
+        /** False if it has that record already. */
+        boolean add(Records record) {
+            boolean isNew = ids.add(new Id(record.shard(), record.stamp(), record.round()));
+            if (isNew) {
+                set.raw(record.array(), record.offset(), record.length());
+            }
+            return isNew;
+        }
+    }
+
+    private static final class Debt {
+        final int shard;
+        final byte[] set;
+        boolean isSent;
+
+        Debt(int shard, byte[] set) {
+            this.shard = shard;
+            this.set = set;
+        }
+    }
+
+    private final LocalMember local;
+    private final TermLogs logs;
+    private final Remembered remembered;
+    private final SetWalk walk;
+    private final KeepRequests requests;
+
+    private final Set<Debt> debts = new LinkedHashSet<>();
+
+    /** These have not been looked through yet. */
+    private final List<byte[]> newSets = new ArrayList<>();
+
+    private final List<byte[]> newSavedSets = new ArrayList<>();
+
+    private long nodeFence = -1;
+    private @Nullable Report reported;
+    private boolean isDue;
+
+    Rescue(LocalMember local, TermLogs logs, Remembered remembered, SetWalk walk, KeepRequests requests) {
+        this.local = local;
+        this.logs = logs;
+        this.remembered = remembered;
+        this.walk = walk;
+        this.requests = requests;
+    }
+
+    void foundInLog(List<byte[]> guests) {
+        newSavedSets.addAll(guests);
+    }
+
+    void leftByTerm(byte[] set) {
+        newSets.add(set);
+    }
+
+    /** At the end of the batch every layer has seen the view, and many logs may share one report. */
+    void reviewSoon() {
+        if (!isDue && local.hasShards()) {
+            isDue = true;
+            local.loop.atBatchEnd(this::review);
+        }
+    }
+
+    /** It looks and reports in one step, so that the report is true of one moment. */
+    private void review() {
+        isDue = false;
+        if (local.expelled() != null) {
+            return;
+        }
+        if (nodeFence == local.view().nodeFence()) {
+            owe(newSets, newSavedSets);
+        } else {
+            nodeFence = local.view().nodeFence();
+            debts.clear();
+            owe(remembered.sets(), remembered.savedSets());
+        }
+        newSets.clear();
+        newSavedSets.clear();
+        pay();
+        report();
+    }
+
+    private void owe(List<byte[]> sets, List<byte[]> savedSets) {
+        Map<Integer, Parcel> parcels = new TreeMap<>();
+        Records records = new Records();
+        savedSets.forEach(set -> addOwed(records.over(set), parcels));
+        for (byte[] set : sets) {
+            // A record's open ancestors are among those that it came with.
+            for (Parcel parcel : addOwed(records.over(set), parcels)) {
+                for (records.over(set); records.next(); ) {
+                    if (!isPassed(records)) {
+                        var _ = parcel.add(records);
+                    }
+                }
+            }
+        }
+        parcels.forEach((shard, parcel) -> debts.add(new Debt(shard, parcel.set.toBytes())));
+    }
+
+    /** Puts each record of a closed shard in that shard's parcel, and returns the parcels that have grown. */
+    private List<Parcel> addOwed(Records records, Map<Integer, Parcel> parcels) {
+        ShardMap map = local.view().shards();
+        List<Parcel> grown = new ArrayList<>();
+        while (records.next()) {
+            if (map.isClosed(records.shard()) && !isPassed(records)) {
+                Parcel parcel = parcels.computeIfAbsent(records.shard(), _ -> new Parcel());
+                if (parcel.add(records) && !grown.contains(parcel)) {
+                    grown.add(parcel);
+                }
+            }
+        }
+        return grown;
+    }
+
+    private boolean isPassed(Records record) {
+        return walk.horizon().hasPassed(record.shard(), record.round());
+    }
+
+    /** A closed shard's primary refuses only in a newer view, which its answer waits for. So trying again at once never spins. */
+    private void pay() {
+        ShardMap map = local.view().shards();
+        debts.removeIf(debt -> !map.isClosed(debt.shard));
+        for (Debt debt : debts) {
+            if (!debt.isSent && map.primary(debt.shard) != 0) {
+                debt.isSent = true;
+                requests.send(debt.shard, debt.set, saved -> {
+                    debt.isSent = false;
+                    if (saved) {
+                        debts.remove(debt);
+                    }
+                    reviewSoon();
+                });
+            }
+        }
+    }
+
+    private void report() {
+        IntList owed = IntImmutableList.toList(
+                debts.stream().mapToInt(debt -> debt.shard).distinct().sorted());
+        IntList read = new IntArrayList();
+        for (TermLog log : logs.all()) {
+            read.add(log.shard);
+            read.add(log.generation);
+        }
+        Report report = new Report(nodeFence, owed, read);
+        if (!report.equals(reported)) {
+            reported = report;
+            local.membership.rescued(nodeFence, owed, read);
+        }
+    }
+}

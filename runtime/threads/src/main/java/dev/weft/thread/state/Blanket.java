@@ -1,0 +1,35 @@
+package dev.weft.thread.state;
+
+/** One origin's voucher for all the segments on this member that it has <em>covered</em>. Guarded by the loop lock. */
+public final class Blanket {
+    private long untilNanos;
+    private long clusterTime;
+
+    /** How many segments it covers. {@link ActiveSegments} keeps this. */
+    int covered;
+
+    public Blanket(long now) {
+        untilNanos = now;
+    }
+
+    /** Takes a promise, by this member's clock and as a cluster time, unless it has a later one. */
+    public void extend(long nanos, long asClusterTime) {
+        if (nanos - untilNanos > 0) {
+            untilNanos = nanos;
+            clusterTime = asClusterTime;
+        }
+    }
+
+    /** Gives the segment the present promise to keep. */
+    public void passTo(ThreadSegment segment) {
+        segment.extendVoucher(untilNanos, clusterTime);
+    }
+
+    public long nanosLeft(long now) {
+        return untilNanos - now;
+    }
+
+    public boolean isInUse() {
+        return covered > 0;
+    }
+}

@@ -1,0 +1,90 @@
+package dev.weft.thread.state;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A call's <em>path</em>: a hash of the call sites that lead from its method to the shared object that it is now calling. Equal paths have equal
+ * stack traces, so an exception that comes back needs no walk of the stack. Woven code hands a path from each method to the next. A path
+ * goes with a hash of its callee, so it is lost if any other code comes between the two.
+ *
+ * <p>This is a layer of every {@link Frame}. Only the frame's own thread uses it.
+ */
+public abstract sealed class FramePath extends FrameMarks permits FrameStack {
+
+    public static final long UNKNOWN_PATH = 0;
+
+    /** The path to a call's own method. Every known path has this bit. */
+    public static final long FIRST_PATH = 1;
+
+    /** The bit of a path on which some handler may look at an exception. */
+    public static final long HAS_HANDLER = 2;
+
+    /** The bit of a path on which some method cannot be {@linkplain FrameStack unwound}. */
+    public static final long NEEDS_STACK = 4;
+
+    /** A path has each of these bits if any of its sites has. */
+    public static final long FLAGS = HAS_HANDLER | NEEDS_STACK;
+
+    private long path;
+    private int callee;
+
+    /** The handle on which the callee is called. It is compared exactly, since keys are the application's data, and could share a hash. */
+    private @Nullable Object handle;
+
+    FramePath(int savesBefore) {
+        super(savesBefore);
+    }
+
+    /** The path that goes on through a site. The site's number has its {@link #FLAGS}. */
+    public static long extend(long path, long site) {
+        long mixed = (Long.rotateLeft(path, 29) ^ site) * 0x9E3779B97F4A7C15L;
+        return path == UNKNOWN_PATH ? path : (mixed & ~FLAGS) | ((path | site) & FLAGS) | FIRST_PATH;
+    }
+
+    /** The thread's next step is to call that callee. */
+    public final void offerPath(long next, int to) {
+        offerPath(next, to, null);
+    }
+
+    /** The same, for a method of a handle. */
+    public final void offerPath(long next, int to, @Nullable Object onHandle) {
+        path = next;
+        callee = to;
+        handle = onHandle;
+    }
+
+    /** A method begins, and takes the path that leads to it. */
+    public final long takePath(int method) {
+        confirmPath(method, null);
+        return endPath();
+    }
+
+    /** A call of a shared object begins. The frame keeps its path until {@link #endPath}, if that was meant for this callee. */
+    public final void confirmPath(int called, @Nullable Object onHandle) {
+        path = callee == called && handle == onHandle ? path : UNKNOWN_PATH;
+        callee = 0;
+        handle = null;
+    }
+
+    /** Of the call that {@link #confirmPath} has begun. */
+    public final long path() {
+        return path;
+    }
+
+    final boolean isPathUnwindable() {
+        return (path & (FIRST_PATH | NEEDS_STACK)) == FIRST_PATH;
+    }
+
+    /** Returns the path, and forgets it. */
+    public final long endPath() {
+        long ended = path;
+        path = UNKNOWN_PATH;
+        return ended;
+    }
+
+    /** Whether the application's code in this frame may see what is thrown now. */
+    public final boolean mayCatch() {
+        // A path that is still on offer has not been taken by the code that runs.
+        return callee != 0 || (path & (FIRST_PATH | HAS_HANDLER)) != FIRST_PATH;
+    }
+}

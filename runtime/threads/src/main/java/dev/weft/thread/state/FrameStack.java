@@ -1,0 +1,115 @@
+package dev.weft.thread.state;
+
+import dev.weft.thread.head.PendingCall;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A call's methods, while they wait for another member without a Java stack; see {@code docs/internals/unwinding.md}. To <em>unwind</em>,
+ * each method saves its locals and returns. To <em>rewind</em>, each is called again, takes them back and jumps to where it was.
+ *
+ * <pre>
+ * on the stack -> unwinding -> unwound -> rewinding -> on the stack
+ * </pre>
+ *
+ * <p>This is a layer of every {@link Frame}. Only the Java thread that runs the segment uses it, but the tools read an unwound one.
+ */
+public abstract sealed class FrameStack extends FramePath permits Frame {
+    /** Where some method calls a shared object, by one {@linkplain FramePath path}. */
+    public interface CallSite {
+        /** The Java stack at that call, innermost first, down to where the runtime entered the calling object. */
+        List<StackTraceElement> stack();
+    }
+
+    /** The operation that runs in the frame. Null unless all that lies below it on the Java stack can be unwound. */
+    private @Nullable PendingCall operation;
+
+    /** The application's own name for the method that the frame runs, by which it calls that again. */
+    private @Nullable Object code;
+
+    private @Nullable CallSite site;
+    private @Nullable SavedLocals saved;
+    private boolean unwinding;
+    private boolean rewinding;
+
+    FrameStack(int savesBefore) {
+        super(savesBefore);
+    }
+
+    public final void allowUnwinding(PendingCall running) {
+        operation = running;
+    }
+
+    /** What {@link #allowUnwinding} was given. */
+    public final PendingCall operation() {
+        return Objects.requireNonNull(operation);
+    }
+
+    public final void setCode(Object method) {
+        code = method;
+    }
+
+    public final @Nullable Object code() {
+        return code;
+    }
+
+    /** Whether every method on the Java stack can be unwound from the call that is beginning. */
+    public final boolean canUnwind() {
+        ThreadSegment segment = ((Frame) this).segment;
+        return operation != null && isPathUnwindable() && !segment.keepsThread() && segment.transaction() == null;
+    }
+
+    /** Where it has last unwound. */
+    public final CallSite callSite() {
+        return Objects.requireNonNull(site);
+    }
+
+    // Unwinding
+
+    public final void beginUnwinding(CallSite from) {
+        site = from;
+        unwinding = true;
+    }
+
+    public final boolean isUnwinding() {
+        return unwinding;
+    }
+
+    public final void saveLocals(
+            int call, long number0, long number1, @Nullable Object object0, @Nullable Object object1) {
+        saved = new SavedLocals(call, number0, number1, object0, object1, saved);
+    }
+
+    /** The call's own method has returned. */
+    public final void endUnwinding() {
+        unwinding = false;
+    }
+
+    public final boolean isUnwound() {
+        return saved != null && !unwinding && !rewinding;
+    }
+
+    // Rewinding
+
+    /** The call's own method is about to be called again. */
+    public final void beginRewinding() {
+        rewinding = true;
+    }
+
+    public final boolean isRewinding() {
+        return rewinding;
+    }
+
+    /** Takes those that were saved last. */
+    public final SavedLocals takeLocals() {
+        SavedLocals taken = Objects.requireNonNull(saved);
+        saved = taken.next();
+        return taken;
+    }
+
+    /** The innermost method is back at its call. */
+    public final void endRewinding() {
+        rewinding = false;
+    }
+}

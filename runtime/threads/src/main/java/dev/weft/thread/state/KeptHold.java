@@ -1,0 +1,89 @@
+package dev.weft.thread.state;
+
+import dev.weft.thread.change.Intent;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of a {@link ResidentObject} whose monitor a transaction keeps to its end. The object's {@linkplain ResidentObject#state state}
+ * stays the last committed one meanwhile. Guarded by the loop lock.
+ */
+public final class KeptHold {
+    /** The transaction held the object on an earlier owner, or in an earlier instance. Nobody enters until it is known how that ended. */
+    public final boolean isInDoubt;
+
+    private @Nullable Intent intent;
+    private byte @Nullable [] stored;
+
+    /** How many operations of the transaction are under way in the object. The last one to end brings the intent up to date. */
+    private int operations;
+
+    /** The holder is loading the body, and has changed nothing yet. Its saves are ordinary ones. Only the holder uses this. */
+    boolean reloading;
+
+    private boolean committed;
+
+    private KeptHold(boolean isInDoubt) {
+        this.isInDoubt = isInDoubt;
+    }
+
+    /** The object's holder is a transaction. The part goes with the hold. */
+    public static void begin(ResidentObject resident) {
+        resident.kept = new KeptHold(false);
+    }
+
+    /** The object has just been opened, and its key held this intent. */
+    public static void found(ResidentObject resident, byte[] stored) {
+        KeptHold hold = new KeptHold(true);
+        hold.wrote(Intent.read(stored), stored);
+        resident.kept = hold;
+        resident.setState(Intent.before(stored));
+    }
+
+    /** The object is no longer in doubt. */
+    public static void resolved(ResidentObject resident) {
+        resident.kept = null;
+    }
+
+    /** Whether the segment must wait for the transaction's end, since the object exists, or does not, only for that. */
+    public static boolean keepsOut(ResidentObject resident, ThreadSegment segment) {
+        return resident.kept != null
+                && resident.holder != segment
+                && resident.maker() != segment
+                && (resident.state() == null || resident.isDeletedInHold());
+    }
+
+    /** Null while the object's key holds a plain state. */
+    public @Nullable Intent intent() {
+        return intent;
+    }
+
+    /** The intent as it is stored. */
+    byte @Nullable [] stored() {
+        return stored;
+    }
+
+    public void wrote(@Nullable Intent written, byte @Nullable [] value) {
+        intent = written;
+        stored = written == null ? null : value;
+    }
+
+    public void countOperations(int change) {
+        operations += change;
+    }
+
+    public int operations() {
+        return operations;
+    }
+
+    public boolean isReloading() {
+        return reloading;
+    }
+
+    public void markCommitted() {
+        committed = true;
+    }
+
+    public boolean isCommitted() {
+        return committed;
+    }
+}

@@ -1,0 +1,21 @@
+package dev.weft.thread.state;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one method needs to go on after it has been {@linkplain FrameStack unwound}: its live local variables and its operands. A method
+ * that has more than fit takes several of these. Only woven code knows which value is where.
+ *
+ * @param site which of the method's calls it was in
+ * @param next the rest of this method's values, and then those of the method that it had called
+ */
+public record SavedLocals(
+        int site,
+        long number0,
+        long number1,
+        @Nullable Object object0,
+        @Nullable Object object1,
+        @Nullable SavedLocals next) {
+    /** How many numbers one holds, and how many objects. */
+    public static final int WIDTH = 2;
+}

@@ -1,0 +1,119 @@
+package dev.weft.thread.state;
+
+import dev.weft.inspect.MethodName;
+import dev.weft.model.Ref;
+import dev.weft.thread.head.Outcall;
+import dev.weft.thread.head.PendingCall;
+import dev.weft.thread.message.Reply;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The calls that one thread has open on one member, outgoing and incoming. This is a layer of every {@link ThreadSegment}. Guarded
+ * by the loop lock.
+ */
+public abstract sealed class SegmentCalls extends SegmentStack permits SegmentMonitors {
+    /** Holds back a call from another member while there is no room for its result. */
+    public interface ResultGate {
+        void await(MethodName method);
+    }
+
+    /** That of the innermost incoming call. Only the segment's own thread writes it. */
+    @Nullable
+    ResultGate resultGate;
+
+    private @Nullable PendingCall pendingCall;
+    private @Nullable Ref latestTarget;
+    private @Nullable Outcall outcall;
+    private @Nullable PendingCall incomingCall;
+    private int waitedMillis;
+    private byte[] context = Reply.EMPTY;
+
+    // Outgoing calls
+
+    /** The thread waited that long for this member to join. Its next call counts that as its own time. */
+    public final void waitedToJoin(int millis) {
+        waitedMillis = millis;
+    }
+
+    public final int waitedMillis() {
+        return waitedMillis;
+    }
+
+    /** For the segment's own thread, without the lock. */
+    public final void beginCall(PendingCall call) {
+        pendingCall = call;
+        latestTarget = call.ref;
+        waitedMillis = 0;
+    }
+
+    /** For the segment's own thread, without the lock. */
+    public final void endCall(PendingCall call) {
+        pendingCall = call.outer;
+    }
+
+    /** The innermost operation that began here and has not ended. */
+    public final @Nullable PendingCall pendingCall() {
+        return pendingCall;
+    }
+
+    public final void pushOutcall(Outcall call) {
+        outcall = call;
+    }
+
+    /** The call has returned or failed. A callback of it that was not taken up is dropped. */
+    public final void popOutcall(Outcall call) {
+        outcall = call.outerOutcall();
+        incomingCall = null;
+    }
+
+    /** The innermost call that has left for another member. */
+    public final @Nullable Outcall outcall() {
+        return outcall;
+    }
+
+    // Incoming calls
+
+    final void setIncomingCall(PendingCall call) {
+        incomingCall = call;
+        latestTarget = call.ref;
+    }
+
+    public final void clearIncomingCall() {
+        incomingCall = null;
+    }
+
+    /** A call that has arrived, and that the Java thread has not yet taken up. */
+    public final @Nullable PendingCall incomingCall() {
+        return incomingCall;
+    }
+
+    /** Returns the one that it replaces. */
+    public final @Nullable ResultGate setResultGate(@Nullable ResultGate gate) {
+        ResultGate outer = resultGate;
+        resultGate = gate;
+        return outer;
+    }
+
+    /** Comes before the method runs, and before its result is copied. On the segment's own thread, without the lock. */
+    public final void awaitRoomForResult(MethodName method) {
+        if (resultGate != null) {
+            resultGate.await(method);
+        }
+    }
+
+    // Both
+
+    /** The object of the latest operation that began or arrived here. */
+    public final @Nullable Ref latestTarget() {
+        return latestTarget;
+    }
+
+    public final void setContext(byte[] captured) {
+        context = captured;
+    }
+
+    /** The application's thread-local context that the head has brought, or is about to take away. */
+    public final byte[] context() {
+        return context;
+    }
+}

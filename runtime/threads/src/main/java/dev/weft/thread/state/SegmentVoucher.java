@@ -1,0 +1,94 @@
+package dev.weft.thread.state;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A <em>voucher</em> is an origin's promise about one of its threads: before a certain time, nobody gets the thread's error
+ * unless all its segments know that it is dead. On the origin this is the latest promise made, and elsewhere the latest that the
+ * segment has heard of. It travels with the head, and {@code Vouchers} renews it, or has a {@link Blanket} stand in for it.
+ *
+ * <p>Once it has <em>lapsed</em>, the caller may have its error and others may have acted on that. The segment then changes
+ * nothing until it has a new voucher or knows that it is dead. This is a layer of every {@link ThreadSegment}.
+ */
+public abstract sealed class SegmentVoucher extends SegmentInterrupts permits SegmentLease {
+    private long untilNanos;
+    private long clusterTime;
+    private boolean asked;
+    private volatile boolean lapsed;
+
+    /** An interrupt has been raised since it lapsed. */
+    private volatile boolean interrupted;
+
+    // ActiveSegments keeps these two. A segment has at most one of them.
+
+    /** Its place in that list, or -1. */
+    int activeSlot = -1;
+
+    @Nullable
+    Blanket blanket;
+
+    SegmentVoucher(long now) {
+        beginProgress(now);
+        untilNanos = now;
+    }
+
+    /** Takes a promise, by this member's clock and as a cluster time, unless it has a later one. */
+    public final void extendVoucher(long nanos, long asClusterTime) {
+        if (nanos - untilNanos > 0) {
+            untilNanos = nanos;
+            clusterTime = asClusterTime;
+        }
+    }
+
+    public final long voucherNanosLeft(long now) {
+        return untilNanos - now;
+    }
+
+    /** As {@link #voucherNanosLeft}, but a blanket that covers the segment counts too. */
+    public final long coveredNanosLeft(long now) {
+        return blanket == null ? voucherNanosLeft(now) : Math.max(voucherNanosLeft(now), blanket.nanosLeft(now));
+    }
+
+    /** On the origin: the head is to leave with this cluster time. An error still waits for any longer promise. */
+    public final void passOnOnly(long asClusterTime) {
+        clusterTime = asClusterTime;
+    }
+
+    /** A cluster time. */
+    public final long vouchedUntil() {
+        return clusterTime;
+    }
+
+    /** Whether it is among the {@link ActiveSegments}. */
+    public final boolean isActive() {
+        return activeSlot >= 0;
+    }
+
+    /** Whether a question to the origin is open. */
+    public final boolean isVoucherAsked() {
+        return asked;
+    }
+
+    public final void setVoucherAsked(boolean open) {
+        asked = open;
+    }
+
+    /** Needs no lock. */
+    public final boolean hasVoucherLapsed() {
+        return lapsed;
+    }
+
+    public final void setVoucherLapsed(boolean now) {
+        interrupted = false;
+        lapsed = now;
+    }
+
+    final void letInterruptPassPolls() {
+        interrupted = lapsed;
+    }
+
+    /** An interrupt must not wait for the origin, so it lets the thread run up to its next change or step. Needs no lock. */
+    public final boolean isHeldAtPolls() {
+        return lapsed && !interrupted;
+    }
+}

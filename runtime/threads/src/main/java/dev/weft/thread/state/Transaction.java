@@ -1,0 +1,257 @@
+package dev.weft.thread.state;
+
+import dev.weft.RefusedError;
+import dev.weft.model.Ref;
+import dev.weft.thread.change.Decision;
+import dev.weft.thread.message.CallChain;
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt at a transaction, as a member knows it. This is a lazy part of a {@link ThreadSegment}, and is null for a thread that is in
+ * none. It travels with the head, so it is current only where that is. The segment's own thread uses it without the lock.
+ */
+public final class Transaction {
+    /** The most shared objects that one transaction may use. */
+    public static final int MAX_OBJECTS = 10_000;
+
+    /** The most that the states of the objects that it changes may take together. */
+    public static final long MAX_BYTES = 64 << 20;
+
+    private static final int NO_SHARD = -1;
+
+    /** The order is part of the wire format. */
+    private enum State {
+        OPEN,
+        /** It may go on, but will be undone. */
+        DOOMED,
+        /** It is the youngest in a cycle of waits, so it may use no more objects, and runs again. */
+        RESTARTING,
+        /** Its decision may have been written, so only that can say how it ends. */
+        COMMITTING
+    }
+
+    private static final State[] STATES = State.values();
+
+    /** The first attempt's number. Numbers rise with the time, so of two transactions the younger has the greater. */
+    public final long birth;
+
+    public final long attempt;
+
+    /** How many attempts came before. */
+    public final int repeats;
+
+    private State state = State.OPEN;
+
+    /** Why it is doomed, or empty. */
+    private String refusal = "";
+
+    private boolean suspended;
+    private int decisionShard = NO_SHARD;
+    private int objects;
+    private long bytes;
+
+    /** Objects that have an intent. Returns take these towards the origin, which so has them all in the end. */
+    private final List<Ref> changed = new ArrayList<>();
+
+    private Transaction(long birth, long attempt, int repeats) {
+        this.birth = birth;
+        this.attempt = attempt;
+        this.repeats = repeats;
+    }
+
+    // Beginning and ending, under the lock
+
+    /** On the origin, whose call chain is empty. */
+    public static Transaction begin(ThreadSegment segment, long attempt, @Nullable Transaction last) {
+        Transaction begun = last == null
+                ? new Transaction(attempt, attempt, 0)
+                : new Transaction(last.birth, attempt, last.repeats + 1);
+        segment.transaction = begun;
+        segment.callChain().push(segment.member(), 0);
+        segment.callChain().keep(1);
+        return begun;
+    }
+
+    /** The segment's share in its transaction is over. */
+    public static void leave(ThreadSegment segment) {
+        segment.transaction = null;
+        segment.contended = 0;
+        segment.callChain().keep(0);
+        segment.callChain().truncate(0);
+    }
+
+    // Travelling, under the lock
+
+    /** A return takes the call chain along too, since the monitors that the call has taken stay in it. */
+    public byte[] depart(ThreadSegment segment, boolean returning) {
+        Out out = new Out().varint(birth).varint(attempt - birth).varint(repeats);
+        out.u8(state.ordinal()).string(refusal).bool(suspended);
+        out.varint(decisionShard + 1L)
+                .varint(objects)
+                .varint(bytes)
+                .varint(segment.callChain().kept());
+        if (returning) {
+            segment.callChain().write(out);
+            if (segment.lifetime == null) {
+                changed.forEach(ref -> ref.write(out));
+                changed.clear();
+            }
+        }
+        return out.toBytes();
+    }
+
+    static Transaction arrive(ThreadSegment segment, In in, boolean returning) {
+        long birth = in.varint();
+        long attempt = birth + in.varint();
+        int repeats = in.count();
+        Transaction known = segment.transaction;
+        Transaction part = known != null && known.attempt == attempt ? known : new Transaction(birth, attempt, repeats);
+        part.state = STATES[in.u8()];
+        part.refusal = in.string();
+        part.suspended = in.bool();
+        part.decisionShard = in.count() - 1;
+        part.objects = in.count();
+        part.bytes = in.varint();
+        int kept = in.count();
+        if (returning) {
+            CallChain brought = CallChain.read(in);
+            for (int i = segment.callChain().kept(); i < kept; i++) {
+                segment.callChain().push(brought.member(i), brought.monitor(i));
+            }
+            while (in.remaining() > 0) {
+                part.changed.add(Ref.read(in));
+            }
+        }
+        segment.callChain().keep(kept);
+        return part;
+    }
+
+    // What belongs to it
+
+    /** The segment's transaction, unless the code that runs is a load's or a save's, which is no part of it. */
+    public static @Nullable Transaction activeIn(@Nullable ThreadSegment segment) {
+        Transaction part = segment == null || segment.isInsideLoad() ? null : segment.transaction;
+        return part == null || part.suspended ? null : part;
+    }
+
+    /** Runs an object's load, with its hook, outside the transaction. */
+    public <T> T reload(ResidentObject resident, Supplier<T> load) {
+        boolean wasSuspended = suspended;
+        KeptHold hold = resident.holder() == resident.maker() ? resident.kept() : null;
+        suspended = true;
+        if (hold != null) {
+            hold.reloading = true;
+        }
+        try {
+            return load.get();
+        } finally {
+            suspended = wasSuspended;
+            if (hold != null) {
+                hold.reloading = false;
+            }
+        }
+    }
+
+    /** Comes before it takes one more object's monitor. */
+    public void countObject(Ref ref) {
+        if (objects == MAX_OBJECTS) {
+            throw refuse("A transaction may use at most " + MAX_OBJECTS + " shared objects, and " + ref
+                    + " would be one more, so it is undone. Split the work into smaller transactions.");
+        }
+        objects++;
+    }
+
+    /** Comes before it writes an intent, by which its changed states grow that much. */
+    public void countBytes(Ref ref, long more) {
+        if (bytes + more > MAX_BYTES) {
+            throw refuse(
+                    "The objects that a transaction changes may take at most " + (MAX_BYTES >> 20) + " MB, and with "
+                            + ref + " they take more, so it is undone. Split the work into smaller transactions.");
+        }
+        bytes += more;
+    }
+
+    /** The object gets its first intent. */
+    public void addChanged(ResidentObject resident) {
+        decisionShard = decisionShard == NO_SHARD ? resident.shard : decisionShard;
+        changed.add(resident.ref);
+    }
+
+    /** Complete only on the origin, while no call is open. */
+    public List<Ref> changed() {
+        return changed;
+    }
+
+    /** Of a transaction that has changed something. */
+    public Decision decision(ThreadSegment segment) {
+        return new Decision(decisionShard, segment.id.origin(), attempt);
+    }
+
+    // How it will end
+
+    /** It is undone whatever its body does. If that returns, the caller gets a refusal with the first such message. */
+    public void doom(String why) {
+        if (state == State.OPEN) {
+            state = State.DOOMED;
+            refusal = why;
+        }
+    }
+
+    /** Its own writes cannot be undone alone. */
+    public void innerThrew(Throwable thrown) {
+        doom("The transaction is undone, because a " + thrown.getClass().getName()
+                + " left a transaction inside it. Let that exception pass, or catch it in the inner one.");
+    }
+
+    /** The error for code that is in a shared call or monitor, but in no transaction. */
+    public static RefusedError cannotBegin() {
+        return new RefusedError(
+                "A transaction cannot begin inside a call on a shared object or under its monitor, since that could not be undone with it. Put Weft.atomically around the outermost call, or give that method @Atomic.");
+    }
+
+    private RefusedError refuse(String why) {
+        doom(why);
+        return new RefusedError(why);
+    }
+
+    /** Under the lock, while the thread waits. */
+    public void restart() {
+        state = State.RESTARTING;
+    }
+
+    public boolean isRestarting() {
+        return state == State.RESTARTING;
+    }
+
+    public void refuseIfRestarting() {
+        if (isRestarting()) {
+            throw new RefusedError("This transaction was in a cycle of threads that wait for each other's monitors."
+                    + " It is undone, and runs again once its body has ended.");
+        }
+    }
+
+    public boolean isOpen() {
+        return state == State.OPEN;
+    }
+
+    /** Throws if it must be undone. */
+    public void requireSound() {
+        refuseIfRestarting();
+        if (state == State.DOOMED) {
+            throw new RefusedError(refusal);
+        }
+    }
+
+    public void beginCommit() {
+        state = State.COMMITTING;
+    }
+
+    public boolean isCommitting() {
+        return state == State.COMMITTING;
+    }
+}

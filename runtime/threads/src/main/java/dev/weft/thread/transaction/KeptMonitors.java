@@ -1,0 +1,101 @@
+package dev.weft.thread.transaction;
+
+import dev.weft.loop.Loop;
+import dev.weft.thread.causality.Causality;
+import dev.weft.thread.change.TransactionKeys;
+import dev.weft.thread.monitor.Monitors;
+import dev.weft.thread.resident.Loans;
+import dev.weft.thread.save.Intents;
+import dev.weft.thread.state.KeptHold;
+import dev.weft.thread.state.ResidentObject;
+import dev.weft.thread.state.ThreadSegment;
+import dev.weft.thread.state.Transaction;
+import java.util.Objects;
+
+/** Goes around each operation of a transaction on an object's owner. The first takes the monitor, and each leaves an intent. */
+public final class KeptMonitors {
+    private final Loop loop;
+    private final Monitors monitors;
+    private final Intents intents;
+    private final Loans loans;
+
+    public KeptMonitors(Loop loop, Monitors monitors, Intents intents, Loans loans) {
+        this.loop = loop;
+        this.monitors = monitors;
+        this.intents = intents;
+        this.loans = loans;
+    }
+
+    /** Whether the segment's transaction keeps the object's monitor. */
+    public static boolean keeps(ThreadSegment segment, ResidentObject resident) {
+        return resident.kept() != null && resident.holder() == segment;
+    }
+
+    /**
+     * Returns whether the operation is part of the transaction, and then {@link #leave} must follow. One that a load asks for is not,
+     * unless the transaction has the object already.
+     */
+    public boolean enter(ThreadSegment segment, ResidentObject resident) {
+        Transaction active = Transaction.activeIn(segment);
+        if (active != null) {
+            active.refuseIfRestarting();
+        }
+        if (!keeps(segment, resident)) {
+            if (active == null) {
+                return false;
+            }
+            take(segment, resident, active);
+        }
+        try (var _ = loop.lock()) {
+            Objects.requireNonNull(resident.kept()).countOperations(1);
+        }
+        return true;
+    }
+
+    private void take(ThreadSegment segment, ResidentObject resident, Transaction transaction) {
+        if (!TransactionKeys.isId(resident.ref)) {
+            transaction.countObject(resident.ref);
+        }
+        awaitMaker(segment, resident); // it may need the monitor
+        monitors.enter(segment, resident);
+        try (var _ = loop.lock()) {
+            KeptHold.begin(resident);
+            segment.callChain().keep(segment.callChain().size());
+        }
+        awaitMaker(segment, resident); // one that has begun meanwhile decides whether the object exists
+    }
+
+    private static void awaitMaker(ThreadSegment segment, ResidentObject resident) {
+        if (resident.maker() != null) {
+            segment.awaitHoldOf(resident, () -> resident.maker() == null);
+        }
+    }
+
+    /** Afterwards the thread has the record of the object's latest intent in its set, so the decision follows that. */
+    public void leave(ThreadSegment segment, ResidentObject resident) {
+        KeptHold hold = Objects.requireNonNull(resident.kept());
+        Transaction transaction = Objects.requireNonNull(segment.transaction());
+        boolean prepares = hold.operations() == 1
+                && transaction.isOpen()
+                && segment.death() == null
+                && mayHaveChanged(segment, resident);
+        if (prepares) {
+            try {
+                intents.prepare(segment, resident, hold);
+            } catch (RuntimeException | Error e) {
+                transaction.doom("The transaction is undone, because " + resident.ref + " could not be saved: "
+                        + e.getMessage());
+                throw e;
+            }
+        }
+        try (var _ = loop.lock()) {
+            hold.countOperations(prepares ? 0 : -1);
+            Causality.exchangeDepsOnExit(segment, resident);
+        }
+        loans.awaitStamp(segment, resident);
+    }
+
+    private static boolean mayHaveChanged(ThreadSegment segment, ResidentObject resident) {
+        return resident.touchedBy(segment) != 0 || (resident.state() == null && !TransactionKeys.isId(resident.ref));
+    }
+}

@@ -1,0 +1,86 @@
+package dev.weft.thread.transaction;
+
+import dev.weft.Action;
+import dev.weft.model.Ref;
+import dev.weft.thread.base.LocalMember;
+import dev.weft.thread.change.TransactionKeys;
+import dev.weft.thread.message.Op;
+import dev.weft.thread.message.Reply;
+import dev.weft.thread.resident.Growth;
+import dev.weft.thread.resident.Loans;
+import dev.weft.thread.save.Intents;
+import dev.weft.thread.state.ResidentObject;
+import dev.weft.thread.state.ThreadSegment;
+import dev.weft.thread.state.Transaction;
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.LongSupplier;
+
+/** Makes a transaction take effect once. Its ID is one more object, with a monitor and an intent but no body. */
+public final class TransactionIds {
+    /** Takes the ID's monitor. The reply is its state, or empty if it has none that counts. */
+    public static final Op CLAIM = Op.onObject(31);
+
+    /** Gives the ID its intent, and goes straight on to commit, so that a client waits for one save and not two. */
+    public static final Op RECORD = Op.onObject(32);
+
+    private final LocalMember local;
+    private final Intents intents;
+    private final Loans loans;
+    private final Decisions decisions;
+    private final Performer performer;
+    private final LongSupplier nowMillis;
+
+    public TransactionIds(
+            LocalMember local,
+            Intents intents,
+            Loans loans,
+            Decisions decisions,
+            Performer performer,
+            LongSupplier nowMillis) {
+        this.local = local;
+        this.intents = intents;
+        this.loans = loans;
+        this.decisions = decisions;
+        this.performer = performer;
+        this.nowMillis = nowMillis;
+    }
+
+    /** All of one attempt but its end, on the origin. */
+    <X extends Exception> byte[] runUnlessRecorded(ThreadSegment segment, Ref id, Action<byte[], X> body) throws X {
+        byte[] recorded = performer.perform(segment, CLAIM, id, Reply.EMPTY).payload();
+        if (recorded.length > 0) {
+            return TransactionKeys.result(recorded);
+        }
+        byte[] result = body.run();
+        Transaction transaction = Objects.requireNonNull(segment.transaction());
+        transaction.requireSound();
+        Out request = new Out().bytes(result).bytes(TransactionKeys.decisionState(transaction.changed()));
+        var _ = performer.perform(segment, RECORD, id, request.toBytes());
+        return result;
+    }
+
+    public Reply claimed(ResidentObject id) {
+        byte[] state = id.state();
+        return state == null || TransactionKeys.hasExpired(new In(state), nowMillis.getAsLong())
+                ? Reply.DONE
+                : Reply.done(state);
+    }
+
+    public void record(ThreadSegment segment, ResidentObject id, In request) {
+        byte[] state = TransactionKeys.idState(nowMillis.getAsLong(), request.bytes());
+        List<Ref> changed = TransactionKeys.changedObjects(request.bytes());
+        changed.add(id.ref);
+        Growth.requireRoom(local, id, state);
+        try (var _ = local.loop.lock()) {
+            if (local.serves(id.shard)) {
+                segment.dependOn(decisions.raiseFlag(id.shard));
+            }
+        }
+        intents.write(segment, id, state);
+        loans.awaitStamp(segment, id);
+        decisions.commit(segment, changed);
+    }
+}

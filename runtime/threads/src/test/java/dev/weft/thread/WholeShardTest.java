@@ -1,0 +1,53 @@
+package dev.weft.thread;
+
+import static dev.weft.thread.LoneNode.PEER;
+import static dev.weft.thread.LoneNode.ended;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weft.model.Round;
+import dev.weft.thread.change.StoredValue;
+import dev.weft.thread.records.MemberRecords;
+import dev.weft.thread.resident.BackupExports;
+import dev.weft.thread.resident.ShardWriter;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The operations that see a whole shard, which no set of records stands for. */
+@Timeout(60)
+class WholeShardTest {
+    @Test
+    void aListOfKeysWaitsUntilTheShardHasSavedAnotherThreadsNewObject() throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            CompletableFuture<Boolean> made = new CompletableFuture<>();
+            node.method = _ -> (byte) (made.complete(true) ? 0 : 1);
+            node.holdSaves(true);
+            node.call();
+            made.join();
+
+            var listing = node.threads.start(null, () -> node.threads.refs("Counter"), _ -> new byte[0]);
+            node.awaitTicks(3);
+            assertThat(listing.isDone()).isFalse();
+            node.holdSaves(false);
+            assertThat(ended(listing).thrown()).isNull();
+        }
+    }
+
+    @Test
+    void aBackupsCutStandsThroughGuestsButNotThroughAWrite() {
+        try (LoneNode node = new LoneNode()) {
+            node.underLock(wiring -> {
+                BackupExports exports = new BackupExports(wiring.local);
+                byte[] atCut = exports.cut(PEER).payload();
+
+                byte[] guests = LoneNode.foreignRecord(1);
+                wiring.local.shards().keep(0, guests, guests.length, Round.of(10, 0));
+                assertThat(exports.resume(PEER).payload()).isEqualTo(atCut);
+
+                new ShardWriter(wiring.local, exports, new MemberRecords(wiring.local), _ -> {})
+                        .writePrivately(0, LoneNode.COUNTER, StoredValue.of(new byte[1]));
+                assertThat(exports.resume(PEER).payload()).isNotEqualTo(atCut);
+            });
+        }
+    }
+}

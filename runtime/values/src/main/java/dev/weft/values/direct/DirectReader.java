@@ -1,0 +1,285 @@
+package dev.weft.values.direct;
+
+import dev.weft.values.codec.GraphNode;
+import dev.weft.values.codec.ReadContext;
+import dev.weft.values.codec.TypeCodec;
+import dev.weft.values.format.Scalars;
+import dev.weft.values.format.Tag;
+import dev.weft.values.format.Text;
+import dev.weft.values.graph.ObjectTable;
+import dev.weft.values.identity.IdentityHashes;
+import dev.weft.values.identity.StringLiterals;
+import dev.weft.values.registry.CodecRegistry;
+import dev.weft.wire.Bytes;
+import dev.weft.wire.In;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one graph at a time by recursion, for one thread. See {@link DirectCodec}. */
+final class DirectReader implements ReadContext {
+
+    private static final int KEPT_PLACES = 16;
+
+    /** How many places the graph's hash tables may have beyond what their entries need. It is less than the general walk allows. */
+    private static final int SPARE_TABLE_PLACES = 1 << 16;
+
+    private final CodecRegistry codecs;
+    private final Shapes shapes;
+    private final In head = new In(Bytes.NONE);
+    private In in = head;
+    private @Nullable Object body;
+    private Object[] objects = new Object[KEPT_PLACES];
+    private int objectCount;
+    private Shape[] types = new Shape[KEPT_PLACES];
+    private int typeCount;
+    private @Nullable List<String> longStrings;
+    private int depth;
+    private long tablePlaces;
+
+    /** Parts announced and not yet begun. Each takes a byte or more, so this never exceeds the bytes left. */
+    private long owed;
+
+    /** The number of the object that its codec is filling. */
+    private int filling;
+
+    DirectReader(CodecRegistry codecs, Shapes shapes) {
+        this.codecs = codecs;
+        this.shapes = shapes;
+    }
+
+    /** Lets go of the graph, so that the reader can be used again. */
+    void clear() {
+        in = head.reset(Bytes.NONE, 0, 0);
+        if (objects.length > KEPT_PLACES) {
+            objects = new Object[KEPT_PLACES];
+        } else {
+            Arrays.fill(objects, 0, objectCount, null);
+        }
+        body = null;
+        longStrings = null;
+        objectCount = 0;
+        typeCount = 0;
+        depth = 0;
+        tablePlaces = 0;
+        owed = 0;
+    }
+
+    /** Null if the values need the general walk, which also says what is wrong with damaged bytes. */
+    @Nullable
+    Object @Nullable [] readCall(In from) {
+        in = from;
+        Shape first = null;
+        try {
+            expect(Tag.VERSION);
+            @Nullable Object[] values = newParts();
+            for (int i = 0; i < values.length; i++) {
+                owed--;
+                int tag = in.count();
+                if (tag != Tag.NEW_TYPE || first != null) {
+                    values[i] = read(tag);
+                    continue;
+                }
+                first = shapes.maybeDescribed(in);
+                if (first == null || first.skipsRead()) {
+                    return null;
+                }
+                values[i] = readAs(declare(first), 0);
+            }
+            return values;
+        } catch (RuntimeException _) {
+            if (first != null) {
+                first.readFailed();
+            }
+            return null;
+        }
+    }
+
+    /** Null if the state needs the general walk. */
+    @Nullable
+    ObjectTable readState(In from, Object blank, Shape shape) {
+        in = from;
+        body = blank;
+        try {
+            if (in.u8() != Tag.VERSION || in.u8() != 1 || !skip(shape.declaration)) {
+                return null;
+            }
+            var _ = readAs(declare(shape), 0);
+            return in.remaining() == 0 ? ObjectTable.of(Arrays.copyOf(objects, objectCount)) : null;
+        } catch (RuntimeException _) {
+            shape.readFailed();
+            return null;
+        }
+    }
+
+    private boolean skip(byte[] expected) {
+        int from = in.position();
+        boolean found = in.remaining() >= expected.length
+                && Arrays.equals(in.array(), from, from + expected.length, expected, 0, expected.length);
+        in.skip(found ? expected.length : 0);
+        return found;
+    }
+
+    private @Nullable Object read(int tag) {
+        if (tag < Tag.STRING) {
+            return Scalars.read(tag, in);
+        }
+        return switch (tag) {
+            case Tag.STRING -> readString();
+            case Tag.SAME_STRING -> Objects.requireNonNull(longStrings).get(in.count());
+            case Tag.SAME_OBJECT -> earlierObject(in.count());
+            default -> readTyped(tag);
+        };
+    }
+
+    private String readString() {
+        String text = (String) Objects.requireNonNull(StringLiterals.canonical(Text.read(in)));
+        if (text.length() >= Tag.LONG_STRING) {
+            longStrings = longStrings == null ? new ArrayList<>() : longStrings;
+            longStrings.add(text);
+        }
+        return text;
+    }
+
+    private Object earlierObject(int number) {
+        NeedsWalk.unless(number < objectCount && (number > 0 || body == null));
+        return objects[number];
+    }
+
+    private Object readTyped(int first) {
+        int hash = first == Tag.HASHED ? in.i32() : 0;
+        int tag = first == Tag.HASHED ? in.count() : first;
+        Shape shape = tag == Tag.NEW_TYPE
+                ? declare(shapes.maybeDescribed(in))
+                : types[Objects.checkIndex(tag - Tag.FIRST_TYPE, typeCount)];
+        return readAs(shape, hash);
+    }
+
+    private Shape declare(@Nullable Shape shape) {
+        if (shape == null) {
+            throw new NeedsWalk();
+        }
+        if (typeCount == types.length) {
+            types = Arrays.copyOf(types, 4 * typeCount);
+        }
+        types[typeCount++] = shape;
+        return shape;
+    }
+
+    private Object readAs(Shape shape, int hash) {
+        NeedsWalk.unless(depth++ <= DirectCodec.MOST_DEPTH);
+        Object value = shape.read(this, hash);
+        depth--;
+        return value;
+    }
+
+    // What shapes ask
+
+    In in() {
+        return in;
+    }
+
+    @Nullable
+    Object read() {
+        return read(in.count());
+    }
+
+    /** As {@link #read()}, for a value that most likely has this shape. */
+    @Nullable
+    Object readArray(PrimitiveArrayShape likely) {
+        if (!skip(likely.declaration)) {
+            return read();
+        }
+        declare(likely);
+        return likely.read(this, 0);
+    }
+
+    /** Reads a number that today's class fixes. */
+    void expect(int count) {
+        NeedsWalk.unless(in.varint() == count);
+    }
+
+    /** Gives a new object the next number, and its hash code unless that is 0. */
+    void add(Object value, int hash) {
+        if (hash != 0) {
+            IdentityHashes.give(value, hash);
+        }
+        if (objectCount == objects.length) {
+            objects = Arrays.copyOf(objects, 4 * objectCount);
+        }
+        objects[objectCount++] = value;
+    }
+
+    /** Those bytes of the input, until the next call. */
+    In head(int from, int length) {
+        return head.reset(in.array(), from, length);
+    }
+
+    /** Reads how many parts there are, and makes room for them. */
+    @Nullable
+    Object[] newParts() {
+        int count = in.count();
+        owed += count;
+        NeedsWalk.unless(owed <= in.remaining());
+        return count == 0 ? TypeCodec.NO_PARTS : new Object[count];
+    }
+
+    void readParts(@Nullable Object[] parts) {
+        for (int i = 0; i < parts.length; i++) {
+            owed--;
+            parts[i] = read();
+        }
+    }
+
+    /** Has the codec fill the object of that number. Returns that, or the constant that takes its place. */
+    Object fill(GraphNode node, int number) {
+        filling = number;
+        node.codec().fill(node, this);
+        return objects[number];
+    }
+
+    boolean standsForBody(Object value) {
+        return body != null && codecs.isSameShared(value, body);
+    }
+
+    // What codecs ask
+
+    @Override
+    public boolean isState() {
+        return body != null;
+    }
+
+    @Override
+    public Object body(Class<?> type) {
+        return type.cast(Objects.requireNonNull(body));
+    }
+
+    @Override
+    public int nextNumber() {
+        return objectCount;
+    }
+
+    @Override
+    public void replace(GraphNode node, Object constant) {
+        objects[filling] = constant;
+    }
+
+    @Override
+    public int tableSize(int saved, int entries) {
+        tablePlaces += saved > ReadContext.tableSizeFor(entries) ? saved : 0;
+        NeedsWalk.unless(tablePlaces <= SPARE_TABLE_PLACES);
+        return saved;
+    }
+
+    @Override
+    public int queueCapacity(int saved) {
+        throw new NeedsWalk();
+    }
+
+    @Override
+    public void hold(Object values) {
+        throw new NeedsWalk();
+    }
+}

@@ -1,0 +1,330 @@
+package dev.weft.sim.bank;
+
+import dev.weft.RefusedError;
+import dev.weft.ThreadFailedError;
+import dev.weft.model.Ref;
+import dev.weft.model.ThreadId;
+import dev.weft.sim.bank.Books.Transfer;
+import dev.weft.sim.cluster.Cluster;
+import dev.weft.sim.cluster.MemberHost;
+import dev.weft.sim.cluster.Stack;
+import dev.weft.sim.fault.Weather;
+import dev.weft.sim.load.Workload;
+import dev.weft.sim.world.Timeline;
+import dev.weft.thread.api.Application;
+import dev.weft.thread.change.TransactionKeys;
+import dev.weft.thread.state.FrameReports;
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Starts transfers among a few accounts, of which the first are the busiest. Each takes its monitors in its own order, so they often deadlock. Some throw,
+ * are interrupted, open an account, or have an ID and are tried from two places until they succeed.
+ */
+public final class Bank {
+    private static final List<Ref> ACCOUNTS = IntStream.range(0, 8)
+            .mapToObj(i -> Ref.of(BankApplication.TYPE, "" + i))
+            .toList();
+    private static final long CLEARING_LIMIT_NANOS = 30 * Timeline.SECOND;
+
+    private record Running(Stack stack, String name) {}
+
+    private final Timeline timeline;
+    private final Books books;
+    private final List<BankApplication.Code> requests = new ArrayList<>();
+    private final List<Running> running = new ArrayList<>();
+    private final List<Ref> opened = new ArrayList<>();
+    private List<MemberHost> members = List.of();
+    private LongPredicate isCalmSince = _ -> false;
+    private boolean flowing;
+    private boolean hasAudited;
+    private long aheadMillis;
+
+    public Bank(Timeline timeline) {
+        this.timeline = timeline;
+        this.books = new Books(timeline);
+    }
+
+    public Application beside(Application rest, Stack stack) {
+        BankApplication both = new BankApplication(rest, stack, requests);
+        return new Application(both, both, both, both);
+    }
+
+    /** The time that transactions go by. */
+    public long nowMillis() {
+        return timeline.now() / Timeline.MILLI + aheadMillis;
+    }
+
+    public void begin(Cluster cluster, Weather weather) {
+        members = cluster.members;
+        isCalmSince = weather::isCalmSince;
+        flowing = true;
+        flow();
+    }
+
+    private void flow() {
+        if (flowing) {
+            startAny();
+            timeline.after(timeline.between(0, 400 * Timeline.MILLI), this::flow);
+        }
+    }
+
+    /** Starts many threads within that time, for a fault to land among. */
+    public void burst(long nanos) {
+        for (int i = 0; i < 10; i++) {
+            timeline.after(timeline.between(0, nanos), this::startAny);
+        }
+    }
+
+    /** For a cluster that is healed: lets all threads end, audits every account, and waits until nothing of the transactions is left. */
+    public void close(Cluster cluster, long limitNanos) {
+        flowing = false;
+        awaitIdle(limitNanos);
+        hasAudited = false;
+        audit(Stream.concat(ACCOUNTS.stream(), opened.stream()).toList());
+        awaitIdle(limitNanos);
+        books.require(hasAudited, "the last audit failed");
+
+        long deadline = timeline.now() + CLEARING_LIMIT_NANOS;
+        while (timeline.violation() == null && hasLeftovers(cluster)) {
+            books.require(timeline.now() < deadline, "a decision or an ID is never cleared away");
+            aheadMillis += TimeUnit.DAYS.toMillis(1); // IDs expire, and the hourly searches fall due
+            var _ = timeline.runUntil(() -> false, Timeline.SECOND);
+        }
+    }
+
+    private void awaitIdle(long limitNanos) {
+        if (!timeline.runUntil(() -> running.stream().noneMatch(job -> job.stack.process.isAlive()), limitNanos)) {
+            timeline.fail(
+                    "Progress",
+                    "these never end: "
+                            + running.stream()
+                                    .filter(job -> job.stack.process.isAlive())
+                                    .toList());
+        }
+    }
+
+    private static boolean hasLeftovers(Cluster cluster) {
+        return cluster.nodes.stream()
+                .map(node -> node.stack() == null ? null : node.stack().shards)
+                .anyMatch(shards -> shards != null
+                        && IntStream.range(0, cluster.shape.shards())
+                                .filter(shards::serves)
+                                .anyMatch(shard -> shards.refs(shard, TransactionKeys.FLAG.bytes())
+                                                .size()
+                                        > 1));
+    }
+
+    private void startAny() {
+        switch (timeline.random.nextInt(10)) {
+            case 0 -> audit(busy(ACCOUNTS.size()));
+            case 1 -> auditUnderMonitors();
+            case 2, 3 -> note();
+            default -> transfer();
+        }
+    }
+
+    /** So many accounts, in random order. The chance of the nth is about 1/n. */
+    private List<Ref> busy(int count) {
+        Set<Ref> picked = new LinkedHashSet<>();
+        while (picked.size() < count) {
+            picked.add(ACCOUNTS.get((int) StrictMath.pow(ACCOUNTS.size() + 1, timeline.random.nextDouble()) - 1));
+        }
+        return new ArrayList<>(picked);
+    }
+
+    // Transfers
+
+    private void transfer() {
+        List<Ref> accounts = busy(timeline.random.nextInt(2, 4));
+        if (timeline.chance(0.1)) {
+            opened.add(Ref.of(BankApplication.TYPE, "new-" + opened.size()));
+            accounts.add(opened.getLast());
+        }
+        Transfer transfer = books.add(accounts);
+        if (timeline.chance(0.3)) {
+            transferOnce(transfer);
+            timeline.after(timeline.between(0, 30 * Timeline.MILLI), () -> transferOnce(transfer));
+            return;
+        }
+        boolean declines = timeline.chance(0.2);
+        start(transfer.toString(), () -> books.failed(transfer), stack -> {
+            if (timeline.chance(0.2)) {
+                ThreadId self = stack.threads.current();
+                start("an interrupt", () -> {}, other -> other.threads.interrupt(self));
+            }
+            try {
+                stack.threads.atomically(() -> {
+                    book(stack, transfer, 0);
+                    if (Thread.interrupted() || declines) {
+                        throw new InterruptedException();
+                    }
+                    return true;
+                });
+                books.committed(transfer);
+            } catch (InterruptedException _) {
+                books.undone(transfer);
+            }
+        });
+    }
+
+    private void transferOnce(Transfer transfer) {
+        Runnable again = () -> timeline.after(timeline.between(0, Timeline.SECOND), () -> {
+            if (flowing) {
+                transferOnce(transfer);
+            }
+        });
+        start(transfer + " with its ID", again, stack -> {
+            byte[] result = stack.threads.atomically("transfer-" + transfer.number(), () -> {
+                book(stack, transfer, 0);
+                return new Out().varint(transfer.number()).toBytes();
+            });
+            books.require(new In(result).varint() == transfer.number(), transfer + " got another's result");
+            books.committed(transfer);
+        });
+    }
+
+    /** Books it in its accounts from that one on, each from inside the last or after it. Some calls come back for the money. */
+    private void book(Stack from, Transfer transfer, int index) {
+        if (index == transfer.accounts().size()) {
+            return;
+        }
+        Ref ref = transfer.accounts().get(index);
+        long amount = index == 0 ? -transfer.number() : index == 1 ? transfer.number() : 0;
+        boolean nests = timeline.chance(0.5);
+        boolean comesBack = timeline.chance(0.3);
+        call(from, ref, (stack, frame, account) -> {
+            FrameReports.assigning(frame, Account.BOOKINGS);
+            account.transfers.add(transfer.number());
+            account.balance += comesBack ? 0 : amount;
+            if (nests) {
+                book(stack, transfer, index + 1);
+            }
+        });
+        if (!nests) {
+            book(from, transfer, index + 1);
+        }
+        if (comesBack) {
+            call(from, ref, (_, frame, account) -> {
+                FrameReports.assigning(frame, Account.BOOKINGS);
+                account.balance += amount;
+            });
+        }
+    }
+
+    /** A write without the monitor, which must stay however the transactions around it end. */
+    private void note() {
+        Ref ref = busy(1).getFirst();
+        long note = timeline.eventCount();
+        start("note " + note, () -> {}, stack -> {
+            call(stack, ref, (_, frame, account) -> {
+                FrameReports.assigning(frame, Account.NOTES);
+                account.notes.add(note);
+            });
+            books.noted(note, ref);
+        });
+    }
+
+    // Audits
+
+    private void audit(List<Ref> accounts) {
+        Books.Known before = books.known();
+        start("an audit", () -> {}, stack -> {
+            Map<Ref, Account> seen = stack.threads.atomically(() -> read(stack, accounts));
+            books.audit(before, seen);
+            long sum =
+                    seen.values().stream().mapToLong(account -> account.balance).sum();
+            books.require(sum == 0, "the balances add up to " + sum);
+            hasAudited = true;
+        });
+    }
+
+    /** An ordinary thread, which takes its monitors in one order. It can still be in a cycle with a transaction. */
+    private void auditUnderMonitors() {
+        List<Ref> pair = busy(2).stream().sorted(Comparator.comparing(Ref::key)).toList();
+        Books.Known before = books.known();
+        start(
+                "an audit under monitors",
+                () -> {},
+                stack -> books.audit(
+                        before,
+                        holding(
+                                stack,
+                                pair.getFirst(),
+                                () -> holding(stack, pair.getLast(), () -> read(stack, pair)))));
+    }
+
+    private static <T> T holding(Stack stack, Ref ref, Supplier<T> block) {
+        stack.threads.enter(ref);
+        try {
+            return block.get();
+        } finally {
+            stack.threads.exit(ref);
+        }
+    }
+
+    private Map<Ref, Account> read(Stack stack, List<Ref> accounts) {
+        Map<Ref, Account> seen = new LinkedHashMap<>();
+        for (Ref ref : accounts) {
+            boolean exists = ACCOUNTS.contains(ref) || stack.threads.exists(ref);
+            Account account = exists ? call(stack, ref, (_, _, _) -> {}) : new Account();
+            books.require(
+                    ACCOUNTS.contains(ref) || exists != account.transfers.isEmpty(),
+                    ref + " was opened by no transfer");
+            seen.put(ref, account);
+        }
+        return seen;
+    }
+
+    // Threads
+
+    private Account call(Stack from, Ref account, BankApplication.Code code) {
+        requests.add(code);
+        return BankApplication.call(from, account, requests.size() - 1);
+    }
+
+    private void start(String name, Runnable ifFailed, Consumer<Stack> job) {
+        Stack stack = timeline.any(members).stack();
+        if (stack == null || !stack.process.isRunning()) {
+            return;
+        }
+        Running thread = new Running(stack, name);
+        long since = timeline.now();
+        running.add(thread);
+        stack.process
+                .newThread(
+                        () -> {
+                            try {
+                                ThreadId id = stack.threads.current();
+                                timeline.trace(() -> name + " is thread " + id);
+                                job.accept(stack);
+                                timeline.trace(() -> name + " ends");
+                            } catch (ThreadFailedError e) {
+                                timeline.trace(() -> name + " fails");
+                                if (isCalmSince.test(since)) {
+                                    timeline.fail(
+                                            "Progress", name + " failed untouched by any fault: " + e.getMessage());
+                                }
+                                ifFailed.run();
+                            } catch (RuntimeException | RefusedError e) {
+                                timeline.crashed(e);
+                            }
+                            running.remove(thread);
+                        },
+                        Workload.OPEN)
+                .start();
+    }
+}

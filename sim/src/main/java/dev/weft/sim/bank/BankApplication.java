@@ -1,0 +1,130 @@
+package dev.weft.sim.bank;
+
+import dev.weft.RefusedError;
+import dev.weft.model.Ref;
+import dev.weft.model.Replaced;
+import dev.weft.model.StateDiff;
+import dev.weft.sim.cluster.Stack;
+import dev.weft.thread.api.Application;
+import dev.weft.thread.api.Encoding;
+import dev.weft.thread.api.Invoking;
+import dev.weft.thread.api.Lifecycle;
+import dev.weft.thread.api.Undoing;
+import dev.weft.thread.base.Retention;
+import dev.weft.thread.state.Frame;
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** Adds {@link Account}s to another application. A request is the number of some code that is to run in the account. */
+final class BankApplication implements Invoking, Lifecycle, Encoding, Undoing {
+    /** What a call does, on the process that has the account. */
+    interface Code {
+        void run(Stack stack, Frame frame, Account account);
+    }
+
+    static final String TYPE = "Account";
+
+    private static final byte[] REFUSED = {};
+
+    private final Application rest;
+    private final Stack stack;
+    private final List<Code> requests;
+
+    BankApplication(Application rest, Stack stack, List<Code> requests) {
+        this.rest = rest;
+        this.stack = stack;
+        this.requests = requests;
+    }
+
+    /** Returns the account as the code has left it. */
+    static Account call(Stack from, Ref account, int request) {
+        byte[] reply = from.threads.call(account, new Out().varint(request).toBytes());
+        if (reply.length == 0) {
+            throw new RefusedError("by " + account);
+        }
+        return Account.read(reply);
+    }
+
+    private static boolean isAccount(Ref ref) {
+        return ref.type().equals(TYPE);
+    }
+
+    @Override
+    public Object construct(Frame frame) throws Throwable {
+        return isAccount(frame.ref()) ? new Account() : rest.lifecycle().construct(frame);
+    }
+
+    @Override
+    public Object load(Ref ref, byte[] state, Consumer<Object> bind) {
+        return isAccount(ref) ? Account.read(state) : rest.lifecycle().load(ref, state, bind);
+    }
+
+    @Override
+    public byte[] invoke(Frame frame, byte[] request) {
+        if (!(frame.body() instanceof Account account)) {
+            return rest.invoking().invoke(frame, request);
+        }
+        frame.hasRead = true;
+        requests.get(new In(request).count()).run(stack, frame, account);
+        return account.toBytes();
+    }
+
+    @Override
+    public boolean isSynchronized(Ref ref, byte[] request) {
+        return !isAccount(ref) && rest.invoking().isSynchronized(ref, request);
+    }
+
+    @Override
+    public byte[] failure(Throwable thrown) {
+        return thrown instanceof RefusedError && stack.threads.transaction() != null
+                ? REFUSED
+                : rest.invoking().failure(thrown);
+    }
+
+    @Override
+    public byte[] save(Object body) {
+        return body instanceof Account account
+                ? account.toBytes()
+                : rest.encoding().save(body);
+    }
+
+    @Override
+    public StateDiff compare(Object body, byte[] state) {
+        if (!(body instanceof Account account)) {
+            return rest.encoding().compare(body, state);
+        }
+        return new StateDiff() {
+            @Override
+            public long differing(long fields) {
+                return LongStream.of(Account.BOOKINGS, Account.NOTES)
+                        .filter(field -> !Arrays.equals(state, save(field & fields, Map.of())))
+                        .sum();
+            }
+
+            @Override
+            public byte[] save(long fields, Map<Integer, @Nullable Object> values) {
+                return Account.read(state).take(account, fields).toBytes();
+            }
+        };
+    }
+
+    @Override
+    public Replaced restore(Object body, byte[] state, long keep, long walked) {
+        if (!(body instanceof Account account)) {
+            return rest.undoing().restore(body, state, keep, walked);
+        }
+        account.take(Account.read(state), ~keep);
+        return Replaced.NOTHING;
+    }
+
+    @Override
+    public Retention retention(Object body) {
+        return Retention.NOT_AT_ALL;
+    }
+}

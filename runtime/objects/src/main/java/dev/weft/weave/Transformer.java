@@ -89,7 +89,7 @@ public final class Transformer implements ClassFileTransformer {
                 .flatMap(List::stream)
                 .distinct()
                 .forEach(cachedInputs::add);
-        cache = maybeCache(cachedInputs);
+        cache = maybeCache(cachedInputs, classPath);
         Hierarchy hierarchy = hierarchy(SYSTEM, ancestors);
         if (cache == null) {
             hierarchy.scan(classPath);
@@ -102,13 +102,15 @@ public final class Transformer implements ClassFileTransformer {
     }
 
     /** An empty entry of the class path is the working folder, which is not among the inputs, and nor is a module path. */
-    private static @Nullable WovenCache maybeCache(List<Path> inputs) {
+    private static @Nullable WovenCache maybeCache(List<Path> inputs, ClassPath classPath) {
         String folder = System.getProperty("weft.wovenCache", System.getProperty("user.home") + "/.cache/weft/woven");
         boolean hasOtherInputs = System.getProperty("jdk.module.path") != null
                 || System.getProperty("java.system.class.loader") != null
                 || List.of(System.getProperty("java.class.path", "").split(File.pathSeparator, -1))
                         .contains("");
-        return hasOtherInputs || !Path.of(folder).isAbsolute() ? null : WovenCache.maybeOpen(Path.of(folder), inputs);
+        return hasOtherInputs || !Path.of(folder).isAbsolute()
+                ? null
+                : WovenCache.maybeOpen(Path.of(folder), inputs, classPath);
     }
 
     private Weaver newWeaver(ClassLoader loader, Hierarchy hierarchy) {
@@ -230,16 +232,20 @@ public final class Transformer implements ClassFileTransformer {
 
     private Hierarchy hierarchy(ClassLoader loader, Ancestors known) {
         WeakReference<ClassLoader> weak = new WeakReference<>(loader);
-        return new Hierarchy(name -> maybeWovenFile(Objects.requireNonNull(weak.get()), name), SYSTEM, known, false);
+        WovenCache used = maybeCachedName(loader) == null ? null : cache;
+        return new Hierarchy(
+                name -> maybeWovenFile(Objects.requireNonNull(weak.get()), name, used), SYSTEM, known, false);
     }
 
-    private byte @Nullable [] maybeWovenFile(ClassLoader loader, String name) {
+    private byte @Nullable [] maybeWovenFile(ClassLoader loader, String name, @Nullable WovenCache used) {
         String file = name + ".class";
         URL runtimes = weavesSystem ? null : SYSTEM.getResource(file);
-        return !isWoven(name)
-                        || (runtimes != null && runtimes.toString().equals(String.valueOf(loader.getResource(file))))
-                ? null
-                : Hierarchy.classFile(loader, name);
+        if (!isWoven(name)
+                || (runtimes != null && runtimes.toString().equals(String.valueOf(loader.getResource(file))))) {
+            return null;
+        }
+        byte[] bytes = Hierarchy.classFile(loader, name);
+        return used == null ? bytes : used.checked(name, bytes);
     }
 
     private boolean isWoven(String name) {

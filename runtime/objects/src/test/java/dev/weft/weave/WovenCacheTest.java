@@ -14,6 +14,8 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -48,21 +50,22 @@ class WovenCacheTest {
 
     /** Weaves the classes in turn as a new JVM would, without a scan, and returns the last. */
     private byte[] weave(boolean cached, String... names) {
+        return Stream.of(names).map(start(cached)).toList().getLast();
+    }
+
+    /** Returns how a JVM that starts now weaves a class. */
+    private Function<String, byte[]> start(boolean cached) {
         ClassPath classPath = new ClassPath(List.of(classes));
+        WovenCache cache = WovenCache.maybeOpen(folder(), List.of(classes), classPath);
         read.clear();
         Hierarchy hierarchy = new Hierarchy(
-                name -> read.add(name) ? classPath.read(name) : null,
+                name -> read.add(name) ? cache.checked(name, classPath.read(name)) : null,
                 getClass().getClassLoader(),
                 new Ancestors(),
                 false);
         Weaver weaver = new Weaver(hierarchy);
-        CachingWeaver caching =
-                new CachingWeaver(weaver, hierarchy, WovenCache.maybeOpen(folder(), List.of(classes)), "test");
-        byte[] last = null;
-        for (String name : names) {
-            last = cached ? caching.weave(name, classPath.read(name)) : weaver.weave(classPath.read(name));
-        }
-        return last;
+        CachingWeaver caching = new CachingWeaver(weaver, hierarchy, cache, "test");
+        return name -> cached ? caching.weave(name, classPath.read(name)) : weaver.weave(classPath.read(name));
     }
 
     @Test
@@ -80,6 +83,30 @@ class WovenCacheTest {
         byte[] first = weave(true, "User");
         compile("class Base { volatile int n; }");
         assertThat(weave(true, "User")).isNotEqualTo(first).isEqualTo(weave(false, "User"));
+    }
+
+    @Test
+    void anEditWhileAJvmRunsIsForgottenOnceItIsUndone() throws Exception {
+        compile("class Base { volatile int n; }");
+        Function<String, byte[]> running = start(true);
+        compile("class Base { int n; }");
+        byte[] meanwhile = running.apply("User");
+        compile("class Base { volatile int n; }");
+        assertThat(weave(true, "User")).isNotEqualTo(meanwhile).isEqualTo(weave(false, "User"));
+    }
+
+    @Test
+    void aBuildThatStoodInWhileAJvmRanIsForgotten() throws Exception {
+        Path build = home.resolve("build");
+        classes = build.resolve("classes");
+        compile("class Base { volatile int n; }");
+        Function<String, byte[]> running = start(true);
+        Files.move(build, home.resolve("first"));
+        compile("class Base { int n; }");
+        byte[] meanwhile = running.apply("User");
+        Files.move(build, home.resolve("second"));
+        Files.move(home.resolve("first"), build);
+        assertThat(weave(true, "User")).isNotEqualTo(meanwhile).isEqualTo(weave(false, "User"));
     }
 
     @Test
@@ -105,6 +132,7 @@ class WovenCacheTest {
     @Test
     void aFolderThatOthersMayWriteIsNotUsed() throws Exception {
         Files.setPosixFilePermissions(Files.createDirectory(folder()), PosixFilePermissions.fromString("rwxrwxrwx"));
-        assertThat(WovenCache.maybeOpen(folder(), List.of(classes))).isNull();
+        assertThat(WovenCache.maybeOpen(folder(), List.of(classes), new ClassPath(List.of(classes))))
+                .isNull();
     }
 }

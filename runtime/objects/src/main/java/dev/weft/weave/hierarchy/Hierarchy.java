@@ -68,26 +68,27 @@ public final class Hierarchy implements ClassHierarchyResolver {
 
     /** Finds the shared classes, so that their ancestors are known even if those load first. Returns their names. */
     public List<String> scan(ClassPath classPath) {
-        return scan(classPath, classPath.names());
+        return scan(classPath::read, classPath.names());
     }
 
     /** The same, but reads only the classes that mattered when an earlier JVM scanned this class path. */
     public void scan(ClassPath classPath, WovenCache cache) {
+        Function<String, byte @Nullable []> files = name -> cache.checked(name, classPath.read(name));
         byte[] known = cache.get(SCAN);
         if (known != null) {
-            scan(classPath, new String(known, StandardCharsets.UTF_8).lines().toList());
+            scan(files, new String(known, StandardCharsets.UTF_8).lines().toList());
             return;
         }
-        Set<String> found = new TreeSet<>(scan(classPath));
+        Set<String> found = new TreeSet<>(scan(files, classPath.names()));
         formerNames.keySet().forEach(name -> found.add(name.replace('.', '/')));
         cache.put(SCAN, String.join("\n", found).getBytes(StandardCharsets.UTF_8));
     }
 
-    private List<String> scan(ClassPath classPath, Collection<String> names) {
+    private List<String> scan(Function<String, byte @Nullable []> files, Collection<String> names) {
         List<String> shared = new ArrayList<>();
         Map<String, String> superclasses = new TreeMap<>();
         for (String name : names) {
-            byte[] bytes = Objects.requireNonNull(classPath.read(name));
+            byte[] bytes = Objects.requireNonNull(files.apply(name));
             String text = new String(bytes, StandardCharsets.ISO_8859_1);
             maybeSuperclass(bytes).ifPresent(parent -> superclasses.put(name, parent));
             if (text.contains(RENAMED)) {

@@ -6,7 +6,6 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -40,7 +39,14 @@ public final class WovenCache {
     /** A channel would close if a thread that loads a class were interrupted. */
     private final FileOutputStream out;
 
-    private WovenCache(Path file) throws IOException {
+    private final Fingerprint fingerprint;
+
+    /** Set once a class file has differed from the fingerprint. What this JVM works out from then on suits no other. */
+    private volatile boolean isOutdated;
+
+    private WovenCache(Path folder, Fingerprint fingerprint) throws IOException {
+        this.fingerprint = fingerprint;
+        Path file = folder.resolve(fingerprint.name() + SUFFIX);
         if (Files.exists(file) && !read(file)) {
             records.clear();
             Files.delete(file);
@@ -52,15 +58,15 @@ public final class WovenCache {
     /**
      * Null if the folder cannot be used. It holds code that this JVM will run, so it must be closed to other users.
      *
-     * @param inputs the jars and folders of classes that the results depend on, in their order
+     * @param inputs the jars and folders of classes that the results depend on, in their order. They include the class path's
      */
-    public static @Nullable WovenCache maybeOpen(Path folder, List<Path> inputs) {
+    public static @Nullable WovenCache maybeOpen(Path folder, List<Path> inputs, ClassPath classPath) {
         try {
             Files.createDirectories(folder, PosixFilePermissions.asFileAttribute(OWNER_ONLY));
             if (!isPrivate(folder)) {
                 return null;
             }
-            WovenCache cache = new WovenCache(folder.resolve(fingerprint(inputs) + SUFFIX));
+            WovenCache cache = new WovenCache(folder, new Fingerprint(inputs, classPath));
             deleteOldFiles(folder);
             return cache;
         } catch (IOException | UncheckedIOException | UnsupportedOperationException _) {
@@ -91,26 +97,7 @@ public final class WovenCache {
         }
     }
 
-    /** It goes by contents, since reproducible builds give all files one time. */
-    private static String fingerprint(List<Path> inputs) throws IOException {
-        StringBuilder all = new StringBuilder(Runtime.version().toString());
-        for (Path input : inputs) {
-            all.append('\n').append(input);
-            try (Stream<Path> files = Files.walk(input, FileVisitOption.FOLLOW_LINKS)) {
-                for (Path file : files.filter(
-                                one -> one.equals(input) || one.toString().endsWith(".class"))
-                        .filter(Files::isRegularFile)
-                        .sorted()
-                        .toList()) {
-                    all.append(' ')
-                            .append(file.equals(input) ? checksum(map(file)) : checksum(Files.readAllBytes(file)));
-                }
-            }
-        }
-        return checksum(all.toString().getBytes(StandardCharsets.UTF_8));
-    }
-
-    private static ByteBuffer map(Path file) throws IOException {
+    static ByteBuffer map(Path file) throws IOException {
         try (FileChannel channel = FileChannel.open(file)) {
             long size = channel.size();
             if (size > Integer.MAX_VALUE) {
@@ -125,13 +112,13 @@ public final class WovenCache {
     }
 
     /** Two CRCs with different polynomials make one of 64 bits. A cold JVM would take a second for a digest of the jars. */
-    private static String checksum(ByteBuffer bytes) {
+    static String checksum(ByteBuffer bytes) {
         CRC32C second = new CRC32C();
         second.update(bytes.duplicate());
         return Long.toHexString((long) crc(bytes) << Integer.SIZE | second.getValue());
     }
 
-    private static int crc(ByteBuffer bytes) {
+    static int crc(ByteBuffer bytes) {
         CRC32 crc = new CRC32();
         crc.update(bytes.duplicate());
         return (int) crc.getValue();
@@ -155,10 +142,21 @@ public final class WovenCache {
         return !all.hasRemaining();
     }
 
+    /**
+     * Returns the class file, or null for none. Each that a result depends on must pass through here, since a build may change
+     * the class path while this JVM runs.
+     */
+    public byte @Nullable [] checked(String name, byte @Nullable [] classFile) {
+        if (!isOutdated && !fingerprint.covers(name, classFile)) {
+            isOutdated = true;
+        }
+        return classFile;
+    }
+
     /** What an earlier JVM has put, if anything. */
     public byte @Nullable [] get(String key) {
         ByteBuffer found = records.get(key);
-        if (found == null) {
+        if (found == null || isOutdated) {
             return null;
         }
         byte[] value = new byte[found.remaining()];
@@ -167,6 +165,9 @@ public final class WovenCache {
     }
 
     public synchronized void put(String key, byte[] value) {
+        if (isOutdated) {
+            return;
+        }
         byte[] name = key.getBytes(StandardCharsets.UTF_8);
         int length = Integer.BYTES + name.length + value.length;
         byte[] bytes = new byte[HEAD_BYTES + length];

@@ -16,6 +16,7 @@ import dev.weft.thread.fencing.FencingMessages.Dead;
 import dev.weft.thread.fencing.FencingMessages.Heard;
 import dev.weft.thread.message.Baggage;
 import dev.weft.thread.message.Call;
+import dev.weft.thread.message.CallChain;
 import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.message.Return;
@@ -25,6 +26,7 @@ import dev.weft.thread.state.FrameTasks;
 import dev.weft.thread.state.StreamStep;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.wire.Bytes;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
@@ -127,6 +129,88 @@ class BoundWorkersTest {
             node.hear(new AskVouchers(0, new long[] {worker.number()}));
             assertThat(((Vouched) node.next(Vouched.class)).triples()[1]).isLessThanOrEqualTo(2_500);
         }
+    }
+
+    @Test
+    void aWorkersHeadSaysEachTimeThatItHasBeenBoundAnew() throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            Ref elsewhere = Ref.of("Counter", "elsewhere");
+            var _ = callWithWorker(node, 60_000, () -> {
+                node.handOver();
+                Frame call = StreamStep.waiting();
+                StreamStep otherWork = StreamStep.begin(null);
+                for (int piece = 0; piece < 2; piece++) {
+                    StreamStep step = StreamStep.begin(call);
+                    node.threads.call(elsewhere, Reply.EMPTY);
+                    StreamStep.end(step);
+                }
+                node.threads.call(elsewhere, Reply.EMPTY);
+                StreamStep.end(otherWork);
+            });
+            long[] bindings = new long[3];
+            for (int i = 0; i < bindings.length; i++) {
+                Call call = (Call) node.next(Call.class);
+                bindings[i] = call.baggage().binding();
+                node.hear(new Return(call.thread(), LoneNode.NO_BAGGAGE, Reply.done(new byte[1])));
+            }
+            assertThat(bindings).doesNotHaveDuplicates().endsWith(0);
+        }
+    }
+
+    // On a member that the worker visits. The peer is its origin, and has no time left to give it.
+
+    @Test
+    void aMonitorThatAWorkerAlreadyHoldsGainsItNoTime() throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            node.hear(new Call(
+                    CALLER, 1, 0, LoneNode.fromPeer(), LoneNode.NO_BAGGAGE, Op.ENTER, LoneNode.COUNTER, Reply.EMPTY));
+            node.next(Return.class);
+            CompletableFuture<CallChain> holding = new CompletableFuture<>();
+            node.underLock(wiring -> holding.complete(
+                    Objects.requireNonNull(wiring.segments.get(CALLER)).callChain()));
+            assertHeldUntilVouchedFor(node, holding.get(), () -> {});
+        }
+    }
+
+    @Test
+    void norDoesALateBlanketOfItsEarlierCall() throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            long[] atRest = {change(CALLER.number(), true)};
+            Covered late = new Covered(System.nanoTime(), 0, LoneNode.FOR_EVER, atRest);
+            assertHeldUntilVouchedFor(node, LoneNode.fromPeer(), () -> node.hear(late));
+        }
+    }
+
+    @Test
+    void norDoesALateVoucherForItsEarlierCall() throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            Vouched late = new Vouched(System.nanoTime(), new long[] {CALLER.number(), 60_000, LoneNode.FOR_EVER});
+            assertHeldUntilVouchedFor(node, LoneNode.fromPeer(), () -> node.hear(late));
+        }
+    }
+
+    /** A bound worker calls, is vouched for for 2 s, and is reported as waiting. Then that happens, and after the 2 s it stores. */
+    private static void assertHeldUntilVouchedFor(LoneNode node, CallChain chain, Runnable meanwhile) throws Exception {
+        CompletableFuture<Byte> value = new CompletableFuture<>();
+        CompletableFuture<Boolean> stored = new CompletableFuture<>();
+        node.method = frame -> {
+            Byte result = value.join();
+            FrameReports.assigning(frame, 1L);
+            stored.complete(true);
+            return result;
+        };
+        Baggage bound = LoneNode.baggage(0, Bytes.NONE, 0);
+        bound.setBinding(1);
+        node.hear(new Call(CALLER, 1, 0, chain, bound, Op.INVOKE, LoneNode.COUNTER, Reply.EMPTY));
+        vouch(node, 2_000);
+        node.next(Heartbeat.class);
+        meanwhile.run();
+        node.awaitTicks(20);
+        value.complete((byte) 7);
+        node.awaitTicks(3);
+        assertThat(stored).isNotDone();
+        vouch(node, 60_000);
+        assertThat(stored.get()).isTrue();
     }
 
     @Test

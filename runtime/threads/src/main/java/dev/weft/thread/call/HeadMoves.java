@@ -86,6 +86,7 @@ public final class HeadMoves {
         leaving.setRecords(records.array(), records.size());
         Transaction transaction = segment.transaction();
         leaving.setTransaction(transaction == null ? Reply.EMPTY : transaction.depart(segment, returning));
+        leaving.setBinding(segment.binding());
         return leaving.fill(
                 segment.clearInterrupt(),
                 Permits.take(),

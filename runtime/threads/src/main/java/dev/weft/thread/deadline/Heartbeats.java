@@ -109,7 +109,7 @@ public final class Heartbeats {
     public void arrived(ThreadSegment segment, Baggage baggage, boolean returning) {
         segments.active.add(segment);
         if (segment.lifetime() == null) {
-            vouchers.arrived(segment, baggage.vouchedUntil());
+            vouchers.arrived(segment, baggage.vouchedUntil(), baggage.binding());
         }
         long now = local.loop.heldNanos();
         if (returning) {

@@ -84,7 +84,10 @@ public final class Vouchers {
     }
 
     /** The head of another member's thread has come with a voucher until that cluster time. */
-    void arrived(ThreadSegment segment, long vouchedUntil) {
+    void arrived(ThreadSegment segment, long vouchedUntil, long binding) {
+        if (binding != segment.binding()) {
+            segment.arrivesWithBinding(binding, local.loop.nanoTime());
+        }
         long now = local.loop.heldNanos();
         segment.extendVoucher(now + local.membership.nanosUntil(vouchedUntil, now), vouchedUntil);
         review(segment, now);
@@ -99,10 +102,12 @@ public final class Vouchers {
         for (int i = 0; i < triples.length; i += 3) {
             ThreadSegment segment = segments.get(new ThreadId(origin, triples[i]));
             if (segment != null && segment.death() == null) {
-                // The first bound needs no controller's clock. The second is the better one if the question was slow.
+                if (!segment.wasBoundSince(answer.askedNanos())) {
+                // The first bound needs no controller's clock. The second is better if the question was slow.
                 long until = triples[i + 2];
                 segment.extendVoucher(answer.askedNanos() + Timing.atLeast(triples[i + 1] * Limits.MILLI), until);
                 segment.extendVoucher(now + local.membership.nanosUntil(until, now), until);
+                }
                 segment.setVoucherAsked(false);
                 review(segment, now);
             }
@@ -139,11 +144,16 @@ public final class Vouchers {
             if (!DeadlineMessages.isAtRest(changes[i])) {
                 woken.add(thread);
                 uncover(segment);
-            } else if (!woken.contains(thread) && (!segment.hasHead() || segment.isReported())) {
+            } else if (!woken.contains(thread) && mayRest(segment)) {
                 atRest.add(segment);
             }
         }
         return atRest;
+    }
+
+    /** No origin puts a bound worker to rest, so such news is of an earlier call. */
+    private static boolean mayRest(ThreadSegment segment) {
+        return segment.binding() == 0 && (!segment.hasHead() || segment.isReported());
     }
 
     private void uncover(ThreadSegment segment) {

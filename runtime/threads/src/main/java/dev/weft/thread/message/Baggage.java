@@ -19,7 +19,8 @@ public final class Baggage implements Writable {
     private static final int NAMED = 16;
     private static final int THAWED = 32;
     private static final int IN_TRANSACTION = 64;
-    private static final int FLAG_BITS = 7;
+    private static final int BOUND = 128;
+    private static final int FLAG_BITS = 8;
 
     /** The interrupt status. */
     private boolean interrupted;
@@ -56,6 +57,9 @@ public final class Baggage implements Writable {
 
     /** A cluster time; see {@code SegmentVoucher}. */
     private long vouchedUntil;
+
+    /** See {@code SegmentVoucher.binding}. */
+    private long binding;
 
     /** Empty unless the thread is in one; see {@code Transaction}. */
     private byte[] transaction = Reply.EMPTY;
@@ -140,6 +144,14 @@ public final class Baggage implements Writable {
         return vouchedUntil;
     }
 
+    public long binding() {
+        return binding;
+    }
+
+    public void setBinding(long number) {
+        binding = number;
+    }
+
     public byte[] transaction() {
         return transaction;
     }
@@ -176,6 +188,7 @@ public final class Baggage implements Writable {
         context = (flags & HAS_CONTEXT) != 0 ? in.bytes() : Reply.EMPTY;
         vouchedUntil = in.i64();
         transaction = (flags & IN_TRANSACTION) != 0 ? in.bytes() : Reply.EMPTY;
+        binding = (flags & BOUND) != 0 ? in.varint() : 0;
         return this;
     }
 
@@ -188,6 +201,7 @@ public final class Baggage implements Writable {
                 | (named ? NAMED : 0)
                 | (thawed ? THAWED : 0)
                 | (transaction.length > 0 ? IN_TRANSACTION : 0)
+                | (binding != 0 ? BOUND : 0)
                 | (contended << FLAG_BITS));
         out.varint(progressMillis);
         writeNumbers(out, raised);
@@ -199,6 +213,9 @@ public final class Baggage implements Writable {
         out.i64(vouchedUntil);
         if (transaction.length > 0) {
             out.bytes(transaction);
+        }
+        if (binding != 0) {
+            out.varint(binding);
         }
     }
 

@@ -11,6 +11,10 @@ import org.jspecify.annotations.Nullable;
  * nothing until it has a new voucher or knows that it is dead. This is a layer of every {@link ThreadSegment}.
  */
 public abstract sealed class SegmentVoucher extends SegmentInterrupts permits SegmentLease {
+    /** @param sinceNanos when this member learnt of it */
+    private record Binding(long number, long sinceNanos) {}
+
+    private @Nullable Binding binding;
     private long untilNanos;
     private long clusterTime;
     private boolean asked;
@@ -52,6 +56,32 @@ public abstract sealed class SegmentVoucher extends SegmentInterrupts permits Se
     /** On the origin: the head is to leave with this cluster time. An error still waits for any longer promise. */
     public final void passOnOnly(long asClusterTime) {
         clusterTime = asClusterTime;
+    }
+
+    /**
+     * While the thread is bound to a parallel stream's call, a number that is new each time that it is bound. Otherwise 0.
+     * It travels with the head, since a promise from before that time may outlast the call; see {@link StreamStep}.
+     */
+    public final long binding() {
+        return binding == null ? 0 : binding.number;
+    }
+
+    final void setBinding(long number, long now) {
+        binding = number == 0 ? null : new Binding(number, now);
+    }
+
+    /** The head brings another {@link #binding} than it last had here. If it is bound, the earlier promises count no more. */
+    public final void arrivesWithBinding(long number, long now) {
+        setBinding(number, now);
+        if (number != 0) {
+            untilNanos = now;
+            clusterTime = 0;
+        }
+    }
+
+    /** If so, the answer to a question of that time may be a promise from before the thread was bound. */
+    public final boolean wasBoundSince(long nanos) {
+        return binding != null && binding.sinceNanos - nanos >= 0;
     }
 
     /** A cluster time. */

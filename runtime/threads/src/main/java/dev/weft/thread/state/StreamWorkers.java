@@ -4,9 +4,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** The other threads that work on one frame's parallel streams; see {@link StreamStep}. */
 public final class StreamWorkers {
+    /** The last {@link SegmentVoucher#binding}. */
+    private static final AtomicLong BINDINGS = new AtomicLong();
+
     /** How many of the JDK's pieces of those streams they are running. */
     private final AtomicInteger running = new AtomicInteger();
 
@@ -74,11 +78,16 @@ public final class StreamWorkers {
         Lifetime lifetime = Objects.requireNonNull(worker.lifetime);
         lifetime.boundTo = new ArrayList<>(lifetime.boundTo);
         lifetime.boundTo.add(call);
+        worker.setBinding(BINDINGS.incrementAndGet(), worker.loop().heldNanos());
     }
 
     static void unbind(ThreadSegment worker, Frame call) {
         of(call).bound.remove(worker);
-        Objects.requireNonNull(worker.lifetime).boundTo.remove(call);
+        List<Frame> calls = Objects.requireNonNull(worker.lifetime).boundTo;
+        calls.remove(call);
+        if (calls.isEmpty()) {
+            worker.setBinding(0, 0);
+        }
     }
 
     static boolean isRunning(Frame call) {

@@ -103,10 +103,10 @@ public final class Vouchers {
             ThreadSegment segment = segments.get(new ThreadId(origin, triples[i]));
             if (segment != null && segment.death() == null) {
                 if (!segment.wasBoundSince(answer.askedNanos())) {
-                // The first bound needs no controller's clock. The second is better if the question was slow.
-                long until = triples[i + 2];
-                segment.extendVoucher(answer.askedNanos() + Timing.atLeast(triples[i + 1] * Limits.MILLI), until);
-                segment.extendVoucher(now + local.membership.nanosUntil(until, now), until);
+                    // The first bound needs no controller's clock. The second is better if the question was slow.
+                    long until = triples[i + 2];
+                    segment.extendVoucher(answer.askedNanos() + Timing.atLeast(triples[i + 1] * Limits.MILLI), until);
+                    segment.extendVoucher(now + local.membership.nanosUntil(until, now), until);
                 }
                 segment.setVoucherAsked(false);
                 review(segment, now);

@@ -51,6 +51,7 @@ enum Scenario {
     TRACKERS_LOST(100, scripts -> scripts.interrupts().trackersLost()),
     MACHINE_STAYS_OFF(6, scripts -> scripts.rescues().machineStaysOff()),
     TWO_OLD_DISKS(6, scripts -> scripts.rescues().twoOldDisks()),
+    TOKEN_MARK_GOES_BACK(3, scripts -> scripts.rescues().tokenMarkGoesBack()),
     RECORD_PASSES_A_REPORT(6, scripts -> scripts.rescues().recordPassesAReport()),
     PAUSED_WITH_RECORDS(6, scripts -> scripts.rescues().pausedWithRecords()),
     TWO_HOMES_LOST(8, scripts -> scripts.rescues().twoHomesLost()),
@@ -69,7 +70,7 @@ enum Scenario {
 
     /** Whether it harms more disks than the promises assume. Its script then says which writes must survive. */
     boolean losesSavedWrites() {
-        return this == TWO_OLD_DISKS;
+        return this == TWO_OLD_DISKS || this == TOKEN_MARK_GOES_BACK;
     }
 
     /** With 0 nodes, the scenario picks the size. */

@@ -255,6 +255,11 @@ class SimulationTest {
     }
 
     @Test
+    void oldDisksRepeatNoFencingTokenOfARestoredShard() throws InterruptedException {
+        assertPasses(10, Scenario.TOKEN_MARK_GOES_BACK);
+    }
+
+    @Test
     void aRecordIsRescuedByANodeThatGotItAfterItsReport() throws InterruptedException {
         assertPasses(20, Scenario.RECORD_PASSES_A_REPORT);
     }

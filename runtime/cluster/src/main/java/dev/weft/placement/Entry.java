@@ -76,6 +76,11 @@ public final class Entry {
         return Math.max(reached, Stamp.of(settled, 0));
     }
 
+    /** See {@link ShardMap#witnessed}. */
+    public long reached() {
+        return reached;
+    }
+
     /** The last term known to have been served. */
     public int settled() {
         return settled;

@@ -89,6 +89,11 @@ public final class Layout implements ShardMap {
     }
 
     @Override
+    public long witnessed(int shard) {
+        return entries[shard].reached();
+    }
+
+    @Override
     public boolean wasSalvaged(int shard) {
         return entries[shard].salvagedBefore() > 0;
     }

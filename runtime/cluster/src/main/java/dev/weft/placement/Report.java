@@ -28,7 +28,7 @@ public record Report(int shard, long revision, Kind kind, int node, long stamp) 
         DISK_STALLED,
         /** From the outgoing primary: the new primary has not taken over in time. */
         HAND_OVER_STUCK,
-        /** It has the only copy, and has stored it up to the stamp. Its saves wait for the map to say so. */
+        /** A quorum has stored the log up to the stamp. If that is one copy, saves wait for the map to say so. */
         REACHED,
         /** From a node that is no voter, while the shard is recovering: it has a copy with that stamp. */
         SPARE_COPY,

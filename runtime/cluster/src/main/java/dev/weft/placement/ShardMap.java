@@ -35,6 +35,11 @@ public interface ShardMap {
         return false;
     }
 
+    /** The highest stamp that a primary has reported as saved. A log that lacks it is not served until it is {@linkplain #wasSalvaged salvaged}. */
+    default long witnessed(int shard) {
+        return 0;
+    }
+
     /** Whether the shard has ever gone on after a loss of saved data. */
     default boolean wasSalvaged(int shard) {
         return false;

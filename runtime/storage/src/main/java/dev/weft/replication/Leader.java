@@ -82,6 +82,8 @@ final class Leader implements Flusher.Copies {
 
     /** The highest stamp reported as {@link Kind#REACHED} for the present revision. */
     private long toldReached;
+    /** The map is to hear of this stamp once it is saved. */
+    private long toWitness;
 
     private boolean stable;
     private int betterCopy = Node.NONE;
@@ -386,6 +388,11 @@ final class Leader implements Flusher.Copies {
         }
     }
 
+    void witness() {
+        toWitness = replica.stamp();
+        hurry();
+    }
+
     /** It is no longer its copy's leader. */
     void stop() {
         flusher.stop();
@@ -443,6 +450,9 @@ final class Leader implements Flusher.Copies {
         if (saved > 0) {
             service.advance(rose, !entry.closed(), stable);
         }
+        if (toWitness > entry.reached() && saved >= toWitness) {
+            tellReached(toWitness);
+        }
         if (!reported) {
             reportNews();
         }
@@ -456,11 +466,15 @@ final class Leader implements Flusher.Copies {
         if (entry.voters().size() > 1 || stored <= entry.floor()) {
             return stored;
         }
-        if (stored > toldReached && Stamp.term(stored) == term) {
-            toldReached = stored;
-            site.outbox.report(new Report(replica.shard, entry.revision(), Kind.REACHED, Node.NONE, stored));
-        }
+        tellReached(stored);
         return entry.floor();
+    }
+
+    private void tellReached(long stamp) {
+        if (stamp > toldReached && Stamp.term(stamp) == term) {
+            toldReached = stamp;
+            site.outbox.report(new Report(replica.shard, entry.revision(), Kind.REACHED, Node.NONE, stamp));
+        }
     }
 
     private long savable() {

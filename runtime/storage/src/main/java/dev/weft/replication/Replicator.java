@@ -174,6 +174,11 @@ public final class Replicator implements Shards {
     }
 
     @Override
+    public void witness(int shard) {
+        leader(shard).witness();
+    }
+
+    @Override
     public long written(int shard) {
         return leader(shard).written();
     }

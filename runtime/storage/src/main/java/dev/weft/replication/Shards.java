@@ -86,6 +86,12 @@ public interface Shards {
     /** Somebody waits for the shard's records so far. Until then they may be held back, to share a batch with later ones. */
     default void hurry(int shard) {}
 
+    /**
+     * Has the controllers hear of the shard's records so far, once those are saved. From then on no number of old disks can lose them
+     * unnoticed; see {@link dev.weft.placement.ShardMap#witnessed}.
+     */
+    default void witness(int shard) {}
+
     /** The stamp of the log's newest entry. The log also makes some itself, to open and to drop guests. */
     long written(int shard);
 

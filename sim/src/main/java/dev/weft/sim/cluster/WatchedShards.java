@@ -143,6 +143,11 @@ public final class WatchedShards implements Shards {
     }
 
     @Override
+    public void witness(int shard) {
+        shards.witness(shard);
+    }
+
+    @Override
     public long written(int shard) {
         return shards.written(shard);
     }

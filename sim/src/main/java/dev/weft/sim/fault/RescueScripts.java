@@ -4,15 +4,19 @@ import static dev.weft.sim.world.Timeline.MILLI;
 import static dev.weft.sim.world.Timeline.SECOND;
 
 import dev.weft.model.Ref;
+import dev.weft.model.Stamp;
 import dev.weft.sim.cluster.Cluster;
 import dev.weft.sim.cluster.ControllerHost;
 import dev.weft.sim.cluster.MemberHost;
 import dev.weft.sim.cluster.Stack;
+import dev.weft.sim.cluster.WatchedShards;
 import dev.weft.sim.load.Plan;
 import dev.weft.sim.load.Workload;
 import dev.weft.sim.world.Machine;
 import dev.weft.sim.world.Timeline;
 import dev.weft.store.disk.MemoryDisk;
+import dev.weft.thread.change.StoredValue;
+import dev.weft.thread.resident.FencingTokens;
 import dev.weft.timers.WakeUpKey;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -94,6 +98,54 @@ public final class RescueScripts {
                 cluster.machines.forEach(machine -> cutPower(machine, SECOND));
                 oldDisks.forEach((node, disk) -> node.drive().replace(disk));
             });
+        });
+    }
+
+    /** A restored shard gives out fencing tokens. All its disks then go back to before it had reserved those. */
+    public void tokenMarkGoesBack() {
+        atRest(() -> {
+            Ref object = workload.hotObject();
+            int shard = object.shard(cluster.shape.shards());
+            Stack primary = Objects.requireNonNull(scripts.owner(object).stack());
+            WatchedShards shards = Objects.requireNonNull(primary.shards);
+            byte[] mark =
+                    FencingTokens.markAt(Stamp.of(shards.term(shard) + 1, 0)).state();
+            primary.process.execute(() -> shards.write(shard, FencingTokens.MARK, StoredValue.of(mark)));
+            faults.after(SECOND, () -> cluster.machines.forEach(machine -> cutPower(machine, SECOND)));
+            Map<MemberHost, MemoryDisk> oldDisks = new LinkedHashMap<>();
+            beforeEachService(shard, () -> {
+                cluster.nodes.forEach(
+                        node -> oldDisks.put(node, node.drive().files().copy()));
+                faults.after(0, () -> workload.takeToken(object, client));
+            });
+            Runnable takeToken = () -> expectSuccess(List.of(workload.takeToken(object, client)), 2 * SECOND);
+            faults.after(12 * SECOND, takeToken);
+            faults.after(15 * SECOND, () -> {
+                cluster.machines.forEach(machine -> cutPower(machine, SECOND));
+                oldDisks.forEach((node, disk) -> node.drive().replace(disk));
+            });
+            faults.after(25 * SECOND, faults.operator::acceptDataLoss);
+            faults.after(40 * SECOND, takeToken);
+        });
+    }
+
+    /** Runs the step whenever a process that is yet to start is about to serve the shard. */
+    private void beforeEachService(int shard, Runnable step) {
+        WatchedShards.Watcher watcher = new WatchedShards.Watcher() {
+            @Override
+            public void serving(int served) {
+                if (served == shard) {
+                    step.run();
+                }
+            }
+
+            @Override
+            public void saved(int saved) {}
+        };
+        cluster.onBoot(stack -> {
+            if (stack.shards != null) {
+                stack.shards.watch(watcher);
+            }
         });
     }
 

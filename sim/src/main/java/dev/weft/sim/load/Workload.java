@@ -255,6 +255,15 @@ public final class Workload {
         return plan;
     }
 
+    /** Starts a thread that takes the object's monitor and its fencing token. */
+    public Plan takeToken(Ref ref, MemberHost origin) {
+        Plan plan = blank();
+        int object = objects().indexOf(ref);
+        plan.root.add(Step.Kind.CALL, object).add(Step.Kind.TOKEN, object);
+        launch(plan, origin);
+        return plan;
+    }
+
     /** Starts a thread that makes one call, with the object's monitor or without. */
     public Plan call(Ref ref, boolean locks, MemberHost origin) {
         Plan plan = new Plan(plans.size(), false);

@@ -3,6 +3,7 @@ package dev.weft.thread.resident;
 import dev.weft.model.Ref;
 import dev.weft.model.SavedState;
 import dev.weft.model.Stamp;
+import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.causality.Causality;
 import dev.weft.thread.change.StoredValue;
@@ -21,7 +22,8 @@ import java.util.Map;
  *
  * <p>That spends 2^40 numbers on each change of a primary, far more than a later restore of the same backup could begin
  * above. So a restore gives each shard a <em>mark</em>, which no token has reached. A primary that finds one saves a higher
- * mark, and gives out the numbers in between. Guarded by the loop lock.
+ * mark, and gives out the numbers in between. Two old disks could bring the lower mark back, so it gives out none until the
+ * controllers have heard of that save. Guarded by the loop lock.
  */
 public final class FencingTokens {
     /** The mark's key in each shard. No Java class can have this name. */
@@ -32,12 +34,17 @@ public final class FencingTokens {
     /** Half of it is always left for objects that stay here on loan, since only a primary can raise the mark. */
     private static final long RESERVED = 1L << 28;
 
-    /** The numbers that this node has reserved in its latest term as a shard's primary. first &lt;= next &lt;= mark. */
+    /** The numbers that this node has reserved in its latest term as a shard's primary. first &lt;= next &lt;= limit &lt;= mark. */
     private static final class Range {
         final int term;
         final long first;
         long next;
+        /** The highest mark that the controllers are known to have heard of. */
+        long limit;
+
         long mark;
+        long markStamp;
+        long markNanos;
 
         /** The record that has the mark. */
         RecordSet written = RecordSet.NONE;
@@ -46,6 +53,7 @@ public final class FencingTokens {
             this.term = term;
             this.first = first;
             next = first;
+            limit = first;
             mark = first;
         }
     }
@@ -90,14 +98,15 @@ public final class FencingTokens {
         }
     }
 
-    /** After an accepted loss the stored mark may be an old one, so only the terms are safe. */
+    /** After an accepted loss the stored mark may be an old one, so the next begins at the term. */
     public void serving(int shard) {
         byte[] stored = local.shards().read(shard, MARK);
-        if (stored == null || local.view().shards().wasSalvaged(shard)) {
+        if (stored == null) {
             ranges.remove(shard);
         } else {
-            long mark = read(StoredValue.state(new In(stored)));
-            ranges.put(shard, new Range(local.shards().term(shard), mark));
+            int term = local.shards().term(shard);
+            boolean mayBeOld = local.view().shards().wasSalvaged(shard);
+            ranges.put(shard, new Range(term, mayBeOld ? Stamp.of(term, 0) : read(StoredValue.state(new In(stored)))));
             local.loop.execute(() -> reserve(shard));
         }
     }
@@ -111,6 +120,9 @@ public final class FencingTokens {
             range.mark += RESERVED;
             range.written = writer.writeNow(
                     shard, MARK, StoredValue.of(markAt(range.mark).state()), RecordSet.NONE);
+            range.markStamp = local.shards().written(shard);
+            range.markNanos = local.loop.nanoTime();
+            local.shards().witness(shard);
         }
     }
 
@@ -131,6 +143,17 @@ public final class FencingTokens {
             if (!causality.allSaved(holder)) {
                 return false;
             }
+        }
+        if (local.view().shards().witnessed(resident.shard) >= range.markStamp) {
+            range.limit = range.mark;
+        }
+        if (range.next == range.limit) {
+            if (local.loop.nanoTime() - range.markNanos > Limits.FAULT_TIMEOUT_NANOS) {
+                holder.kill(local.nameOf(local.self) + " could not reserve fencing tokens within 4 s");
+                holder.checkAlive();
+            }
+            local.retryLater(holder);
+            return false;
         }
         resident.giveToken(range.next++);
         return true;

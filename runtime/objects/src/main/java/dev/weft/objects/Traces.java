@@ -1,5 +1,7 @@
 package dev.weft.objects;
 
+import java.util.stream.Stream;
+import java.util.ArrayList;
 import dev.weft.jdk.JdkField;
 import dev.weft.objects.shared.Operation;
 import dev.weft.thread.state.FramePath;
@@ -29,6 +31,11 @@ final class Traces {
 
     /** Past this many elements, further callers are left out: each hop would copy them all again. */
     private static final int MAX_ELEMENTS = 256;
+
+    /** The same for a throwable and all that it encloses. A chain whose every hop wraps the exception would otherwise send megabytes. */
+    private static final int MAX_TOTAL_ELEMENTS = 4_096;
+
+    private static final StackTraceElement[] NO_ELEMENTS = {};
 
     /** An overflow comes back through up to 2,000 hops, and a few turns show what recurs. */
     private static final int MAX_OVERFLOW_ELEMENTS = 24;
@@ -75,29 +82,73 @@ final class Traces {
         }
     }
 
-    /** Adds the calling frame to the trace of a throwable that has just come back from the operation. */
+    /** Adds the calling frame to the traces of a throwable that has just come back from the operation, and of those that it encloses. */
     Throwable stitch(Throwable thrown, Operation operation, long path, UnwindingSites.@Nullable Site site) {
-        if (thrown.getCause() != null) {
-            Set<Throwable> seen = Collections.newSetFromMap(new IdentityHashMap<>());
-            for (Throwable cause = thrown.getCause(); cause != null && seen.add(cause); cause = cause.getCause()) {
-                cause.setStackTrace(innermostFrame(cause.getStackTrace()));
-            }
-        }
-        for (Throwable suppressed : thrown.getSuppressed()) {
-            suppressed.setStackTrace(innermostFrame(suppressed.getStackTrace()));
-        }
         StackTraceElement[] trace = innermostFrame(thrown.getStackTrace());
-        boolean overflow = thrown instanceof StackOverflowError;
-        if (trace.length < (overflow ? MAX_OVERFLOW_ELEMENTS : MAX_ELEMENTS)) {
-            StackTraceElement[] here = site != null ? site.trace() : callingFrame(operation, path);
-            // A method's prologue made the call, and the method is in the trace already.
-            int skipped = operation.isMethod() && trace.length > 0 && here.length > 0 ? 1 : 0;
-            int added = Math.min(here.length, MAX_ELEMENTS) - skipped;
-            trace = Arrays.copyOf(trace, trace.length + added);
-            System.arraycopy(here, skipped, trace, trace.length - added, added);
+        List<Throwable> enclosed = enclosedBy(thrown);
+        StackTraceElement[] here = enclosed.isEmpty() && trace.length >= limitOf(thrown)
+                ? NO_ELEMENTS
+                : site != null ? site.trace() : callingFrame(operation, path);
+        join(thrown, trace, here, operation);
+        int total = 0;
+        for (Throwable other : enclosed) {
+            other.setStackTrace(innermostFrame(other.getStackTrace()));
+            total += other.getStackTrace().length;
         }
-        thrown.setStackTrace(overflow ? Arrays.copyOf(trace, Math.min(trace.length, MAX_OVERFLOW_ELEMENTS)) : trace);
+        for (Throwable other : enclosed) {
+            StackTraceElement[] own = other.getStackTrace();
+            // One that another thread or another method has made had other callers.
+            boolean isOfThisCall = (trace.length > 0 && startsFrom(own, trace[trace.length - 1]))
+                    || (operation.isMethod() && here.length > 0 && startsFrom(own, here[0]));
+            if (isOfThisCall && total < MAX_TOTAL_ELEMENTS) {
+ join(other, own, here, operation);
+ total += other.getStackTrace().length - own.length;
+}
+        }
         return thrown;
+    }
+
+    /** The throwable's cause and suppressed exceptions, and theirs in turn, each once. */
+    private static List<Throwable> enclosedBy(Throwable thrown) {
+        if (thrown.getCause() == null && thrown.getSuppressed().length == 0) {
+            return List.of();
+        }
+        List<Throwable> all = new ArrayList<>(List.of(thrown));
+        Set<Throwable> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+        seen.add(thrown);
+        for (int i = 0; i < all.size(); i++) {
+            Stream.concat(Stream.ofNullable(all.get(i).getCause()), Stream.of(all.get(i).getSuppressed()))
+                    .filter(seen::add)
+                    .forEach(all::add);
+        }
+        return all.subList(1, all.size());
+    }
+
+    /** Whether the trace's outermost element is in the same method as the given one. */
+    private static boolean startsFrom(StackTraceElement[] trace, StackTraceElement method) {
+        return trace.length > 0
+                && trace[trace.length - 1].getMethodName().equals(method.getMethodName())
+                && trace[trace.length - 1].getClassName().equals(method.getClassName());
+    }
+
+    /** Gives the throwable its callee's elements and then its caller's. */
+ private static void join(Throwable thrown, StackTraceElement[] callee, StackTraceElement[] caller, Operation operation) {
+        StackTraceElement[] trace = callee;
+        if (callee.length < limitOf(thrown) && caller.length > 0) {
+            // A method's prologue made the call, and the method is in the trace already.
+            int skipped = operation.isMethod() && callee.length > 0 ? 1 : 0;
+            int added = Math.min(caller.length, MAX_ELEMENTS) - skipped;
+            trace = Arrays.copyOf(callee, callee.length + added);
+            System.arraycopy(caller, skipped, trace, callee.length, added);
+        }
+        if (thrown instanceof StackOverflowError && trace.length > MAX_OVERFLOW_ELEMENTS) {
+            trace = Arrays.copyOf(trace, MAX_OVERFLOW_ELEMENTS);
+        }
+        thrown.setStackTrace(trace);
+        }
+
+    private static int limitOf(Throwable thrown) {
+        return thrown instanceof StackOverflowError ? MAX_OVERFLOW_ELEMENTS : MAX_ELEMENTS;
     }
 
     /** The calling thread's {@link #innermostFrame}. The array is shared, and must not change. */

@@ -1,5 +1,9 @@
 package dev.weft.scenarios;
 
+
+import java.util.Objects;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -208,6 +212,61 @@ public final class Calling {
         assertThat(thrown).isInstanceOf(IOException.class).hasMessage("deep");
         assertThat(Stream.of(thrown.getStackTrace()).limit(4).map(StackTraceElement::getMethodName))
                 .containsExactly("fail", "fail", "fail", "lambda$stitchesTheTraceOfACheckedException$0");
+    }
+
+    static class Wrapper {
+        Wrapper next(int hops) {
+            return new Wrapper();
+        }
+
+        void wrap(int hops, Throwable given) {
+            if (hops == 0) {
+                RuntimeException first = new IllegalStateException("first", new IOException("its cause", given));
+                first.addSuppressed(new IOException("suppressed", new IOException("cause of the suppressed", first)));
+                throw first;
+            }
+            try {
+                next(hops).wrap(hops - 1, given);
+            } catch (IllegalStateException e) {
+                throw new IllegalStateException("hop " + hops, e);
+            }
+        }
+    }
+
+    @Shared
+    static class SharedWrapper extends Wrapper {
+        @Override
+        Wrapper next(int hops) {
+            return Weft.get(SharedWrapper.class, "hop " + hops);
+        }
+    }
+
+    public static void stitchesTheTracesOfCausesAndSuppressedExceptions() {
+Throwable given = new IOException("made by the caller");
+List<List<String>> lines = new ArrayList<>();
+for (Wrapper first : List.of(new Wrapper(), Weft.get(SharedWrapper.class, "first"))) {
+lines.add(new ArrayList<>());
+describe(catchThrowable(() -> first.wrap(3, given)), lines.getLast());
+}
+assertThat(lines.getLast()).contains("cause of the suppressed").isEqualTo(lines.getFirst());
+}
+
+/** Adds the messages and traces of the throwable and all that it encloses, but for frames in the runtime's package. */
+private static void describe(Throwable thrown, List<String> lines) {
+if (thrown != null && !lines.contains(thrown.getMessage())) {
+lines.add(thrown.getMessage());
+Stream.of(thrown.getStackTrace()).map(String::valueOf).filter(line -> !line.contains("dev.weft.objects.")).forEach(lines::add);
+describe(thrown.getCause(), lines);
+Stream.of(thrown.getSuppressed()).forEach(suppressed -> describe(suppressed, lines));
+}
+}
+
+    public static void boundsTheTracesOfALongChainOfCauses() {
+        Throwable thrown = catchThrowable(() -> Weft.get(SharedWrapper.class, "first").wrap(100, null));
+        assertThat(Stream.iterate(thrown, Objects::nonNull, Throwable::getCause)
+                        .mapToInt(cause -> cause.getStackTrace().length)
+                        .sum())
+                .isBetween(3_500, 4_096);
     }
 
     public static void runsALambdaThatUsesFieldsOnItsOwnObject() {

@@ -1,11 +1,10 @@
 package dev.weft.objects;
 
-import java.util.stream.Stream;
-import java.util.ArrayList;
 import dev.weft.jdk.JdkField;
 import dev.weft.objects.shared.Operation;
 import dev.weft.thread.state.FramePath;
 import java.lang.invoke.VarHandle;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,9 +101,9 @@ final class Traces {
             boolean isOfThisCall = (trace.length > 0 && startsFrom(own, trace[trace.length - 1]))
                     || (operation.isMethod() && here.length > 0 && startsFrom(own, here[0]));
             if (isOfThisCall && total < MAX_TOTAL_ELEMENTS) {
- join(other, own, here, operation);
- total += other.getStackTrace().length - own.length;
-}
+                join(other, own, here, operation);
+                total += other.getStackTrace().length - own.length;
+            }
         }
         return thrown;
     }
@@ -117,7 +117,9 @@ final class Traces {
         Set<Throwable> seen = Collections.newSetFromMap(new IdentityHashMap<>());
         seen.add(thrown);
         for (int i = 0; i < all.size(); i++) {
-            Stream.concat(Stream.ofNullable(all.get(i).getCause()), Stream.of(all.get(i).getSuppressed()))
+            Stream.concat(
+                            Stream.ofNullable(all.get(i).getCause()),
+                            Stream.of(all.get(i).getSuppressed()))
                     .filter(seen::add)
                     .forEach(all::add);
         }
@@ -132,7 +134,8 @@ final class Traces {
     }
 
     /** Gives the throwable its callee's elements and then its caller's. */
- private static void join(Throwable thrown, StackTraceElement[] callee, StackTraceElement[] caller, Operation operation) {
+    private static void join(
+            Throwable thrown, StackTraceElement[] callee, StackTraceElement[] caller, Operation operation) {
         StackTraceElement[] trace = callee;
         if (callee.length < limitOf(thrown) && caller.length > 0) {
             // A method's prologue made the call, and the method is in the trace already.
@@ -145,7 +148,7 @@ final class Traces {
             trace = Arrays.copyOf(trace, MAX_OVERFLOW_ELEMENTS);
         }
         thrown.setStackTrace(trace);
-        }
+    }
 
     private static int limitOf(Throwable thrown) {
         return thrown instanceof StackOverflowError ? MAX_OVERFLOW_ELEMENTS : MAX_ELEMENTS;

@@ -1,9 +1,5 @@
 package dev.weft.scenarios;
 
-
-import java.util.Objects;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -13,6 +9,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -242,27 +239,31 @@ public final class Calling {
     }
 
     public static void stitchesTheTracesOfCausesAndSuppressedExceptions() {
-Throwable given = new IOException("made by the caller");
-List<List<String>> lines = new ArrayList<>();
-for (Wrapper first : List.of(new Wrapper(), Weft.get(SharedWrapper.class, "first"))) {
-lines.add(new ArrayList<>());
-describe(catchThrowable(() -> first.wrap(3, given)), lines.getLast());
-}
-assertThat(lines.getLast()).contains("cause of the suppressed").isEqualTo(lines.getFirst());
-}
+        Throwable given = new IOException("made by the caller");
+        List<List<String>> lines = new ArrayList<>();
+        for (Wrapper first : List.of(new Wrapper(), Weft.get(SharedWrapper.class, "first"))) {
+            lines.add(new ArrayList<>());
+            describe(catchThrowable(() -> first.wrap(3, given)), lines.getLast());
+        }
+        assertThat(lines.getLast()).contains("cause of the suppressed").isEqualTo(lines.getFirst());
+    }
 
-/** Adds the messages and traces of the throwable and all that it encloses, but for frames in the runtime's package. */
-private static void describe(Throwable thrown, List<String> lines) {
-if (thrown != null && !lines.contains(thrown.getMessage())) {
-lines.add(thrown.getMessage());
-Stream.of(thrown.getStackTrace()).map(String::valueOf).filter(line -> !line.contains("dev.weft.objects.")).forEach(lines::add);
-describe(thrown.getCause(), lines);
-Stream.of(thrown.getSuppressed()).forEach(suppressed -> describe(suppressed, lines));
-}
-}
+    /** Adds the messages and traces of the throwable and all that it encloses, but for frames in the runtime's package. */
+    private static void describe(Throwable thrown, List<String> lines) {
+        if (thrown != null && !lines.contains(thrown.getMessage())) {
+            lines.add(thrown.getMessage());
+            Stream.of(thrown.getStackTrace())
+                    .map(String::valueOf)
+                    .filter(line -> !line.contains("dev.weft.objects."))
+                    .forEach(lines::add);
+            describe(thrown.getCause(), lines);
+            Stream.of(thrown.getSuppressed()).forEach(suppressed -> describe(suppressed, lines));
+        }
+    }
 
     public static void boundsTheTracesOfALongChainOfCauses() {
-        Throwable thrown = catchThrowable(() -> Weft.get(SharedWrapper.class, "first").wrap(100, null));
+        Throwable thrown =
+                catchThrowable(() -> Weft.get(SharedWrapper.class, "first").wrap(100, null));
         assertThat(Stream.iterate(thrown, Objects::nonNull, Throwable::getCause)
                         .mapToInt(cause -> cause.getStackTrace().length)
                         .sum())

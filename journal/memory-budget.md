@@ -33,3 +33,6 @@ A caller keeps its copy until the call returns, so it must bound its own. It enc
 
 No order of waiting is free of deadlock, since the open calls may wait for any later one. Holders go ahead, and 30 s without a return end in a refusal. An owner only refuses:
 to make a call wait there, it would have to keep the bytes.
+
+The room was at first a fifth of the heap, and twice that inside a call. With 48 threads that each sent their own array of 1 MB from a heap of 256 MB, the sender sometimes ran out of memory.
+By arithmetic, each array and each copy takes a region of 2 MB, so they filled 192 MB while the heap looked under half full, and so never tight. The room is now an eighth.

@@ -20,8 +20,9 @@ import java.util.function.LongSupplier;
 public final class ArgumentRoom {
     private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
+    /** Awaited threads may fill a quarter of the heap. Their originals take as much again, in regions that look half empty. */
     public static final ArgumentRoom OF_PROCESS =
-            new ArgumentRoom(() -> HEAP_BYTES / (HeapUse.isTight() ? 16 : 5), Duration.ofSeconds(30));
+            new ArgumentRoom(() -> HEAP_BYTES / (HeapUse.isTight() ? 16 : 8), Duration.ofSeconds(30));
 
     private final LongSupplier bound;
     private final Duration patience;

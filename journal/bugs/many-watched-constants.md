@@ -11,3 +11,7 @@ The table of fields that a load could not rebuild hashed new objects too, once i
 To push the oldest entry out of the list would not do, since `ALL.get(100)` can become a constant long after it was made. `StaticValues.soDoesAnyNumberOfThem` tests it.
 
 **Left.** An object that was made outside all initialisers, and that one later stores in a static, can still have been hashed for its notes. It is then treated like any constant that was hashed before it was assigned.
+
+**That gave wrong answers.** Only the writer refused a library's table with such a key. If the constant hashed by its name on the writer and otherwise on the reader, the table opened and missed it.
+So it did if two classes held one object, and the processes initialised them in different orders. No hash can be changed once somebody has it, so the reader now compares each constant's hash with the writer's,
+and mends or refuses what depends on one that differs. `LateConstantsTest` tries three sorts of constant in seven tables. A sentinel in older data has no saved hash: tables are checked if the reader's was hashed early.

@@ -39,9 +39,20 @@ public final class FunctionCodec<T> extends TypeCodec {
 
     public static <T> TypeCodec value(
             TypeLayout layout, BiConsumer<T, WriteContext> write, BiFunction<In, ReadContext, T> read) {
+        return value(layout, IMMUTABLE, write, read);
+    }
+
+    /** An object that each process has of its own, and whose head names it. */
+    public static <T> TypeCodec constant(
+            TypeLayout layout, BiConsumer<T, WriteContext> write, BiFunction<In, ReadContext, T> read) {
+        return value(layout, IMMUTABLE | CONSTANT, write, read);
+    }
+
+    private static <T> TypeCodec value(
+            TypeLayout layout, int traits, BiConsumer<T, WriteContext> write, BiFunction<In, ReadContext, T> read) {
         return new FunctionCodec<T>(
                 layout,
-                IMMUTABLE,
+                traits,
                 headOnly(write),
                 (head, parts, reader) -> read.apply(head, reader),
                 (value, node) -> {});

@@ -203,7 +203,7 @@ final class Sentinels implements ConstantFinder {
 
     private TypeCodec byName(Field field, byte[] inFull) {
         Class<?> type = Objects.requireNonNull(maybeValue(field)).getClass();
-        return FunctionCodec.value(
+        return FunctionCodec.constant(
                 new TypeLayout(TypeLayout.Form.VALUE, NAME).withSupertypes(Supertypes.of(type)),
                 (value, writer) -> writer.out()
                         .string(field.getDeclaringClass().getName())

@@ -15,6 +15,7 @@ import dev.weft.values.keys.StaleTables;
 import dev.weft.values.object.ContentsCheck;
 import dev.weft.values.object.EvolvedCodec;
 import dev.weft.values.object.ObjectCodec;
+import dev.weft.values.object.StoredHashCheck;
 import dev.weft.values.reflect.WeakIdentityMap;
 import dev.weft.values.registry.CapturedCopies;
 import dev.weft.values.registry.CodecRegistry;
@@ -368,6 +369,7 @@ final class GraphReader implements Settling.Graph {
         if (!codec.hasIdentity()) {
             Object plain = codec.create(valueHead.reset(in.array(), headAt, length), 0, this);
             noteSupertypes(type, plain);
+            noteHash(plain, hash);
             if (tried != null && body != null && codecs.isSameShared(plain, tried)) {
                 plain = body;
             }
@@ -387,7 +389,7 @@ final class GraphReader implements Settling.Graph {
         WalkNode node = parent.child();
         Object value = codec.create(node.head().reset(in.array(), headAt, length), parts.length, this);
         if (hash != 0) {
-            IdentityHashes.give(value, hash);
+            giveHash(value, hash);
         }
         Object inUse = reuse == null ? null : reuse.maybeObject(number);
         node.begin(codec, inUse == null ? value : inUse, parts);
@@ -421,18 +423,39 @@ final class GraphReader implements Settling.Graph {
         return node;
     }
 
+    @Override
+    public void giveHash(Object value, int written) {
+        if (!IdentityHashes.give(value, written)) {
+            noteHash(value, written);
+        }
+    }
+
+    private void noteHash(Object value, int written) {
+        StaleTables tables = StoredHashCheck.hashesOtherwise(value, written) ? maybeTables() : null;
+        if (tables != null && written == 0) {
+            tables.doubtAll();
+        } else if (tables != null) {
+            tables.addRehashed(value);
+        }
+    }
+
     /** A live body's state has been through this at its load, and was saved then if anything was mended. */
+    private @Nullable StaleTables maybeTables() {
+        if (tables == null && live == null && reading != Reading.TRIAL && reading != Reading.BARE) {
+            tables = new StaleTables(
+                    codecs,
+                    objects,
+                    (from, to) -> numbered(changeable, from, to),
+                    in.position() + in.remaining() - start);
+        }
+        return tables;
+    }
+
     private void noteChanges(WalkNode parent, TypeCodec codec, TypeDescriptor type, Object value, In head) {
-        if (live != null || reading == Reading.TRIAL || reading == Reading.BARE) {
+        StaleTables tables = maybeTables();
+        if (tables == null) {
             return;
         }
-        tables = tables == null
-                ? new StaleTables(
-                        codecs,
-                        objects,
-                        (from, to) -> numbered(changeable, from, to),
-                        in.position() + in.remaining() - start)
-                : tables;
         if (codec.is(TypeCodec.TABLE)) {
             tables.add(
                     objects.size(), type.opaque().layout(), head, codec.layout().code());

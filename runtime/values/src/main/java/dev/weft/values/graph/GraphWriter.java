@@ -318,7 +318,7 @@ final class GraphWriter implements WriteContext {
             if (codec.is(TypeCodec.INNER) && purpose != Purpose.COMPARISON && codecs.isCallbackWithData(value)) {
                 beginCallback(value);
             }
-            if (codec.hasIdentity() && needsHash(value, codec)) {
+            if ((codec.hasIdentity() || codec.is(TypeCodec.CONSTANT)) && needsHash(value, codec)) {
                 out.u8(Tag.HASHED).i32(System.identityHashCode(value));
             }
             open(value, codec);

@@ -7,7 +7,6 @@ import dev.weft.values.codec.KeyUse;
 import dev.weft.values.codec.ReadContext;
 import dev.weft.values.codec.TypeCodec;
 import dev.weft.values.format.ValueException;
-import dev.weft.values.identity.IdentityHashes;
 import dev.weft.values.keys.DistinctKeys;
 import dev.weft.values.keys.KeyErrors;
 import dev.weft.values.object.SavedData;
@@ -44,6 +43,9 @@ final class Settling {
 
         /** Makes the libraries' sets and maps among its parts find their keys. Returns whether any has been changed. */
         boolean mendTables(WalkNode holder);
+
+        /** Gives the object the identity hash code that it was written with, or else notes that it has another. */
+        void giveHash(Object value, int written);
 
         RefusedError refusal(ValueException reason, WalkNode node);
     }
@@ -219,7 +221,7 @@ final class Settling {
             inside.clear();
             Object resolved = resolved(node);
             if (resolved != node.value()) {
-                IdentityHashes.give(resolved, System.identityHashCode(node.value()));
+                graph.giveHash(resolved, System.identityHashCode(node.value()));
                 graph.replace(node, resolved);
                 for (WalkNode holder : node.replaceInHolders(resolved)) {
                     stale.put(holder.number, holder);

@@ -72,7 +72,7 @@ public final class IdentityHashes {
                 && Constants.mayBeConstant(value)
                 && !give(value, hashOf(field))
                 && Constants.maybeOwner(value) == null) {
-            LATE.put(value, true);
+            LATE.put(value, true); // this hashes one that was only locked
         }
     }
 
@@ -96,7 +96,7 @@ public final class IdentityHashes {
         return switch (value) {
             case Enum<?> constant -> constant.hashCode() != hashOf(constant.name());
             case Class<?> type -> type.hashCode() != hashOf(type);
-            default -> !LATE.isEmpty() && LATE.get(value) != null;
+            default -> !LATE.isEmpty() && mayHaveOne(value) && LATE.get(value) != null;
         };
     }
 

@@ -3,8 +3,10 @@ package dev.weft.values.keys;
 import dev.weft.values.codec.KeyUse;
 import dev.weft.values.format.TypeLayout;
 import dev.weft.values.format.ValueException;
+import dev.weft.values.identity.Constants;
 import dev.weft.values.keys.TableChecksum.Sums;
 import dev.weft.values.object.KeyTable;
+import dev.weft.values.object.ObjectCodec;
 import dev.weft.values.object.Reachable;
 import dev.weft.values.object.SavedData;
 import dev.weft.values.object.StoredHashCheck;
@@ -15,8 +17,10 @@ import dev.weft.wire.In;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -53,6 +57,9 @@ public final class StaleTables {
     private final Map<Integer, Sums> checksums = new HashMap<>();
 
     private boolean doubtsAll;
+
+    /** This process's own objects, such as constants, that hash otherwise than the writer's did. */
+    private final Set<Object> rehashed = Collections.newSetFromMap(new IdentityHashMap<>(2));
 
     private record Miss(Object table, Object key) {}
 
@@ -99,6 +106,11 @@ public final class StaleTables {
         doubtsAll = true;
     }
 
+    public void addRehashed(Object value) {
+        rehashed.add(value);
+        doubtAll();
+    }
+
     public void addChanged(Class<?> type) {
         changed.add(type);
     }
@@ -118,11 +130,33 @@ public final class StaleTables {
     /** Why the graph must be refused, as the last {@link #mend} found it. */
     public @Nullable ValueException maybeRefusal() {
         return refusal == null
-                ? null
+                ? maybeStaleHash()
                 : new ValueException("a " + refusal.table.getClass().getName() + holderOf(refusal.table)
                         + " does not find its key, a " + refusal.key.getClass().getName()
                         + ", since that hashes or sorts otherwise than when it was saved. Put the"
                         + " class back as it was, and first move the keys to one of the JDK's collections");
+    }
+
+    /** What keeps such an object's hash, and is no set or map or part of one, can be neither asked nor mended. */
+    private @Nullable ValueException maybeStaleHash() {
+        if (rehashed.isEmpty()) {
+            return null;
+        }
+        for (Object holder : objects) {
+            Object kept = codecs.of(holder.getClass()) instanceof ObjectCodec codec
+                            && KeyTable.maybeOf(holder.getClass()) == null
+                            && Constants.maybeOwner(holder) == null
+                    ? codec.maybeHashedAmong(holder, rehashed)
+                    : null;
+            if (kept != null) {
+                return new ValueException("a " + holder.getClass().getName() + holderOf(holder)
+                        + " keeps the identity hash code of a "
+                        + kept.getClass().getName()
+                        + ", which is another in this process. Give that class a hashCode, or assign the constant"
+                        + " to one static field before anything hashes it");
+            }
+        }
+        return null;
     }
 
     /** A table may have been resolved to an object that is none. To list a view might run the application's functions. */
@@ -182,6 +216,7 @@ public final class StaleTables {
                     kind.isSorted() || dependsOn(key, type -> !Classes.isJdk(type), StoredHashCheck.DEPTH);
             if (key != null
                     && (hasOtherChecksum
+                            || StoredHashCheck.maybeAmong(key, rehashed, StoredHashCheck.DEPTH) != null
                             || (isOfOtherCode && mayBeEdited)
                             || (key instanceof Enum && (kind.isSorted() ? kind.hasFixedOrder(table) : mayBeEdited))
                             || dependsOn(key, changed::contains, StoredHashCheck.DEPTH))) {

@@ -28,6 +28,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
@@ -358,6 +359,11 @@ public final class ObjectCodec extends TypeCodec {
         }
         @Nullable Object[] parts = referencesOf(value);
         return base == null ? parts : base.write(value, parts, writer);
+    }
+
+    /** One of those objects whose hash the value may have stored. */
+    public @Nullable Object maybeHashedAmong(Object value, Set<Object> among) {
+        return specialCase instanceof StoredHashCheck check ? check.maybeHashedAmong(value, among) : null;
     }
 
     /** The values to write for {@link #references}. */

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.function.Function;
@@ -133,6 +134,42 @@ public final class StoredHashCheck implements SpecialCase {
             Object local = maybeLocal(part, depth - 1, inConstant || isConstant);
             if (local != null) {
                 return local;
+            }
+        }
+        return null;
+    }
+
+    /**
+     * Whether a value that has just been read hashes by an identity hash code that is not the writer's. A constant can: this process
+     * may have hashed it before it was assigned, or have put it in another static field first.
+     *
+     * @param written the writer's identity hash code, or zero if the graph lacks that
+     */
+    public static boolean hashesOtherwise(Object value, int written) {
+        return written == 0
+                ? IdentityHashes.differsByProcess(value)
+                : System.identityHashCode(value) != written
+                        && HashUse.of(value.getClass()).byIdentity();
+    }
+
+    @Nullable
+    Object maybeHashedAmong(Object holder, Set<Object> among) {
+        return maybeAnyAmong(keys.apply(holder), among, DEPTH);
+    }
+
+    /** One of those objects that the value's hash may depend on. */
+    public static @Nullable Object maybeAmong(@Nullable Object value, Set<Object> among, int depth) {
+        if (value == null || depth == 0) {
+            return null;
+        }
+        return among.contains(value) ? value : maybeAnyAmong(partsOf(value), among, depth - 1);
+    }
+
+    private static @Nullable Object maybeAnyAmong(Collection<?> values, Set<Object> among, int depth) {
+        for (Object value : values) {
+            Object found = maybeAmong(value, among, depth);
+            if (found != null) {
+                return found;
             }
         }
         return null;

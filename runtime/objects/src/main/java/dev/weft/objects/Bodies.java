@@ -125,6 +125,29 @@ final class Bodies implements Lifecycle {
     }
 
     @Override
+    public int heldLocks(Object body, ThreadId thread) {
+        Identity identity = Identity.require(body);
+        return identity.holdsLocks() ? identity.holdsOf(thread).size() : 0;
+    }
+
+    @Override
+    public boolean unlockNewest(Object body, ThreadId thread) {
+        Identity identity = Identity.require(body);
+        Identity.Hold hold = identity.holdsOf(thread).getLast();
+        identity.unlocked(hold);
+        boolean canUnlock = hold.lock().getClass().getClassLoader() == null && hold.thread() == Thread.currentThread();
+        if (canUnlock) {
+            hold.lock().unlock();
+        }
+        return canUnlock;
+    }
+
+    @Override
+    public int stampsOut(Object body) {
+        return Identity.require(body).stampsOut();
+    }
+
+    @Override
     public void deleted(Object body) {
         Identity identity = Identity.require(body);
         boolean isInside = false;

@@ -77,6 +77,7 @@ import dev.weft.thread.state.Upcalls;
 import dev.weft.thread.tools.ThreadQueries;
 import dev.weft.thread.transaction.Decisions;
 import dev.weft.thread.transaction.KeptMonitors;
+import dev.weft.thread.transaction.PrivateLocks;
 import dev.weft.thread.transaction.Settlements;
 import dev.weft.thread.transaction.Sweeper;
 import dev.weft.thread.transaction.TransactionIds;
@@ -170,7 +171,7 @@ final class Wiring implements Upcalls {
         interrupts = new Interrupts(local, sets, segments, deadlines, meters::interrupted);
 
         Intents intents = new Intents(local, saves);
-        KeptMonitors keptMonitors = new KeptMonitors(loop, monitors, intents, loans);
+        KeptMonitors keptMonitors = new KeptMonitors(loop, monitors, intents, loans, new PrivateLocks(app, residents));
         Decisions decisions = new Decisions(local, writer, sets, this::perform, this::storesForTransaction);
         settlements =
                 new Settlements(local, segments, residents, monitors, intents, restorer, loans, origin, decisions);

@@ -30,11 +30,16 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.concurrent.locks.StampedLock;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -80,6 +85,50 @@ class TransactionsTest {
             int before = bytes.length;
             bytes = new byte[length];
             return before;
+        }
+    }
+
+    @Shared
+    static class Gate {
+        @SuppressWarnings("serial")
+        static class OwnLock extends ReentrantLock {}
+
+        private final ReentrantLock own = new OwnLock();
+        private final ReentrantLock plain = new ReentrantLock();
+        private final ReentrantReadWriteLock both = new ReentrantReadWriteLock();
+        private final StampedLock stamped = new StampedLock();
+        private final Semaphore permits = new Semaphore(1);
+
+        private Lock lock(int kind) {
+            return List.of(plain, both.readLock(), both.writeLock(), stamped.asReadLock(), stamped.asWriteLock(), own)
+                    .get(kind);
+        }
+
+        boolean take(int kind) {
+            return lock(kind).tryLock();
+        }
+
+        boolean give(int kind) {
+            lock(kind).unlock();
+            return true;
+        }
+
+        long stamp() {
+            return stamped.writeLock();
+        }
+
+        boolean permit() {
+            return permits.tryAcquire();
+        }
+
+        boolean isFree() {
+            return !(own.isLocked()
+                            || plain.isLocked()
+                            || both.isWriteLocked()
+                            || stamped.isReadLocked()
+                            || stamped.isWriteLocked())
+                    && both.getReadLockCount() == 0
+                    && permits.availablePermits() == 1;
         }
     }
 
@@ -263,6 +312,28 @@ class TransactionsTest {
         }
         open.commit();
         assertThat(List.of(first.balance(), second.balance())).containsExactly(3L, 3L);
+    }
+
+    @Test
+    void anUndoingLeavesNoLockOrPermitTaken() throws Exception {
+        Gate gate = Weft.get(Gate.class, UUID.randomUUID().toString());
+        assertThat(gate.isFree()).isTrue();
+        for (int kind : List.of(0, 1, 2, 3, 4, 5)) {
+            undone(() -> gate.take(kind));
+            assertThat(gate.isFree()).as("kind " + kind).isTrue();
+            refused("Lock still held", () -> Weft.atomically(() -> gate.take(kind)));
+            assertThat(gate.isFree()).isTrue();
+        }
+        undone(gate::stamp);
+        assertThat(gate.isFree()).isTrue();
+        undone(gate::permit);
+        assertThat(gate.isFree()).isTrue();
+
+        gate.take(0);
+        undone(() -> gate.take(0));
+        assertThat(gate.isFree()).as("the hold from before stays").isFalse();
+        Weft.atomically(() -> gate.give(0));
+        assertThat(gate.isFree()).isTrue();
     }
 
     @Test

@@ -305,7 +305,7 @@ public final class Identity {
     /** A task may refer to the body's objects, and its own transient fields may hold resources. */
     public Retention retention() {
         Object own = Objects.requireNonNull(body);
-        if (spawned || type.hasUnsavedState(own) || hasStampOut()) {
+        if (spawned || type.hasUnsavedState(own) || stampsOut() > 0) {
             return Retention.ALWAYS;
         }
         UsedCaches used = usedCaches;
@@ -342,13 +342,15 @@ public final class Identity {
         stampedLocks = all;
     }
 
-    private boolean hasStampOut() {
+    public int stampsOut() {
         Set<StampedLock> all = stampedLocks;
         if (all == null) {
-            return false;
+            return 0;
         }
         synchronized (this) {
-            return all.stream().anyMatch(lock -> lock.isWriteLocked() || lock.isReadLocked());
+            return all.stream()
+                    .mapToInt(lock -> lock.isWriteLocked() ? 1 : lock.getReadLockCount())
+                    .sum();
         }
     }
 
@@ -390,12 +392,22 @@ public final class Identity {
         return holds != null;
     }
 
+    /** The oldest comes first. */
+    public List<Hold> holdsOf(ThreadId holder) {
+        try (var _ = HOLDS.lock()) {
+            return ownHolds(holder);
+        }
+    }
+
+    private List<Hold> ownHolds(ThreadId holder) {
+        List<Hold> all = Objects.requireNonNullElse(holds, List.of());
+        return all.stream().filter(hold -> holder.equals(hold.holder)).toList();
+    }
+
     /** Forgets the thread's holds, and returns them. */
     public List<Hold> takeHolds(ThreadId holder) {
         try (var _ = HOLDS.lock()) {
-            List<Hold> all = Objects.requireNonNullElse(holds, List.of());
-            List<Hold> own =
-                    all.stream().filter(hold -> holder.equals(hold.holder)).toList();
+            List<Hold> own = ownHolds(holder);
             own.forEach(this::remove);
             return own;
         }

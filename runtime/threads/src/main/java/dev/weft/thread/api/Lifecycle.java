@@ -55,4 +55,19 @@ public interface Lifecycle {
 
     /** The body's object has been deleted, so changes to the body no longer count. */
     default void deleted(Object body) {}
+
+    /** How many times the thread holds the application's locks that it has taken in the body. */
+    default int heldLocks(Object body, ThreadId thread) {
+        return 0;
+    }
+
+    /** For that thread itself: gives up the newest of those. False if it stays locked, since its code is the application's. */
+    default boolean unlockNewest(Object body, ThreadId thread) {
+        return true;
+    }
+
+    /** How many stamps of the body's {@code StampedLock}s are out, whoever has them. */
+    default int stampsOut(Object body) {
+        return 0;
+    }
 }

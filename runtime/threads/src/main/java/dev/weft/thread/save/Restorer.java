@@ -10,6 +10,7 @@ import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FrameLocks;
 import dev.weft.thread.state.FrameSaves;
 import dev.weft.thread.state.FrameTasks;
+import dev.weft.thread.state.KeptHold;
 import dev.weft.thread.state.ResidentLocks;
 import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.ResidentRefusal;
@@ -209,6 +210,11 @@ public final class Restorer {
         Replaced replaced;
         try (var _ = StuckUndoing.maybeWatch(saver, () -> letOthersOut(resident, saver))) {
             replaced = app.undoing().restore(body, state, ~undone, walked);
+        }
+        KeptHold hold = resident.kept();
+        if (holdGoes && hold != null && hold.mayBeLeftLocked()) {
+            restartTransients(resident, saver, true); // the next body has a free lock
+            return true;
         }
         // Caches are looked for only now, since a part that has come back may have one.
         if ((differs || (holdGoes && mayHaveUsedCaches(saver, resident)))

@@ -22,6 +22,12 @@ public final class KeptHold {
 
     private boolean committed;
 
+    // The holder's private locks, and everybody's stamps, when its outermost operation began. Only the holder uses
+    // these three.
+    private int locksOnEntry;
+    private int stampsOnEntry;
+    private boolean mayBeLeftLocked;
+
     private KeptHold(boolean isInDoubt) {
         this.isInDoubt = isInDoubt;
     }
@@ -85,5 +91,27 @@ public final class KeptHold {
 
     public boolean isCommitted() {
         return committed;
+    }
+
+    public void noteLocks(int locks, int stamps) {
+        locksOnEntry = locks;
+        stampsOnEntry = stamps;
+    }
+
+    public int locksOnEntry() {
+        return locksOnEntry;
+    }
+
+    public int stampsOnEntry() {
+        return stampsOnEntry;
+    }
+
+    public void markMayBeLeftLocked() {
+        mayBeLeftLocked = true;
+    }
+
+    /** Whether an operation has ended with more stamps out than it found, or with a lock that could not be unlocked for it. */
+    public boolean mayBeLeftLocked() {
+        return mayBeLeftLocked;
     }
 }

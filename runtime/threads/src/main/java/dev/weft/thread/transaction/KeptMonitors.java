@@ -18,12 +18,14 @@ public final class KeptMonitors {
     private final Monitors monitors;
     private final Intents intents;
     private final Loans loans;
+    private final PrivateLocks locks;
 
-    public KeptMonitors(Loop loop, Monitors monitors, Intents intents, Loans loans) {
+    public KeptMonitors(Loop loop, Monitors monitors, Intents intents, Loans loans, PrivateLocks locks) {
         this.loop = loop;
         this.monitors = monitors;
         this.intents = intents;
         this.loans = loans;
+        this.locks = locks;
     }
 
     /** Whether the segment's transaction keeps the object's monitor. */
@@ -46,8 +48,12 @@ public final class KeptMonitors {
             }
             take(segment, resident, active);
         }
+        KeptHold hold = Objects.requireNonNull(resident.kept());
+        if (hold.operations() == 0) {
+            locks.enter(segment, resident, hold);
+        }
         try (var _ = loop.lock()) {
-            Objects.requireNonNull(resident.kept()).countOperations(1);
+            hold.countOperations(1);
         }
         return true;
     }
@@ -75,6 +81,9 @@ public final class KeptMonitors {
     public void leave(ThreadSegment segment, ResidentObject resident) {
         KeptHold hold = Objects.requireNonNull(resident.kept());
         Transaction transaction = Objects.requireNonNull(segment.transaction());
+        if (hold.operations() == 1) {
+            locks.leave(segment, resident, hold);
+        }
         boolean prepares = hold.operations() == 1
                 && transaction.isOpen()
                 && segment.death() == null

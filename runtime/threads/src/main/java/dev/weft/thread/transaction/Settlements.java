@@ -97,7 +97,11 @@ public final class Settlements {
         Intent intent = hold.intent();
         if (!commits) {
             boolean wasMade = resident.state() == null && resident.body() != null;
-            return intent == null && resident.heldTouched() == 0 && !resident.holdIsExposed() && !wasMade;
+            return intent == null
+                    && resident.heldTouched() == 0
+                    && !resident.holdIsExposed()
+                    && !wasMade
+                    && !hold.mayBeLeftLocked();
         }
         if (!intents.tryToCommit(holder, resident, intent)) {
             return false;

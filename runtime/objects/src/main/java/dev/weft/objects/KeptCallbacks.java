@@ -1,5 +1,7 @@
 package dev.weft.objects;
 
+import dev.weft.values.object.Reachable;
+import dev.weft.objects.shared.SharedObject;
 import dev.weft.objects.barrier.KeptCopies;
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Identity;
@@ -76,5 +78,12 @@ final class KeptCallbacks implements CapturedCopies {
     @Override
     public void copied(Object callback, List<Object> roots, Predicate<Object> isCopy) {
         KeptCopies.mark(callback, roots, isCopy);
+    }
+
+    @Override
+    public void allCopied(List<Object> callbacks, List<?> graphRoots) {
+        // A walk stops at a shared object, and a state's root is one.
+        KeptCopies.markExclusive(callbacks, graphRoots.stream()
+                .map(root -> root instanceof SharedObject ? Reachable.linksOf(root) : root).toList());
     }
 }

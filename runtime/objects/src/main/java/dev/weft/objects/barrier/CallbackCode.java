@@ -141,6 +141,12 @@ final class CallbackCode {
                 .anyMatch(one -> includes(one.getDeclaringClass())));
     }
 
+    /** Whether the calling thread has any of that code on its stack. */
+    static boolean isAnyRunning(Set<CallbackCode> codes) {
+        return STACK.walk(frames -> frames.map(StackFrame::getDeclaringClass)
+                .anyMatch(owner -> codes.stream().anyMatch(code -> code.includes(owner))));
+    }
+
     private boolean isMethodOf(@Nullable Object body, StackFrame frame, Object target) {
         Class<?> owner = frame.getDeclaringClass();
         return owner.isInstance(body)

@@ -1,5 +1,7 @@
 package dev.weft.objects.barrier;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 import dev.weft.RefusedError;
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Identity;
@@ -28,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * change back. A comparison would not do: the copy is stale, so a store that leaves it as it was may have changed the original.
  *
  * <p>Each such copy has a mark. Whoever has the callback may use the same copy as its own data, so a change is refused only if the
- * callback's code is on the stack.
+ * callback's code is on the stack, or if the copy is <em>exclusive</em>: nothing but callbacks led to it when it was read, so whoever
+ * changes it has it from one of them.
  */
 public final class KeptCopies {
     /** After so many changes by other code, a walk of the state costs less than further walks of the stack. */
@@ -36,7 +39,10 @@ public final class KeptCopies {
 
     private static final WeakIdentityMap<Holder> HOLDERS = new WeakIdentityMap<>();
 
-    private static final WeakTable<Mark> MARKS = new WeakTable<>();
+    /** The code of all that have ever been holders. */
+private static final Set<CallbackCode> CODES = ConcurrentHashMap.newKeySet();
+
+private static final WeakTable<Mark> MARKS = new WeakTable<>();
 
     /** The innermost loan of the calling thread. */
     private static final ThreadLocal<@Nullable Loan> LOANS = new ThreadLocal<>();
@@ -52,6 +58,8 @@ public final class KeptCopies {
     private static final class Mark extends WeakReference<Object> {
         /** At most one of each class. */
         volatile List<Holder> holders;
+
+volatile boolean isExclusive;
 
         Mark(Object copy, List<Holder> holders) {
             super(copy);
@@ -75,6 +83,9 @@ public final class KeptCopies {
         /** Threads may lose each other's counts. */
         int stackWalks;
 
+        /** The body whose call has borrowed it last. */
+        volatile WeakReference<@Nullable Object> borrower = new WeakReference<>(null);
+
         Holder(Object callback) {
             super(callback);
             code = CallbackCode.of(callback);
@@ -96,6 +107,7 @@ public final class KeptCopies {
             return;
         }
         Holder holder = HOLDERS.putIfAbsent(callback, new Holder(callback));
+CODES.add(holder.code);
         any = true;
         for (Object copy : copies) {
             PartType.of(copy).claiming();
@@ -108,6 +120,27 @@ public final class KeptCopies {
                 }
                 holders.add(holder);
                 mark.holders = holders;
+            }
+        }
+    }
+
+    /** Notes which of the callbacks' copies their graph has in no other way. A callback that is itself a copy of a part is data too. */
+    public static void markExclusive(List<Object> callbacks, List<?> graphRoots) {
+        IdentityIndex holding = new IdentityIndex();
+        for (Object callback : any ? callbacks : List.of()) {
+            if (HOLDERS.get(callback) != null && MARKS.get(callback) == null) {
+                holding.number(callback);
+            }
+        }
+        if (holding.size() == 0) {
+            return;
+        }
+        IdentityIndex others = new IdentityIndex();
+        reachedFrom(graphRoots, one -> !(one instanceof Identity) && holding.find(one) < 0).forEach(others::number);
+        for (Object copy : reachedFrom(holding.items(), one -> others.find(one) < 0)) {
+            Mark mark = MARKS.get(copy);
+            if (mark != null) {
+                mark.isExclusive = true;
             }
         }
     }
@@ -144,6 +177,7 @@ public final class KeptCopies {
                 callbacks.stream().map(HOLDERS::get).filter(Objects::nonNull).toList();
         for (Holder holder : holders) {
             holder.isBorrowed = true;
+holder.borrower = new WeakReference<>(maybeBody());
             holder.mayBeDropped = true;
         }
         LOANS.set(loan);
@@ -222,6 +256,12 @@ public final class KeptCopies {
                         + ChangeNames.ofCopy(
                                 copy, Stream.ofNullable(holder.get()).toList()) + ": " + LentValues.KEPT + ".");
             }
+            Holder giver = maybeGiver(copy);
+            if (giver != null) {
+                throw new RefusedError("No code may change "
+                        + ChangeNames.ofCopy(copy, Stream.ofNullable(giver.get()).toList()) + ", which a callback of "
+                        + giver.code.host.getName() + " has handed on: " + LentValues.KEPT + ". To give a value away, hand on a new object.");
+            }
             if (isBorrowedFromKept(copy) && !Parts.isInCodec()) {
                 throw new RefusedError("A callback may not change "
                         + ChangeNames.ofCopy(
@@ -250,13 +290,10 @@ public final class KeptCopies {
         };
     }
 
-    /** The copies among these objects that belong to a kept callback which the calling thread is running. */
+    /** The copies that these objects lead to, and that belong to a kept callback which the calling thread is running. */
     public static List<Object> handedOnAmong(List<Object> objects) {
-        boolean mayHaveAny = anyLoan(loan -> loan.keptCopies.size() > 0);
-        for (Object object : objects) {
-            mayHaveAny |= !holdersOf(object).isEmpty();
-        }
-        return mayHaveAny ? objects.stream().filter(lentForKept(List.of())).toList() : List.of();
+        boolean mayHaveAny = !objects.isEmpty() && (anyLoan(loan -> loan.keptCopies.size() > 0) || CallbackCode.isAnyRunning(CODES));
+        return mayHaveAny ? reachedFrom(objects, _ -> true).stream().filter(lentForKept(List.of())).toList() : List.of();
     }
 
     private static boolean lends(Holder holder, Object copy, List<Object> lentCallbacks) {
@@ -281,27 +318,61 @@ public final class KeptCopies {
         return null;
     }
 
-    /**
-     * The stack shows only a callback's class. One that was dropped may have left the copy behind, for a later one of its class to
-     * change. That is so if the object now has the copy without the callback, or if this thread has borrowed such a later one. Those
-     * copies lose their marks.
-     */
-    private static boolean isKept(Holder holder, Object copy) {
-        Frame frame = CurrentThreads.frame();
-        Object body = frame == null ? null : frame.maybeBody();
-        if (!holder.mayBeDropped || body == null) {
-            return true;
+    /** The kept callback that has handed this exclusive copy on. A copy that has become a part of the state is the object's own. */
+    private static @Nullable Holder maybeGiver(Object copy) {
+        Mark mark = MARKS.get(copy);
+        if (mark == null || !mark.isExclusive || !needsGuarding(copy) || Parts.isInCodec()) {
+            return null;
         }
-        List<?> fields = Fields.of(body.getClass()).stream()
+        for (Holder holder : mark.holders) {
+            if (holder.isBorrowed || (holder.mayBeDropped && holder.refersTo(null))) {
+                continue;
+            }
+            Object current = maybeBody();
+            Object body = current != null ? current : holder.borrower.get();
+            if (body != null) {
+                ownParts(body, holder).stream().map(MARKS::get).filter(Objects::nonNull).forEach(own -> own.isExclusive = false);
+            }
+            if (mark.isExclusive && !holder.mayBeDropped) {
+                return holder;
+            }
+        }
+        if (mark.holders.stream().noneMatch(holder -> holder.isBorrowed)) {
+            mark.isExclusive = false; // its callbacks were dropped, and this spares the next change a walk
+        }
+        return null;
+    }
+
+    private static @Nullable Object maybeBody() {
+        Frame frame = CurrentThreads.frame();
+        return frame == null ? null : frame.maybeBody();
+    }
+
+    /** What the body has other than through the holder's callback. Meeting that callback shows that it was kept. */
+    private static List<Object> ownParts(Object body, Holder holder) {
+        List<?> values = Fields.of(body.getClass()).stream()
                 .map(field -> Fields.read(field, body))
                 .toList();
-        List<Object> ownParts = reachedFrom(fields, one -> {
+        return reachedFrom(values, one -> {
             if (holder.refersTo(one)) {
                 holder.mayBeDropped = false;
             }
             return !(one instanceof Identity)
                     && !(Classes.isLambdaOrInner(one.getClass()) && holder.code.includes(one.getClass()));
         });
+    }
+
+    /**
+     * The stack shows only a callback's class. One that was dropped may have left the copy behind, for a later one of its class to
+     * change. That is so if the object now has the copy without the callback, or if this thread has borrowed such a later one. Those
+     * copies lose their marks.
+     */
+    private static boolean isKept(Holder holder, Object copy) {
+        Object body = maybeBody();
+        if (!holder.mayBeDropped || body == null) {
+            return true;
+        }
+        List<Object> ownParts = ownParts(body, holder);
         if (holder.mayBeDropped) {
             ownParts.forEach(part -> unmark(part, holder));
             if (anyLoan(loan -> loan.callbacks.stream().anyMatch(later -> CallbackCode.of(later) == holder.code))) {

@@ -165,16 +165,15 @@ final class GraphReader implements Settling.Graph {
             checkHolders(narrowed);
         }
         if (callbacks != null) {
-            finishCallbacks(callbacks, version < Tag.VERSION);
+            finishCallbacks(callbacks, Arrays.asList(roots), version < Tag.VERSION);
         }
         return roots;
     }
 
-    private void finishCallbacks(ReadCallbacks read, boolean isOlder) {
+    private void finishCallbacks(ReadCallbacks read, List<?> roots, boolean isOlder) {
         CapturedCopies copies = codecs.capturedCopies();
         Object keeper = live != null ? live : body;
-        read.finish(
-                in,
+        read.finish(in, roots,
                 objects,
                 originals,
                 copies,

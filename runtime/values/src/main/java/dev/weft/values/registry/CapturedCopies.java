@@ -28,4 +28,7 @@ public interface CapturedCopies {
 
     /** The callback has been read. Its copies are the roots and all that those lead to, as far as the objects pass the test. */
     default void copied(Object callback, List<Object> roots, Predicate<Object> isCopy) {}
+
+    /** These are all the callbacks that were {@link #copied} with the graph which has those roots. */
+    default void allCopied(List<Object> callbacks, List<?> graphRoots) {}
 }

@@ -1,5 +1,7 @@
 package dev.weft.tests.differential.programs;
 
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.BlockingQueue;
 import dev.weft.RefusedError;
 import dev.weft.Shared;
 import dev.weft.tests.differential.Differs;
@@ -56,6 +58,32 @@ public final class Listeners {
         @Override
         public void run() {
             booking.raise();
+        }
+    }
+
+    record RaiseAll(List<Booking> bookings) implements Runnable {
+        @Override
+        public void run() {
+            bookings.forEach(Booking::raise);
+        }
+    }
+
+    record Worker(BlockingQueue<Booking> queue) implements Runnable {
+        /** The worker starts before the queue has the booking. */
+        static void raise(Booking booking) {
+            BlockingQueue<Booking> queue = new LinkedBlockingQueue<>();
+            CompletableFuture<Void> worker = CompletableFuture.runAsync(new Worker(queue));
+            queue.add(booking);
+            worker.join();
+        }
+
+        @Override
+        public void run() {
+            try {
+                queue.take().raise();
+            } catch (InterruptedException e) {
+                throw new IllegalStateException(e);
+            }
         }
     }
 
@@ -159,6 +187,14 @@ public final class Listeners {
             return bookings.stream().mapToInt(booking -> booking.price).sum();
         }
 
+        synchronized void raise(Booking booking) {
+            booking.raise();
+        }
+
+        synchronized void add(Booking booking) {
+            bookings.add(booking);
+        }
+
         synchronized void show(int number) {
             shown = number;
         }
@@ -209,7 +245,9 @@ public final class Listeners {
                 case "task" -> () -> CompletableFuture.runAsync(mine::raise).join();
                 case "record" ->
                     () -> CompletableFuture.runAsync(new Raise(mine)).join();
-                case "inherited" -> new Raiser(mine) {};
+                case "queue" -> () -> Worker.raise(mine);
+case "boxed" -> () -> CompletableFuture.runAsync(new RaiseAll(List.of(mine))).join();
+case "inherited" -> new Raiser(mine) {};
                 case "declared" ->
                     new Runnable() {
                         private final List<Booking> own = new ArrayList<>(List.of(booking));
@@ -231,8 +269,18 @@ public final class Listeners {
             dock.listen(make(kind));
         }
 
-        void subscribeUnsaved(Dock dock) {
-            dock.listenUnsaved(make("reference"));
+        void subscribeUnsaved(Dock dock, String kind) {
+            dock.listenUnsaved(make(kind));
+        }
+
+        void subscribeThroughTheKeeper(Dock dock) {
+            Booking mine = booking;
+            dock.listen(() -> dock.raise(mine));
+        }
+
+        void bookLater(Dock dock) {
+            Booking fresh = new Booking();
+            dock.listen(() -> dock.add(fresh));
         }
 
         void subscribeByACallback(Dock dock) {
@@ -436,7 +484,7 @@ public final class Listeners {
     @Differs({"Booking.price", KEPT})
     public static Object aListenerThatIsTakenFromATransientField(Run run) {
         Dock dock = run.fresh(Dock.class, 0);
-        carrier(run).subscribeUnsaved(dock);
+        carrier(run).subscribeUnsaved(dock, "reference");
         dock.fireUnsavedOnce();
         return "fired";
     }
@@ -480,7 +528,36 @@ public final class Listeners {
         return "refused " + refusals + " times";
     }
 
-    @Differs("price 0")
+    @Differs({"Booking.price", KEPT})
+    public static Object aCopyThatPassesThroughAQueue(Run run) {
+        return dock(run, "queue").fire();
+    }
+
+    @Differs({"Booking.price", KEPT})
+    public static Object aCopyThatIsWrappedForATask(Run run) {
+        return dock(run, "boxed").fire();
+    }
+
+    @Differs({"Booking.price", KEPT})
+    public static Object theSameByAListenerThatWasNeverSaved(Run run) {
+        Dock dock = run.fresh(Dock.class, 0);
+        carrier(run).subscribeUnsaved(dock, "boxed");
+        dock.fireUnsavedOnce();
+        return "fired";
+    }
+
+    @Differs({"Booking.price", "has handed on", KEPT})
+    public static Object aCopyThatIsHandedToTheKeeper(Run run) {
+        return dock(run, carrier(run)::subscribeThroughTheKeeper).fire();
+    }
+
+    public static Object aCopyThatTheKeeperHasMadeItsOwn(Run run) {
+        Dock dock = dock(run, carrier(run)::bookLater);
+        dock.fire();
+        return dock.raiseAll();
+    }
+
+    @Differs({"Booking.price", "has handed on", KEPT})
     public static Object whatAListenerReturnsIsACopy(Run run) {
         carrier(run).getter().get().raise();
         return "price " + carrier(run).getter().get().price;

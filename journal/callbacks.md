@@ -117,6 +117,10 @@ program on cores that were busier still. Each figure is one run.
 A second reader found three lost writes, each now a program in `Listeners`. Of two listeners of one class over one copy, only the later had a mark, which ended
 when that one was collected. A store into a transient field that is saved passed unless something was claimed. And a task of a static class was not the callback's code.
 
+The stack does not show a listener that has handed its copy on, through a queue, as a result or to its keeper's method. Watching each such way would need a list of them.
+So a copy is *exclusive* if only callbacks led to it when it was read, and then nobody may change it until the keeper's state has it too. That refuses a listener that gives away
+a captured value which its maker has forgotten; it can hand on a new object. Marking costs two more walks of a graph that has such a callback, which was not timed.
+
 ## A callback's own lock
 
 A callback released a shared monitor before its change was stored. The next holder read the old value, and overwrote the change: a count of 11 came out as 10.

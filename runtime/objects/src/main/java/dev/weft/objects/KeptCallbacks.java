@@ -1,11 +1,11 @@
 package dev.weft.objects;
 
-import dev.weft.values.object.Reachable;
-import dev.weft.objects.shared.SharedObject;
 import dev.weft.objects.barrier.KeptCopies;
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Identity;
+import dev.weft.objects.shared.SharedObject;
 import dev.weft.thread.state.Frame;
+import dev.weft.values.object.Reachable;
 import dev.weft.values.reflect.FieldSlot;
 import dev.weft.values.reflect.Fields;
 import dev.weft.values.registry.CapturedCopies;
@@ -83,7 +83,10 @@ final class KeptCallbacks implements CapturedCopies {
     @Override
     public void allCopied(List<Object> callbacks, List<?> graphRoots) {
         // A walk stops at a shared object, and a state's root is one.
-        KeptCopies.markExclusive(callbacks, graphRoots.stream()
-                .map(root -> root instanceof SharedObject ? Reachable.linksOf(root) : root).toList());
+        KeptCopies.markExclusive(
+                callbacks,
+                graphRoots.stream()
+                        .map(root -> root instanceof SharedObject ? Reachable.linksOf(root) : root)
+                        .toList());
     }
 }

@@ -1,7 +1,5 @@
 package dev.weft.objects.barrier;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
 import dev.weft.RefusedError;
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Identity;
@@ -20,6 +18,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -40,9 +40,9 @@ public final class KeptCopies {
     private static final WeakIdentityMap<Holder> HOLDERS = new WeakIdentityMap<>();
 
     /** The code of all that have ever been holders. */
-private static final Set<CallbackCode> CODES = ConcurrentHashMap.newKeySet();
+    private static final Set<CallbackCode> CODES = ConcurrentHashMap.newKeySet();
 
-private static final WeakTable<Mark> MARKS = new WeakTable<>();
+    private static final WeakTable<Mark> MARKS = new WeakTable<>();
 
     /** The innermost loan of the calling thread. */
     private static final ThreadLocal<@Nullable Loan> LOANS = new ThreadLocal<>();
@@ -59,7 +59,7 @@ private static final WeakTable<Mark> MARKS = new WeakTable<>();
         /** At most one of each class. */
         volatile List<Holder> holders;
 
-volatile boolean isExclusive;
+        volatile boolean isExclusive;
 
         Mark(Object copy, List<Holder> holders) {
             super(copy);
@@ -107,7 +107,7 @@ volatile boolean isExclusive;
             return;
         }
         Holder holder = HOLDERS.putIfAbsent(callback, new Holder(callback));
-CODES.add(holder.code);
+        CODES.add(holder.code);
         any = true;
         for (Object copy : copies) {
             PartType.of(copy).claiming();
@@ -136,7 +136,8 @@ CODES.add(holder.code);
             return;
         }
         IdentityIndex others = new IdentityIndex();
-        reachedFrom(graphRoots, one -> !(one instanceof Identity) && holding.find(one) < 0).forEach(others::number);
+        reachedFrom(graphRoots, one -> !(one instanceof Identity) && holding.find(one) < 0)
+                .forEach(others::number);
         for (Object copy : reachedFrom(holding.items(), one -> others.find(one) < 0)) {
             Mark mark = MARKS.get(copy);
             if (mark != null) {
@@ -177,7 +178,7 @@ CODES.add(holder.code);
                 callbacks.stream().map(HOLDERS::get).filter(Objects::nonNull).toList();
         for (Holder holder : holders) {
             holder.isBorrowed = true;
-holder.borrower = new WeakReference<>(maybeBody());
+            holder.borrower = new WeakReference<>(maybeBody());
             holder.mayBeDropped = true;
         }
         LOANS.set(loan);
@@ -259,8 +260,10 @@ holder.borrower = new WeakReference<>(maybeBody());
             Holder giver = maybeGiver(copy);
             if (giver != null) {
                 throw new RefusedError("No code may change "
-                        + ChangeNames.ofCopy(copy, Stream.ofNullable(giver.get()).toList()) + ", which a callback of "
-                        + giver.code.host.getName() + " has handed on: " + LentValues.KEPT + ". To give a value away, hand on a new object.");
+                        + ChangeNames.ofCopy(
+                                copy, Stream.ofNullable(giver.get()).toList()) + ", which a callback of "
+                        + giver.code.host.getName() + " has handed on: " + LentValues.KEPT
+                        + ". To give a value away, hand on a new object.");
             }
             if (isBorrowedFromKept(copy) && !Parts.isInCodec()) {
                 throw new RefusedError("A callback may not change "
@@ -292,8 +295,13 @@ holder.borrower = new WeakReference<>(maybeBody());
 
     /** The copies that these objects lead to, and that belong to a kept callback which the calling thread is running. */
     public static List<Object> handedOnAmong(List<Object> objects) {
-        boolean mayHaveAny = !objects.isEmpty() && (anyLoan(loan -> loan.keptCopies.size() > 0) || CallbackCode.isAnyRunning(CODES));
-        return mayHaveAny ? reachedFrom(objects, _ -> true).stream().filter(lentForKept(List.of())).toList() : List.of();
+        boolean mayHaveAny =
+                !objects.isEmpty() && (anyLoan(loan -> loan.keptCopies.size() > 0) || CallbackCode.isAnyRunning(CODES));
+        return mayHaveAny
+                ? reachedFrom(objects, _ -> true).stream()
+                        .filter(lentForKept(List.of()))
+                        .toList()
+                : List.of();
     }
 
     private static boolean lends(Holder holder, Object copy, List<Object> lentCallbacks) {
@@ -331,7 +339,10 @@ holder.borrower = new WeakReference<>(maybeBody());
             Object current = maybeBody();
             Object body = current != null ? current : holder.borrower.get();
             if (body != null) {
-                ownParts(body, holder).stream().map(MARKS::get).filter(Objects::nonNull).forEach(own -> own.isExclusive = false);
+                ownParts(body, holder).stream()
+                        .map(MARKS::get)
+                        .filter(Objects::nonNull)
+                        .forEach(own -> own.isExclusive = false);
             }
             if (mark.isExclusive && !holder.mayBeDropped) {
                 return holder;

@@ -173,7 +173,9 @@ final class GraphReader implements Settling.Graph {
     private void finishCallbacks(ReadCallbacks read, List<?> roots, boolean isOlder) {
         CapturedCopies copies = codecs.capturedCopies();
         Object keeper = live != null ? live : body;
-        read.finish(in, roots,
+        read.finish(
+                in,
+                roots,
                 objects,
                 originals,
                 copies,

@@ -30,14 +30,20 @@ final class ReadCallbacks {
      * @param originals how many of the objects the reader had beforehand
      * @param isWholeCopy whether all that a callback has captured is a copy, listed or not
      */
-    void finish(In in, List<?> graphRoots, List<Object> objects, int originals, CapturedCopies copies, Predicate<Object> isWholeCopy) {
+    void finish(
+            In in,
+            List<?> graphRoots,
+            List<Object> objects,
+            int originals,
+            CapturedCopies copies,
+            Predicate<Object> isWholeCopy) {
         IdentityIndex all = new IdentityIndex();
         IdentityIndex spared = new IdentityIndex();
         objects.forEach(all::numberOrAdd);
         objects.subList(0, originals).forEach(spared::numberOrAdd);
         BitSet numbers = (BitSet) callbacks.clone();
         numbers.or(withLists);
-List<Object> copied = new ArrayList<>();
+        List<Object> copied = new ArrayList<>();
         for (int number : numbers.stream().toArray()) {
             IdentityIndex listed = withLists.get(number) ? readList(in, objects) : new IdentityIndex();
             if (!callbacks.get(number) || spared.find(objects.get(number)) >= 0) {
@@ -45,7 +51,7 @@ List<Object> copied = new ArrayList<>();
             }
             Object callback = objects.get(number);
             copied.add(callback);
-boolean isWhole = isWholeCopy.test(callback);
+            boolean isWhole = isWholeCopy.test(callback);
             List<Object> roots = new ArrayList<>(listed.items());
             if (isWhole) {
                 roots.addAll(copies.capturedBy(callback));
@@ -56,8 +62,8 @@ boolean isWhole = isWholeCopy.test(callback);
                     one -> all.find(one) < 0
                             ? mayBeInsideACollection(one)
                             : spared.find(one) < 0 && (isWhole || listed.find(one) >= 0));
-}
-copies.allCopied(copied, graphRoots);
+        }
+        copies.allCopied(copied, graphRoots);
     }
 
     /** The nodes and arrays of the JDK's collections have no numbers. Any other object without one is a constant. */

@@ -1,7 +1,5 @@
 package dev.weft.tests.differential.programs;
 
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.BlockingQueue;
 import dev.weft.RefusedError;
 import dev.weft.Shared;
 import dev.weft.tests.differential.Differs;
@@ -19,7 +17,9 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -246,8 +246,10 @@ public final class Listeners {
                 case "record" ->
                     () -> CompletableFuture.runAsync(new Raise(mine)).join();
                 case "queue" -> () -> Worker.raise(mine);
-case "boxed" -> () -> CompletableFuture.runAsync(new RaiseAll(List.of(mine))).join();
-case "inherited" -> new Raiser(mine) {};
+                case "boxed" ->
+                    () -> CompletableFuture.runAsync(new RaiseAll(List.of(mine)))
+                            .join();
+                case "inherited" -> new Raiser(mine) {};
                 case "declared" ->
                     new Runnable() {
                         private final List<Booking> own = new ArrayList<>(List.of(booking));

@@ -1,4 +1,5 @@
 package dev.weft.thread.records;
+import java.util.Random;
 
 import static dev.weft.thread.records.RecordSet.NONE;
 import static dev.weft.thread.records.RecordSets.LARGE_BOUND;
@@ -83,6 +84,30 @@ class CarryingTest {
 
         assertThat(other.covers(7, Stamp.of(2, 5))).isTrue();
         assertThat(other.covers(7, Stamp.of(1, 3))).isFalse();
+    }
+
+    @Test
+    void notesThatAreLostRepeatedOrLateCoverNothingUnsaved() {
+        Random random = new Random(1);
+        HomeSaves primary = new HomeSaves();
+        HomeSaves other = new HomeSaves();
+        List<byte[]> notes = new ArrayList<>();
+        int[][] savedByShardAndTerm = new int[3][102];
+        int covered = 0;
+        for (int step = 0; step < 5000; step++) {
+            int shard = random.nextInt(3);
+            int term = 1 + step / 50 + random.nextInt(2);
+            int saved = savedByShardAndTerm[shard][term];
+            assertThat(other.covers(shard, Stamp.of(term, saved + 1))).isFalse();
+            covered += other.covers(shard, Stamp.of(term, saved)) ? 1 : 0;
+
+            primary.saved(shard, Stamp.of(term, ++savedByShardAndTerm[shard][term]), 0);
+            Out note = new Out();
+            primary.tell(random.nextInt(40), 0, note);
+            notes.add(note.toBytes());
+            other.hear(notes.get(Math.max(0, step - random.nextInt(60))));
+        }
+        assertThat(covered).isPositive();
     }
 
     @Test

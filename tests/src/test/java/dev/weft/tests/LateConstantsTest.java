@@ -9,6 +9,7 @@ import dev.weft.tests.harness.Programs;
 import dev.weft.tests.harness.TestCluster;
 import dev.weft.values.ValueCodec;
 import dev.weft.values.Values;
+import dev.weft.values.bytecode.CodeHashes;
 import dev.weft.weave.AppLoader;
 import dev.weft.weave.hierarchy.ClassPath;
 import dev.weft.wire.In;
@@ -117,6 +118,7 @@ class LateConstantsTest {
         final Values values = new ValueCodec(loader, NoSharedObjects.REFERENCES);
 
         Member(String firstStep) throws Exception {
+            CodeHashes.declare(loader, "0123456789abcdef"); // or else every load would check its tables
             var _ = app(firstStep, "plain");
         }
 

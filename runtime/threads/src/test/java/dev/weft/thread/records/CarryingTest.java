@@ -1,5 +1,4 @@
 package dev.weft.thread.records;
-import java.util.Random;
 
 import static dev.weft.thread.records.RecordSet.NONE;
 import static dev.weft.thread.records.RecordSets.LARGE_BOUND;
@@ -11,6 +10,7 @@ import dev.weft.model.Stamp;
 import dev.weft.wire.Out;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 /** What sets have, what writes append, and what both cost. */

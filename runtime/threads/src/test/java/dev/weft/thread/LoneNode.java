@@ -295,6 +295,7 @@ final class LoneNode implements AutoCloseable {
             case "tentatively" -> ((Supplier<?>) arguments[2]).get();
             case "compare" -> compare((Counter) arguments[0], (byte[]) arguments[1]);
             case "edit", "runnerOf" -> null;
+            case "heldLocks", "stampsOut" -> 0;
             case "retention" -> Retention.NOT_AT_ALL;
             case "context" -> ThreadContext.NONE;
             case "wasPart" -> arguments[2] == arguments[0];

@@ -1,6 +1,8 @@
 package dev.weft;
 
+import dev.weft.spi.Cancellation;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 
@@ -15,6 +17,17 @@ public interface LogicalThread<V> {
 
     /** Interrupts the thread wherever it is now. Returns once that is raised, or the thread has ended or failed. */
     void interrupt();
+
+    /**
+     * An interrupt that also ends a wait for a shared object's monitor, with {@link java.util.concurrent.CancellationException}, and
+     * cancels the thread's children. It returns without waiting for the thread.
+     */
+    void cancel();
+
+    /** A new future that completes as the thread ends. Cancelling it cancels the thread. */
+    default CompletableFuture<V> toFuture() {
+        return Cancellation.toFuture(this);
+    }
 
     /** Whether the thread has neither ended nor failed. */
     boolean isAlive();

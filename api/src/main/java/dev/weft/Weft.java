@@ -2,10 +2,14 @@ package dev.weft;
 
 import dev.weft.spi.Attempts;
 import dev.weft.spi.Backends;
+import dev.weft.spi.Cancellation;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /** Finds shared objects and starts logical threads. Everything else is plain Java. */
@@ -103,6 +107,47 @@ public final class Weft {
     public static <V extends @Nullable Object, X extends Exception> V atomically(String id, Action<V, X> body)
             throws X {
         return Backends.current().atomically(Objects.requireNonNull(id, "id"), Objects.requireNonNull(body, "body"));
+    }
+
+    /**
+     * Runs the body on this thread, and cancels it at the limit, wherever it is by then. A body that returns gives its result, however late.
+     *
+     * @throws TimeoutException if the body throws an exception, which is the cause, after it has met that cancel
+     */
+    public static <V extends @Nullable Object, X extends Exception> V within(Duration limit, Action<V, X> body)
+            throws X, TimeoutException {
+        return Cancellation.within(Backends.current().signals(), limit, Objects.requireNonNull(body, "body"));
+    }
+
+    /** Runs the body while cancels, and the deadlines around it, stay pending. Interrupts arrive as ever. */
+    public static <V extends @Nullable Object, X extends Exception> V uncancellable(Action<V, X> body) throws X {
+        return Cancellation.uncancellable(Backends.current().signals(), body);
+    }
+
+    /**
+     * Runs the body under the object's monitor and returns true, or returns false at the limit with nothing run and nothing held.
+     *
+     * @throws InterruptedException if the thread is interrupted or cancelled before it has the monitor
+     */
+    public static boolean tryLock(Object shared, Duration limit, Runnable body) throws InterruptedException {
+        return Backends.current().tryLock(shared, limit, Objects.requireNonNull(body, "body"));
+    }
+
+    /**
+     * Starts a child of this thread. It is cancelled once: when this thread is cancelled, ends or fails, or the enclosing {@link #within} ends.
+     * A thread that Weft did not start may fork only inside {@code within}.
+     */
+    public static <V> LogicalThread<V> fork(Callable<V> task) {
+        return Backends.current().fork(task);
+    }
+
+    /**
+     * Forks the tasks, and returns the first {@code count} results in order of arrival, or those that it has at the limit or when all have ended.
+     * It skips tasks that fail, but passes a {@link RefusedError} on. It cancels the rest, and does not wait for them.
+     */
+    public static <V> List<V> firstOf(int count, Duration limit, Collection<? extends Callable<V>> tasks)
+            throws InterruptedException {
+        return Cancellation.firstOf(Backends.current(), count, limit, tasks);
     }
 
     /** The calling logical thread, which is the same on every node of a chain. */

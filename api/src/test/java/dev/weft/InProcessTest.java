@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -59,5 +61,41 @@ class InProcessTest {
         assertThatThrownBy(Weft::runInProcess).hasMessageContaining("already running");
         session.close();
         assertThatThrownBy(() -> Weft.get(Counter.class, "a")).hasMessageContaining("not running");
+    }
+
+    @Test
+    void aSignalThatCannotEndAWaitForAPlainMonitorIsRefused() throws Exception {
+        Counter counter = Weft.get(Counter.class, "held");
+        LogicalThread<Boolean> limited;
+        synchronized (counter) {
+            limited = Weft.start(() -> Weft.within(Duration.ofMillis(200), () -> {
+                synchronized (counter) {
+                    return true;
+                }
+            }));
+            assertThatThrownBy(() -> limited.join(Duration.ofSeconds(1))).isInstanceOf(TimeoutException.class);
+            assertThatThrownBy(limited::cancel).isInstanceOf(RefusedError.class).hasMessageContaining("-javaagent");
+        }
+        assertThatThrownBy(limited::join).hasCauseInstanceOf(RefusedError.class);
+    }
+
+    @Test
+    void deadlinesAndChildrenWorkOnPlainThreads() throws Exception {
+        Duration minute = Duration.ofMinutes(1);
+        Callable<Integer> sleeper = () -> {
+            Thread.sleep(minute);
+            return 0;
+        };
+        assertThatThrownBy(() -> Weft.within(Duration.ofMillis(20), sleeper::call))
+                .isInstanceOf(TimeoutException.class);
+        assertThat(Weft.firstOf(1, minute, List.<Callable<Integer>>of(sleeper, () -> 7)))
+                .containsExactly(7);
+        assertThatThrownBy(Weft.start(() -> Weft.fork(sleeper)).join()::join)
+                .hasCauseInstanceOf(InterruptedException.class);
+
+        Weft.currentThread().cancel();
+        assertThat(Weft.uncancellable(Thread::interrupted)).isFalse();
+        assertThat(Thread.interrupted()).isTrue();
+        assertThatThrownBy(() -> Weft.tryLock(this, minute, () -> {})).hasMessageContaining("-javaagent");
     }
 }

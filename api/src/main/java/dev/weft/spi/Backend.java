@@ -3,6 +3,7 @@ package dev.weft.spi;
 import dev.weft.Action;
 import dev.weft.LogicalThread;
 import dev.weft.Timers;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,13 @@ public interface Backend {
     <V> LogicalThread<V> start(@Nullable String name, Callable<V> task);
 
     <V extends @Nullable Object, X extends Exception> V atomically(@Nullable String id, Action<V, X> body) throws X;
+
+    <V> LogicalThread<V> fork(Callable<V> task);
+
+    /** Those of the calling thread. */
+    Signals signals();
+
+    boolean tryLock(Object shared, Duration limit, Runnable body) throws InterruptedException;
 
     LogicalThread<?> currentThread();
 

@@ -26,12 +26,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The backend for one plain JVM: objects are ordinary objects, and nothing is woven, copied or saved. */
 final class InProcess implements Backend, TestSession {
+    static final String USE_THE_RUNTIME =
+            "Run the program on a cluster, such as that of `weft cluster up`, or start a unit test's JVM with -javaagent:PATH/weft-agent.jar.";
+
     private static final ScopedValue<Slot> CONSTRUCTING = ScopedValue.newInstance();
 
     private final Map<Name, Slot> slots = new ConcurrentHashMap<>();
     private final Map<Object, String> keys = Collections.synchronizedMap(new IdentityHashMap<>());
     private final AtomicLong tokens = new AtomicLong();
-    private final PlainThreads threads = new PlainThreads();
+    private final PlainThreads threads = new PlainThreads(name ->
+            slots.keySet().stream().anyMatch(known -> known.type.getName().equals(name)));
     private final TimerClock clock = new TimerClock();
     private final PlainTimers wakeUps = new PlainTimers(clock, threads);
     private final Map<Timers, Slot> timerOwners = new ConcurrentHashMap<>();
@@ -286,8 +290,23 @@ final class InProcess implements Backend, TestSession {
 
     private static RefusedError cannotUndo(String what) {
         return new RefusedError(
-                what
-                        + " needs writes to be undone, and those of plain objects cannot be. Run the program on a cluster, such as that of `weft cluster up`, or start a unit test's JVM with -javaagent:PATH/weft-agent.jar.");
+                what + " needs writes to be undone, and those of plain objects cannot be. " + USE_THE_RUNTIME);
+    }
+
+    @Override
+    public <V> LogicalThread<V> fork(Callable<V> task) {
+        return threads.fork(task);
+    }
+
+    @Override
+    public Signals signals() {
+        return threads.signals();
+    }
+
+    @Override
+    public boolean tryLock(Object shared, Duration limit, Runnable body) {
+        throw new RefusedError("Weft.tryLock needs a wait for a monitor to end, and that for a plain object's cannot. "
+                + USE_THE_RUNTIME);
     }
 
     @Override

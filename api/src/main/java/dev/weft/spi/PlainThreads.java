@@ -11,6 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Logical threads in one plain JVM. They are platform threads, so that a busy one starves no other. */
@@ -23,6 +24,12 @@ final class PlainThreads {
     private final Map<String, Plain<?>> byId = new ConcurrentHashMap<>();
     private final Queue<String> ended = new ArrayDeque<>();
     private final AtomicLong numbers = new AtomicLong();
+    private final Predicate<String> isSharedClass;
+
+    /** @param isSharedClass is given a class's name */
+    PlainThreads(Predicate<String> isSharedClass) {
+        this.isSharedClass = isSharedClass;
+    }
 
     <V> LogicalThread<V> start(@Nullable String name, Callable<V> task) {
         Objects.requireNonNull(task, "task");
@@ -37,11 +44,13 @@ final class PlainThreads {
 
     private <V> void run(Plain<V> plain, Callable<V> task) {
         current.set(plain);
+        plain.isStarted = true;
         try {
             plain.value = task.call();
         } catch (Throwable thrown) {
             plain.thrown = thrown;
         }
+        plain.signals.endAll();
         synchronized (ended) {
             plain.isOver = true;
             if (plain.isNamed) {
@@ -68,6 +77,29 @@ final class PlainThreads {
         if (ended.size() > REMEMBERED) {
             byId.remove(ended.remove());
         }
+    }
+
+    <V> LogicalThread<V> fork(Callable<V> task) {
+        Plain<?> parent = (Plain<?>) current();
+        if (!parent.isStarted) {
+            parent.signals.requireScopeToFork();
+        }
+        Plain<V> child = (Plain<V>) start(null, task);
+        parent.signals.adopt(1, child.number);
+        return child;
+    }
+
+    Signals signals() {
+        return ((Plain<?>) current()).signals;
+    }
+
+    private @Nullable Signals signalsOfLiving(long number) {
+        Plain<?> plain = byId.get(idOf(number));
+        return plain != null && plain.isAlive() ? plain.signals : null;
+    }
+
+    private static String idOf(long number) {
+        return "1-" + number;
     }
 
     String describeCurrent() {
@@ -108,7 +140,7 @@ final class PlainThreads {
     }
 
     private <V> Plain<V> register() {
-        Plain<V> plain = new Plain<>("1-" + numbers.incrementAndGet());
+        Plain<V> plain = new Plain<>(numbers.incrementAndGet());
         byId.put(plain.id, plain);
         return plain;
     }
@@ -117,6 +149,9 @@ final class PlainThreads {
     private final class Plain<V> implements LogicalThread<V> {
         final String id;
         volatile Thread thread = Thread.currentThread();
+        final long number;
+        final PlainSignals signals = new PlainSignals(() -> thread, PlainThreads.this::signalsOfLiving, isSharedClass);
+        boolean isStarted;
 
         @Nullable
         V value;
@@ -131,8 +166,9 @@ final class PlainThreads {
         private boolean isNamed;
         private boolean isOver;
 
-        Plain(String id) {
-            this.id = id;
+        Plain(long number) {
+            this.number = number;
+            this.id = idOf(number);
         }
 
         @Override
@@ -144,10 +180,20 @@ final class PlainThreads {
         @Override
         public synchronized void interrupt() {
             wasInterrupted = true;
-            thread.interrupt();
+            signals.interrupt();
             if (standIn != null) {
                 standIn.interrupt();
             }
+        }
+
+        @Override
+        public synchronized void cancel() {
+            wasInterrupted = true;
+            signals.cancel();
+            if (standIn != null) {
+                standIn.cancel();
+            }
+            signals.requireNotQueued();
         }
 
         @Override

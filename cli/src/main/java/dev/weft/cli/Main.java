@@ -73,6 +73,7 @@ public final class Main {
             SlowCommand.class,
             DeadlocksCommand.class,
             InterventionCommand.Interrupt.class,
+            InterventionCommand.Cancel.class,
             InterventionCommand.Kill.class,
             ConsoleCommand.class,
             DrainCommand.class,

@@ -189,6 +189,8 @@ public final class ConsoleServer implements AutoCloseable {
                 "POST",
                 "/v1/threads/{id}/interrupt",
                 request -> logged(Intervention.interrupt(surveyor, thread(request))));
+        router.route(
+                "POST", "/v1/threads/{id}/cancel", request -> logged(Intervention.cancel(surveyor, thread(request))));
         router.route("POST", "/v1/threads/{id}/kill", request -> logged(Intervention.kill(surveyor, thread(request))));
     }
 

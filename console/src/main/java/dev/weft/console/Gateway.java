@@ -106,7 +106,7 @@ final class Gateway implements AutoCloseable {
         Claim claim = claim(key);
         Entry entry = existing(key, claim);
         if (entry.outcome() == null) {
-            Weft.thread(entry.thread()).interrupt();
+            Weft.thread(entry.thread()).cancel();
         }
         return describe(key, follow(claim, entry, wait));
     }
@@ -158,10 +158,11 @@ final class Gateway implements AutoCloseable {
 
     private static void run(Claim claim, String digest, Invocation call, CompletableFuture<Entry> claimed) {
         String self = Weft.currentThread().id();
-        Entry entry = Objects.requireNonNull(Entry.of(claim.claim(digest, self)));
+        Entry entry = Objects.requireNonNull(Entry.of(Weft.uncancellable(() -> claim.claim(digest, self))));
         claimed.complete(entry);
         if (entry.thread().equals(self)) {
-            claim.settle(self, outcomeOf(call), System.currentTimeMillis());
+            String outcome = outcomeOf(call);
+            Weft.uncancellable(() -> claim.settle(self, outcome, System.currentTimeMillis()));
         }
     }
 
@@ -172,6 +173,8 @@ final class Gateway implements AutoCloseable {
                 throw new InterruptedException("cancelled before it began");
             }
             result = call.run();
+        } catch (Invocation.TimedOut e) {
+            return Outcomes.timedOut(e.getMessage());
         } catch (Throwable thrown) {
             return Outcomes.threw(thrown);
         }

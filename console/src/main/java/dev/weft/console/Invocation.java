@@ -1,5 +1,6 @@
 package dev.weft.console;
 
+import dev.weft.Action;
 import dev.weft.Exposed;
 import dev.weft.Weft;
 import java.lang.reflect.InvocationTargetException;
@@ -7,6 +8,7 @@ import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -14,6 +16,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +33,7 @@ import tools.jackson.databind.type.TypeFactory;
  * A request for a call, checked and ready to run.
  *
  * @param mustExist whether the method or the request forbids making the object
+ * @param timeout null if the call has no deadline
  * @param weight about how many bytes of the heap its arguments take
  */
 record Invocation(
@@ -37,9 +41,10 @@ record Invocation(
         String key,
         boolean mustExist,
         Method method,
+        @Nullable Duration timeout,
         long weight,
         @Nullable Object[] arguments) {
-    private static final Set<String> FIELDS = Set.of("class", "key", "method", "args", "mustExist");
+    private static final Set<String> FIELDS = Set.of("class", "key", "method", "args", "mustExist", "timeoutMs");
     private static final String SHAPE =
             "send {\"class\": \"…\", \"key\": \"…\", \"method\": \"…\", \"args\": […]}, with or without \"mustExist\": true";
 
@@ -61,7 +66,7 @@ record Invocation(
 
     /** Runs their constructors. */
     Invocation withArguments(byte[] body) {
-        return new Invocation(type, key, mustExist, method, weight, arguments(type, method, body));
+        return new Invocation(type, key, mustExist, method, timeout, weight, arguments(type, method, body));
     }
 
     private static <T> T withTree(byte[] body, Function<JsonNode, T> reader) throws InterruptedException {
@@ -101,6 +106,9 @@ record Invocation(
                         || Objects.requireNonNull(method.getAnnotation(Exposed.class))
                                 .mustExist(),
                 method,
+                request.has("timeoutMs")
+                        ? Duration.ofMillis(request.get("timeoutMs").longValue())
+                        : null,
                 weigh(args),
                 new Object[0]);
     }
@@ -136,6 +144,11 @@ record Invocation(
         if (request.has("args") && !request.get("args").isArray()) {
             return "the field \"args\" is not an array";
         }
+        JsonNode timeout = request.path("timeoutMs");
+        if (request.has("timeoutMs")
+                && !(timeout.isIntegralNumber() && timeout.canConvertToLong() && timeout.longValue() > 0)) {
+            return "the field \"timeoutMs\" is not a whole number above 0";
+        }
         if (request.has("mustExist") && !request.get("mustExist").isBoolean()) {
             return "the field \"mustExist\" is not true or false";
         }
@@ -155,11 +168,28 @@ record Invocation(
         return mustExist && !Weft.exists(type, key);
     }
 
-    /** Throws what the method does. */
+    /** The call has ended by its own deadline, and not by a {@link TimeoutException} of the method's. */
+    static final class TimedOut extends Exception {
+        private static final long serialVersionUID = 1;
+
+        TimedOut(TimeoutException cause) {
+            super(cause.getMessage(), cause);
+        }
+    }
+
+    /** Throws what the method does, or {@link TimedOut}. */
     @Nullable
     Object run() throws Throwable {
+        Action<@Nullable Object, ReflectiveOperationException> call =
+                () -> method.invoke(Weft.get(type, key), arguments);
         try {
-            return method.invoke(Weft.get(type, key), arguments);
+            return timeout == null
+                    ? call.run()
+                    : Weft.<@Nullable Object, ReflectiveOperationException>within(timeout, call);
+        } catch (TimeoutException e) {
+            throw e.getCause() instanceof InvocationTargetException thrown && thrown.getCause() instanceof Error error
+                    ? error
+                    : new TimedOut(e);
         } catch (InvocationTargetException e) {
             throw Objects.requireNonNull(e.getCause());
         }

@@ -2,6 +2,8 @@ package dev.weft.console;
 
 import dev.weft.ThreadFailedError;
 import java.util.Objects;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.node.ObjectNode;
@@ -38,7 +40,15 @@ final class Outcomes {
             return failed(String.valueOf(thrown.getMessage()));
         }
         return ended(
-                thrown instanceof InterruptedException ? "cancelled" : "threw", thrown.getClass(), thrown.getMessage());
+                thrown instanceof InterruptedException || thrown instanceof CancellationException
+                        ? "cancelled"
+                        : "threw",
+                thrown.getClass(),
+                thrown.getMessage());
+    }
+
+    static String timedOut(@Nullable String message) {
+        return ended("cancelled", TimeoutException.class, message);
     }
 
     /** The thread died. The method may have run in whole, in part or not at all. */

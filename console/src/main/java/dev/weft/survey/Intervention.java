@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Locale;
 
 /**
- * What came of an operator's interrupt or kill.
+ * What came of an operator's interrupt, cancel or kill.
  *
  * @param done false if it is not known to have taken full effect
  * @param outcome {@code raised}, {@code fenced}, {@code stuck} or {@code unconfirmed}
@@ -28,24 +28,35 @@ public record Intervention(String thread, boolean done, String outcome, String m
 
     /** Has one member send the interrupt, once. Throws {@link NoSuchThreadException} if the thread is not found. */
     public static Intervention interrupt(Surveyor surveyor, ThreadId thread) throws InterruptedException {
+        return signal(surveyor, thread, false);
+    }
+
+    /** The same for a cancel. */
+    public static Intervention cancel(Surveyor surveyor, ThreadId thread) throws InterruptedException {
+        return signal(surveyor, thread, true);
+    }
+
+    private static Intervention signal(Surveyor surveyor, ThreadId thread, boolean cancels)
+            throws InterruptedException {
+        String been = cancels ? "been cancelled" : "been interrupted";
         Survey survey = surveyor.begin();
         List<From<Presence>> parts = StitchedStack.parts(survey, thread, false);
         From<Presence> sender = parts.stream()
                 .filter(part -> part.row().state() != ThreadState.CALLING)
                 .findAny()
                 .orElse(parts.getFirst());
-        if (survey.ask(List.of(sender.member()), new Query.Interrupt(thread), ThreadId::read, LIMIT)
+        if (survey.ask(List.of(sender.member()), new Query.Interrupt(thread, cancels), ThreadId::read, LIMIT)
                 .isEmpty()) {
-            return of(survey, thread, Outcome.UNCONFIRMED, "may or may not have been interrupted; look at its stack");
+            return of(survey, thread, Outcome.UNCONFIRMED, "may or may not have " + been + "; look at its stack");
         }
-        boolean queues = sender.row().state() == ThreadState.BLOCKED;
+        boolean queues = !cancels && sender.row().state() == ThreadState.BLOCKED;
         return of(
                 survey,
                 thread,
                 Outcome.RAISED,
                 !queues
-                        ? "has been interrupted"
-                        : "has been interrupted, but it queues for a monitor and goes on queueing; only a kill ends that");
+                        ? "has " + been
+                        : "has been interrupted, but it queues for a monitor and goes on queueing; a cancel or a kill ends that");
     }
 
     /** Declares the thread dead, and waits until no member has a part of it. Throws as {@link #interrupt} does. */

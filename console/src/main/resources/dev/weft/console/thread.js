@@ -16,7 +16,7 @@ let chosen;
 // What had the focus when the panel was opened.
 let opener;
 
-// By thread ID: {busy, interrupted, message}.
+// By thread ID: {busy, cancelled, message}.
 const actions = new Map();
 
 export const stack = new Feed(() => chosen && `threads/${chosen}`, 2000, drawThread);
@@ -54,8 +54,8 @@ export function drawThread() {
   const gone = [400, 404].includes(stack.error?.status);
   const shown = gone ? undefined : stack.report;
   const {busy = false, message} = actions.get(chosen) ?? {};
-  if (!shown && [$('interrupt'), $('kill')].includes(document.activeElement)) $('title').focus();
-  for (const button of [$('interrupt'), $('kill')]) Object.assign(button, {hidden: !shown, ariaDisabled: busy});
+  if (!shown && [$('cancel'), $('kill')].includes(document.activeElement)) $('title').focus();
+  for (const button of [$('cancel'), $('kill')]) Object.assign(button, {hidden: !shown, ariaDisabled: busy});
   $('close').hidden = !chosen;
   $('outcome').hidden = !message;
   $('thread').classList.toggle('open', Boolean(chosen));
@@ -90,10 +90,10 @@ async function act(action) {
   const state = actions.get(id) ?? {};
   const question = action === 'kill'
     ? `Kill thread ${id}? Its unreleased writes will be undone.`
-    : state.interrupted && `Interrupt thread ${id} again? That may cut its cleaning up short.`;
+    : state.cancelled && `Cancel thread ${id} again? That may cut its cleaning up short.`;
   if (state.busy || (question && !confirm(question))) return;
-  state.interrupted ||= action === 'interrupt';
-  actions.set(id, Object.assign(state, {busy: true, message: `${action === 'kill' ? 'Killing' : 'Interrupting'} thread ${id}…`}));
+  state.cancelled ||= action === 'cancel';
+  actions.set(id, Object.assign(state, {busy: true, message: `${action === 'kill' ? 'Killing' : 'Cancelling'} thread ${id}…`}));
   drawThread();
   const rest = new Promise(resolve => setTimeout(resolve, REST_MILLIS));
   state.message = await api(`threads/${id}/${action}`, {method: 'POST', limitMillis: ACTION_LIMIT_MILLIS}).then(
@@ -115,7 +115,7 @@ document.addEventListener('click', event => {
 document.addEventListener('keydown', event => {
   if (event.key === 'Escape' && !event.target.matches('input')) close();
 });
-for (const action of ['interrupt', 'kill']) {
+for (const action of ['cancel', 'kill']) {
   $(action).addEventListener('click', event => event.detail < 2 && act(action));
   $(action).addEventListener('keydown', event => event.repeat && event.key === 'Enter' && event.preventDefault());
 }

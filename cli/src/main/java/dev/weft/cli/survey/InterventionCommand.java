@@ -21,6 +21,16 @@ public abstract class InterventionCommand extends SurveyCommand<Intervention> {
     }
 
     @Command(
+            name = "cancel",
+            description = "Interrupts a thread even if it queues for a monitor, and cancels its children.")
+    public static final class Cancel extends InterventionCommand {
+        @Override
+        Intervention survey(Surveyor surveyor) throws InterruptedException {
+            return Intervention.cancel(surveyor, ThreadId.parse(id));
+        }
+    }
+
+    @Command(
             name = "kill",
             description = "Fails and fences a thread. Its unreleased writes are undone and its locks freed.")
     public static final class Kill extends InterventionCommand {

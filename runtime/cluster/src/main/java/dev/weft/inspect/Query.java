@@ -37,7 +37,7 @@ public sealed interface Query extends Writable {
             case 3 -> new Locks(in.string(), in.count());
             case 4 -> new Queues();
             case 5 -> new Measure();
-            case 6 -> new Interrupt(ThreadId.read(in));
+            case 6 -> new Interrupt(ThreadId.read(in), in.bool());
             case 7 -> new Methods();
             case 8 -> new Recent(in.count(), CallTime.Rank.parse(in.string()));
             case 9 -> new Hottest(in.string(), in.count());
@@ -148,11 +148,12 @@ public sealed interface Query extends Writable {
         }
     }
 
-    /** The member interrupts the thread. The one row, its ID, comes once that is raised or the thread is over. */
-    record Interrupt(ThreadId thread) implements Query {
+    /** The member interrupts or cancels the thread. The one row, its ID, comes once that is raised or the thread is over. */
+    record Interrupt(ThreadId thread, boolean cancels) implements Query {
         @Override
         public void write(Out out) {
             thread.write(out.u8(6));
+            out.bool(cancels);
         }
     }
 }

@@ -72,13 +72,13 @@ final class LoopLock implements Loop.Held {
         waiters.add(waiter);
         boolean interrupted = false;
         while (!spin(self)) {
-            interrupted |= Thread.interrupted();
+            interrupted |= HiddenInterrupts.hide();
             LockSupport.parkNanos(this, LOOK_NANOS);
             waiter.woken = false;
         }
         waiters.remove(waiter);
         if (interrupted) {
-            Thread.currentThread().interrupt();
+            HiddenInterrupts.restore();
         }
     }
 

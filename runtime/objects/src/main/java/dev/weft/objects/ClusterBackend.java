@@ -9,16 +9,19 @@ import dev.weft.model.ThreadId;
 import dev.weft.objects.shared.Identity;
 import dev.weft.objects.shared.SharedType;
 import dev.weft.spi.Backend;
+import dev.weft.spi.Signals;
 import dev.weft.spi.TimerOwner;
 import dev.weft.thread.api.Threads;
 import dev.weft.thread.jvm.ClassInits;
 import dev.weft.thread.state.Outcome;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
+import java.time.Duration;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -74,6 +77,45 @@ final class ClusterBackend implements Backend {
         refuseInTransaction("Weft.start", "a thread cannot be undone. Start it afterwards, or set a timer");
         Outcome outcome = threads.start(name, withContext(name, task), encoder);
         return new ThreadHandle<>(space, outcome.thread(), outcome);
+    }
+
+    @Override
+    public <V> LogicalThread<V> fork(Callable<V> task) {
+        ClassInits.requireNone();
+        refuseInTransaction(
+                "Weft.fork, and so Weft.firstOf,", "a thread cannot be undone. Fork before it or afterwards");
+        Outcome outcome = threads.fork(withContext(null, task), encoder);
+        return new ThreadHandle<>(space, outcome.thread(), outcome);
+    }
+
+    @Override
+    public Signals signals() {
+        ClassInits.requireNone();
+        return threads.signals();
+    }
+
+    @Override
+    public boolean tryLock(Object shared, Duration limit, Runnable body) throws InterruptedException {
+        Ref ref = Identity.require(shared).ref;
+        Signals signals = signals();
+        ThreadSegment segment = Objects.requireNonNull(ThreadSegments.of(Thread.currentThread()));
+        int scope = signals.begin(Signals.Kind.TRY_LOCK, limit, segment.monitorName(ref));
+        try {
+            SharedBlocks.enter(threads, ref);
+        } catch (CancellationException _) {
+            if (Thread.interrupted()) {
+                throw new InterruptedException();
+            }
+            return false;
+        } finally {
+            signals.end(scope);
+        }
+        try {
+            body.run();
+        } finally {
+            SharedBlocks.exit(threads, ref);
+        }
+        return true;
     }
 
     private void refuseInTransaction(String method, String causeAndFix) {

@@ -39,6 +39,11 @@ public final class ThreadHandle<V> implements LogicalThread<V> {
     }
 
     @Override
+    public void cancel() {
+        space.threads.cancel(id);
+    }
+
+    @Override
     public boolean isAlive() {
         return started != null ? !started.isDone() : space.threads.isAlive(id);
     }

@@ -9,6 +9,7 @@ import dev.weft.model.ThreadId;
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Identity;
 import dev.weft.spi.SharedClasses;
+import dev.weft.spi.Signals;
 import dev.weft.thread.api.Application;
 import dev.weft.thread.api.Threads;
 import dev.weft.thread.base.Retention;
@@ -351,6 +352,21 @@ public final class ForgetfulThreads implements Threads {
 
     @Override
     public <X extends Exception> byte[] atomically(String id, Action<byte[], X> body) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Outcome fork(Callable<?> task, Function<Outcome, byte[]> encoder) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void cancel(ThreadId thread) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Signals signals() {
         throw new UnsupportedOperationException();
     }
 }

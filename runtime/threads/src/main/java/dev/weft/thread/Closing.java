@@ -6,6 +6,7 @@ import dev.weft.thread.state.Death;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
 /**
@@ -15,6 +16,8 @@ import java.util.function.Predicate;
 public final class Closing {
     /** How long the closer itself waits for each of those. */
     private static final long LIMIT_NANOS = 500 * Limits.MILLI;
+
+    private static final long CANCELS_LIMIT_NANOS = 5_000 * Limits.MILLI;
 
     private final Loop loop;
     private final CurrentIncarnation current;
@@ -26,6 +29,7 @@ public final class Closing {
 
     /** Fails every thread, and lets no other begin. They keep their locks, and have their grace. */
     public void failThreads() {
+        awaitCancels();
         try (var _ = loop.lock()) {
             current.failThreads(_ -> true);
         }
@@ -36,6 +40,7 @@ public final class Closing {
      * can tell nobody, so those threads would keep their locks until their vouchers were over.
      */
     public void failCalls() {
+        awaitCancels();
         try (var _ = loop.lock()) {
             current.failThreads(segment -> segment.lifetime() != null && segment.outcall() != null);
         }
@@ -70,17 +75,32 @@ public final class Closing {
         });
     }
 
+    /** A cancel is followed up only while its sender lives. */
+    private void awaitCancels() {
+        var _ = awaitEndOf(
+                () -> {
+                    try (var _ = loop.lock()) {
+                        return current.isCancelling();
+                    }
+                },
+                CANCELS_LIMIT_NANOS);
+    }
+
     private boolean awaitNone(Predicate<ThreadSegment> awaited) {
-        long deadline = loop.nanoTime() + LIMIT_NANOS;
+        return awaitEndOf(() -> any(awaited), LIMIT_NANOS);
+    }
+
+    private boolean awaitEndOf(BooleanSupplier condition, long limitNanos) {
+        long deadline = loop.nanoTime() + limitNanos;
         boolean interrupted = false;
-        while (any(awaited) && loop.nanoTime() - deadline < 0) {
+        while (condition.getAsBoolean() && loop.nanoTime() - deadline < 0) {
             interrupted |= Thread.interrupted();
             LockSupport.parkNanos(5 * Limits.MILLI);
         }
         if (interrupted) {
             Thread.currentThread().interrupt();
         }
-        return !any(awaited);
+        return !condition.getAsBoolean();
     }
 
     private boolean any(Predicate<ThreadSegment> test) {

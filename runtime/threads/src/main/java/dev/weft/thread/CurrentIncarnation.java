@@ -75,6 +75,10 @@ final class CurrentIncarnation {
                 || (wiring != null && wiring.segments().stream().anyMatch(test));
     }
 
+    boolean isCancelling() {
+        return wiring != null && wiring.threadParts().interrupts().isCancelling();
+    }
+
     /** There will be no next incarnation, and no timer to end a wait for one. */
     void close() {
         closed = true;

@@ -7,6 +7,7 @@ import dev.weft.thread.api.Threads;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.state.Death;
 import dev.weft.thread.state.Lifetime;
+import dev.weft.thread.state.SegmentSignals;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
 import java.util.function.Supplier;
@@ -86,6 +87,9 @@ final class CurrentSegment {
         long askedNanos = loop.nanoTime();
         ThreadSegment attached = current.awaitThreadParts(here -> here.origin().attach());
         attached.waitedToJoin((int) ((loop.nanoTime() - askedNanos) / Limits.MILLI));
+        if (segment != null && segment.signals() != null) {
+            SegmentSignals.passOn(segment, attached);
+        }
         ordinary.set(attached);
         ThreadSegments.attached(Thread.currentThread(), attached);
         forgetClosedSession();

@@ -2,6 +2,7 @@ package dev.weft.thread;
 
 import dev.weft.loop.Loop;
 import dev.weft.loop.VirtualThreads;
+import dev.weft.spi.Signals;
 import dev.weft.thread.interrupt.HeadRequests;
 import dev.weft.thread.interrupt.InterruptMessages.ToHead;
 import dev.weft.thread.jvm.Permits;
@@ -52,11 +53,21 @@ public final class JavaThreads {
     public static void interrupt(Thread thread) {
         ThreadSegment segment = thread == Thread.currentThread() ? null : ThreadSegments.of(thread);
         if (segment == null) {
-            thread.interrupt();
+            Signals own = thread == Thread.currentThread() ? ownSignals() : null;
+            if (own == null) {
+                thread.interrupt();
+            } else {
+                own.interruptSelf();
+            }
             return;
         }
         CompletableFuture<Void> over = new CompletableFuture<>();
         try (var _ = segment.loop().lock()) {
+            Signals signals = segment.signals();
+            if (signals != null && segment.hasHead() && segment.thread() == thread && !segment.isDead()) {
+                signals.interrupt();
+                return;
+            }
             if (segment.waitsForLock() && segment.thread() == thread) {
                 segment.interruptJavaThread();
                 return;
@@ -75,6 +86,19 @@ public final class JavaThreads {
             });
         }
         over.join();
+    }
+
+    /** Comes before the calling thread reads its own status, which another signal may be waiting to set. */
+    public static void refreshStatus() {
+        Signals own = ownSignals();
+        if (own != null && own.mayBeStale()) {
+            own.refresh();
+        }
+    }
+
+    private static @Nullable Signals ownSignals() {
+        ThreadSegment segment = ThreadSegments.of(Thread.currentThread());
+        return segment == null || segment.isDead() ? null : segment.signals();
     }
 
     public static void unpark(Thread thread) {

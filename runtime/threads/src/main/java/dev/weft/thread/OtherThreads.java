@@ -17,6 +17,7 @@ import dev.weft.thread.records.RecordSets;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.Lifetime;
 import dev.weft.thread.state.Outcome;
+import dev.weft.thread.state.SegmentSignals;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
 import dev.weft.wire.Bytes;
@@ -49,20 +50,20 @@ final class OtherThreads {
     }
 
     Outcome start(@Nullable String name, Callable<?> task, Function<Outcome, byte[]> encoder) {
-        return start((origin, triedNanos) -> origin.start(name, task, encoder, triedNanos), () -> false, true);
+        return start((here, triedNanos) -> here.origin().start(name, task, encoder, triedNanos), () -> false, true);
     }
 
     Outcome startStandIn(String name, Callable<?> task, Function<Outcome, byte[]> encoder) {
         ThreadSegment caller = runtime.segment();
         return start(
-                (origin, _) -> origin.startStandIn(caller, name, task, encoder),
+                (here, _) -> here.origin().startStandIn(caller, name, task, encoder),
                 () -> Origin.wasInterrupted(caller),
                 false);
     }
 
     /** Makes one start. Under the lock. */
     private interface Start {
-        Lifetime at(Origin origin, long triedNanos);
+        Lifetime at(ThreadParts here, long triedNanos);
     }
 
     /** Only new work is refused at once. A stand-in goes on with work that has been taken on. */
@@ -71,7 +72,7 @@ final class OtherThreads {
         long asked = loop.nanoTime();
         while (true) {
             long tried = loop.nanoTime();
-            Function<ThreadParts, Lifetime> start = here -> making.at(here.origin(), tried);
+            Function<ThreadParts, Lifetime> start = here -> making.at(here, tried);
             Optional<Lifetime> started = current.awaitThreadParts(here -> startAtOnce(here, start, isNewWork))
                     .or(() -> startInTurn(asked, start, needsNoRoom));
             if (started.isPresent()) {
@@ -115,6 +116,30 @@ final class OtherThreads {
             }
         }
         return Optional.ofNullable(ticket.lifetime());
+    }
+
+    Outcome fork(Callable<?> task, Function<Outcome, byte[]> encoder) {
+        ThreadSegment parent = runtime.segment();
+        if (parent.beganAsOrdinary()) {
+            SegmentSignals.of(parent).requireScopeToFork();
+        }
+        // Both are one step, so that a parent that fails meanwhile leaves no child unwatched.
+        return start(
+                (here, triedNanos) -> {
+                    Lifetime child = here.origin().start("child of " + parent.id, task, encoder, triedNanos);
+                    here.forks().add(parent.id, child);
+                    SegmentSignals.of(parent)
+                            .adopt(child.thread().origin(), child.thread().number());
+                    return child;
+                },
+                () -> false,
+                true);
+    }
+
+    void cancel(ThreadId thread) {
+        beforeActingOnAnother();
+        awaitViewOf(thread);
+        var _ = current.awaitThreadParts(here -> here.interrupts().send(thread, Interrupt.Kind.CANCEL));
     }
 
     void interrupt(ThreadId thread) {
@@ -328,7 +353,7 @@ final class OtherThreads {
         return switch (reply.kind()) {
             case DONE -> Lifetime.ended(thread, null, null, reply.payload().length == 0 ? null : reply.payload());
             case FAILED -> Lifetime.ended(thread, null, new ThreadFailedError(reply.text()), null);
-            case REFUSED, MOVED -> throw new RefusedError(reply.text());
+            case REFUSED, MOVED, CANCELLED -> throw new RefusedError(reply.text());
         };
     }
 }

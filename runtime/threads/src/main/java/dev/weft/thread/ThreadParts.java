@@ -3,6 +3,7 @@ package dev.weft.thread;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.fencing.Fencing;
 import dev.weft.thread.interrupt.Interrupts;
+import dev.weft.thread.lifecycle.Forks;
 import dev.weft.thread.lifecycle.Joins;
 import dev.weft.thread.lifecycle.Origin;
 import dev.weft.thread.records.RecordSets;
@@ -19,6 +20,7 @@ record ThreadParts(
         Joins joins,
         Interrupts interrupts,
         Fencing fencing,
+        Forks forks,
         Loans loans,
         RecordSets sets) {
 

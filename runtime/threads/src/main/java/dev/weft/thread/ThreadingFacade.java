@@ -1,8 +1,10 @@
 package dev.weft.thread;
 
 import dev.weft.model.ThreadId;
+import dev.weft.spi.Signals;
 import dev.weft.thread.api.Threading;
 import dev.weft.thread.state.Outcome;
+import dev.weft.thread.state.SegmentSignals;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
@@ -38,5 +40,20 @@ interface ThreadingFacade extends Threading, Facade {
     @Override
     default Outcome join(ThreadId thread, long nanos) throws InterruptedException, TimeoutException {
         return process().others().join(thread, nanos);
+    }
+
+    @Override
+    default Outcome fork(Callable<?> task, Function<Outcome, byte[]> encoder) {
+        return process().others().fork(task, encoder);
+    }
+
+    @Override
+    default void cancel(ThreadId thread) {
+        process().others().cancel(thread);
+    }
+
+    @Override
+    default Signals signals() {
+        return SegmentSignals.of(process().segment());
     }
 }

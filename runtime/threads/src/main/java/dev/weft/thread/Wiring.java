@@ -4,6 +4,7 @@ import dev.weft.inspect.Query;
 import dev.weft.inspect.Witness;
 import dev.weft.loop.Loop;
 import dev.weft.model.Ref;
+import dev.weft.model.ThreadId;
 import dev.weft.spi.TimerClock;
 import dev.weft.thread.api.Application;
 import dev.weft.thread.api.StateUpgrader;
@@ -46,9 +47,11 @@ import dev.weft.thread.fencing.Rollbacks;
 import dev.weft.thread.interrupt.Interrupts;
 import dev.weft.thread.lifecycle.Census;
 import dev.weft.thread.lifecycle.Drain;
+import dev.weft.thread.lifecycle.Forks;
 import dev.weft.thread.lifecycle.Joins;
 import dev.weft.thread.lifecycle.Origin;
 import dev.weft.thread.message.Inbox;
+import dev.weft.thread.message.Interrupt;
 import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.metrics.Meters;
@@ -208,7 +211,8 @@ final class Wiring implements Upcalls {
         wakeUps = new WakeUps(local, app, origin, joins, calls, clock);
         callParts = new CallParts(
                 calls, taskCalls, taskFrames, blocks, wakeUps, unlocked, causality, residents, fencing, transactions);
-        threadParts = new ThreadParts(local, origin, joins, interrupts, fencing, loans, sets);
+        threadParts = new ThreadParts(
+                local, origin, joins, interrupts, fencing, new Forks(joins, this::cancelChild), loans, sets);
 
         ticks = new Ticks(local, segments, saveTracker, loans, origin, pauses, deadlines, vouchers, heartbeats);
         memberEvents = new MemberEvents(
@@ -333,6 +337,16 @@ final class Wiring implements Upcalls {
     @Override
     public void interruptHead(ThreadSegment segment) {
         var _ = interrupts.follow(segment); // nobody waits for it
+    }
+
+    @Override
+    public void cancelChild(ThreadId child) {
+        var _ = interrupts.send(child, Interrupt.Kind.CANCEL_AS_CHILD); // nobody waits for it
+    }
+
+    @Override
+    public boolean hasEnded(ThreadId thread) {
+        return thread.origin() == local.self ? segments.get(thread) == null : local.isGone(thread.origin());
     }
 
     @Override

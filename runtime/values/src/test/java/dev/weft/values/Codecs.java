@@ -50,6 +50,9 @@ public final class Codecs implements Values.References {
         public void interrupt() {}
 
         @Override
+        public void cancel() {}
+
+        @Override
         public boolean isAlive() {
             return false;
         }

@@ -11,28 +11,34 @@ import dev.weft.sim.cluster.Stack;
 import dev.weft.sim.fault.Weather;
 import dev.weft.sim.load.Workload;
 import dev.weft.sim.world.Timeline;
+import dev.weft.spi.Signals;
 import dev.weft.thread.api.Application;
 import dev.weft.thread.change.TransactionKeys;
 import dev.weft.thread.state.FrameReports;
+import dev.weft.thread.state.ThreadSegments;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Starts transfers among a few accounts, of which the first are the busiest. Each takes its monitors in its own order, so they often deadlock. Some throw,
- * are interrupted, open an account, or have an ID and are tried from two places until they succeed.
+ * are interrupted or cancelled, open an account, or have an ID and are tried from two places until they succeed.
  */
 public final class Bank {
     private static final List<Ref> ACCOUNTS = IntStream.range(0, 8)
@@ -133,6 +139,7 @@ public final class Bank {
             case 0 -> audit(busy(ACCOUNTS.size()));
             case 1 -> auditUnderMonitors();
             case 2, 3 -> note();
+            case 4 -> cancelInQueue();
             default -> transfer();
         }
     }
@@ -164,18 +171,29 @@ public final class Bank {
         start(transfer.toString(), () -> books.failed(transfer), stack -> {
             if (timeline.chance(0.2)) {
                 ThreadId self = stack.threads.current();
-                start("an interrupt", () -> {}, other -> other.threads.interrupt(self));
+                if (timeline.chance(0.5)) {
+                    start("an interrupt", () -> {}, other -> other.threads.interrupt(self));
+                } else {
+                    start("a cancel", () -> {}, other -> other.threads.cancel(self));
+                }
             }
+            boolean[] wasCancelled = {false};
             try {
                 stack.threads.atomically(() -> {
-                    book(stack, transfer, 0);
+                    try {
+                        book(stack, transfer, 0);
+                    } catch (CancellationException e) {
+                        wasCancelled[0] = true;
+                        throw e;
+                    }
                     if (Thread.interrupted() || declines) {
                         throw new InterruptedException();
                     }
                     return true;
                 });
+                books.require(!wasCancelled[0], transfer + " lost its cancel when it began again");
                 books.committed(transfer);
-            } catch (InterruptedException _) {
+            } catch (InterruptedException | CancellationException _) {
                 books.undone(transfer);
             }
         });
@@ -238,6 +256,68 @@ public final class Bank {
         });
     }
 
+    /**
+     * A holder has another thread ask for its monitor until a cancel or a deadline stops that. The holder either lets go at some time, to race with
+     * it, or not until then. A stranded monitor keeps the last audit from ending.
+     */
+    private void cancelInQueue() {
+        Ref ref = busy(1).getFirst();
+        boolean races = timeline.chance(0.5);
+        start(
+                "a holder",
+                () -> {},
+                stack -> holding(stack, ref, () -> {
+                    long since = timeline.now();
+                    long until = since + (races ? timeline.between(0, 20 * Timeline.MILLI) : Timeline.SECOND);
+                    int[] asking = {0};
+                    start("a thread to cancel", () -> {}, other -> {
+                        asking[0]++;
+                        try {
+                            askUntilCancelled(other, ref);
+                        } finally {
+                            asking[0]--;
+                        }
+                        // A second signal would make this throw, which fails the run.
+                        books.require(!holding(other, ref, Thread::interrupted), "a cancel left the status set");
+                    });
+                    do {
+                        pause(stack, 5 * Timeline.MILLI);
+                    } while (asking[0] > 0 && timeline.now() < until);
+                    books.require(
+                            races || asking[0] == 0 || !isCalmSince.test(since), "a cancelled thread went on queueing");
+                    return true;
+                }));
+    }
+
+    private void askUntilCancelled(Stack stack, Ref ref) {
+        ThreadId self = stack.threads.current();
+        long nanos = timeline.between(0, 20 * Timeline.MILLI);
+        boolean byDeadline = timeline.chance(0.5);
+        Signals signals = stack.threads.signals();
+        int scope = signals.begin(Signals.Kind.WITHIN, byDeadline ? Duration.ofNanos(nanos) : Duration.ofDays(1), 0);
+        if (!byDeadline) {
+            start(stack, "a cancel", () -> {}, _ -> {
+                pause(stack, nanos);
+                stack.threads.cancel(self);
+            });
+        }
+        try {
+            while (true) {
+                var _ = holding(stack, ref, () -> true);
+                pause(stack, Timeline.MILLI);
+            }
+        } catch (CancellationException _) {
+            books.require(!stack.threads.holds(ref), "a cancelled entry kept the monitor");
+        } finally {
+            signals.end(scope);
+        }
+    }
+
+    private static void pause(Stack stack, long nanos) {
+        var _ = stack.threads.current(); // a new thread has no segment yet
+        Objects.requireNonNull(ThreadSegments.of(Thread.currentThread())).pause(nanos);
+    }
+
     // Audits
 
     private void audit(List<Ref> accounts) {
@@ -297,7 +377,10 @@ public final class Bank {
     }
 
     private void start(String name, Runnable ifFailed, Consumer<Stack> job) {
-        Stack stack = timeline.any(members).stack();
+        start(timeline.any(members).stack(), name, ifFailed, job);
+    }
+
+    private void start(@Nullable Stack stack, String name, Runnable ifFailed, Consumer<Stack> job) {
         if (stack == null || !stack.process.isRunning()) {
             return;
         }

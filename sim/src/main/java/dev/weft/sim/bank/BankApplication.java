@@ -17,6 +17,7 @@ import dev.weft.wire.Out;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,7 @@ final class BankApplication implements Invoking, Lifecycle, Encoding, Undoing {
     static final String TYPE = "Account";
 
     private static final byte[] REFUSED = {};
+    private static final byte[] CANCELLED = {0};
 
     private final Application rest;
     private final Stack stack;
@@ -47,6 +49,9 @@ final class BankApplication implements Invoking, Lifecycle, Encoding, Undoing {
         byte[] reply = from.threads.call(account, new Out().varint(request).toBytes());
         if (reply.length == 0) {
             throw new RefusedError("by " + account);
+        }
+        if (Arrays.equals(reply, CANCELLED)) {
+            throw new CancellationException("at " + account);
         }
         return Account.read(reply);
     }
@@ -82,6 +87,9 @@ final class BankApplication implements Invoking, Lifecycle, Encoding, Undoing {
 
     @Override
     public byte[] failure(Throwable thrown) {
+        if (thrown instanceof CancellationException && stack.threads.transaction() != null) {
+            return CANCELLED;
+        }
         return thrown instanceof RefusedError && stack.threads.transaction() != null
                 ? REFUSED
                 : rest.invoking().failure(thrown);

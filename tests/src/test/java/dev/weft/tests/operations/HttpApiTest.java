@@ -223,6 +223,10 @@ class HttpApiTest {
             assertThat(second.post("v1/calls/" + key + "/cancel?wait=60").field("state"))
                     .isEqualTo("cancelled");
             assertThat(web.call(key, 0, body("awaitOpen", "")).field("state")).isEqualTo("cancelled");
+
+            String limited =
+                    "{\"timeoutMs\": 50, " + body("awaitOpen", "").strip().substring(1);
+            assertThat(web.call(key + "-limited", 60, limited).field("state")).isEqualTo("cancelled");
         }
     }
 

@@ -250,6 +250,17 @@ class InspectionTest {
     }
 
     @Test
+    void aCancelBreaksADeadlock() throws Exception {
+        try (Scene scene = Scene.play(cluster, "deadlock", "stale")) {
+            Await.until(() -> threads("stale", ThreadState.BLOCKED, "").matching(), count -> count == 4);
+            assertThat(json("cancel", scene.thread()).get("outcome").asString()).isEqualTo("raised");
+
+            assertThat(scene.client().awaitLine(scene.thread() + " threw")).contains("CancellationException");
+            Await.until(() -> threads("stale", null, "").matching(), count -> count == 0);
+        }
+    }
+
+    @Test
     void aCycleThroughThreeNodesIsFoundAndAKillBreaksIt() throws Exception {
         try (Scene scene = Scene.play(cluster, "deadlock", "swap")) {
             Await.until(

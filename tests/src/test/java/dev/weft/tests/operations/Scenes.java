@@ -66,9 +66,10 @@ public final class Scenes {
                             Thread.sleep(Long.MAX_VALUE);
                             return true;
                         }));
-            case "deadlock" -> {
+            case "deadlock", "deadlock that no cancel ends" -> {
                 Yard meeting = Weft.get(Yard.class, name + "/meeting");
-                start(name, () -> a.swap(meeting, 3, b));
+                Work first = () -> a.swap(meeting, 3, b);
+                start(name, args[0].equals("deadlock") ? first : () -> runUncancellably(first));
                 start(name, () -> b.swap(meeting, 3, c));
                 start(name, () -> c.swap(meeting, 3, a));
                 while (meeting.loads() < 3) {
@@ -123,6 +124,13 @@ public final class Scenes {
             }
             yards.getFirst().load();
         }
+    }
+
+    private static void runUncancellably(Work work) throws Exception {
+        Weft.uncancellable(() -> {
+            work.run();
+            return true;
+        });
     }
 
     private static void outlastInterrupts(Yard gate) {

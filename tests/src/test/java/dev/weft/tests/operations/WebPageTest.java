@@ -76,7 +76,7 @@ class WebPageTest {
             assertThat(page.browser().findElements(By.tagName("img"))).isEmpty();
 
             press(Keys.TAB, Keys.ENTER);
-            page.awaitText("outcome", "has been interrupted");
+            page.awaitText("outcome", "has been cancelled");
             assertThat(chain.client().awaitLine(chain.thread() + " threw")).contains("InterruptedException");
 
             press(Keys.ESCAPE, "/");
@@ -143,13 +143,13 @@ class WebPageTest {
 
     @Test
     void theHighlightTheTitleTheStackAndTheOutcomeAreOfOneThread() throws Exception {
-        try (Scene deadlock = play("deadlock", "pick", "blocked", 4)) {
+        try (Scene deadlock = play("deadlock that no cancel ends", "pick", "blocked", 4)) {
             String first = deadlock.thread();
             String second = deadlock.threads().getLast();
             page.button("threads", first).click();
             page.awaitText("path", "Yard.swap");
             page.holdBack("threads/");
-            page.element("interrupt").click();
+            page.element("cancel").click();
             page.awaitHeld();
 
             page.button("threads", second).click();
@@ -157,9 +157,9 @@ class WebPageTest {
             assertThat(page.text("thread")).contains(second).doesNotContain("Yard.swap", "Cancel");
 
             page.release();
-            assertThat(page.awaitText("thread", "pick behind")).doesNotContain("Yard.swap", "interrupted");
+            assertThat(page.awaitText("thread", "pick behind")).doesNotContain("Yard.swap", "cancelled");
             page.button("threads", first).click();
-            page.awaitText("outcome", first + " has been interrupted");
+            page.awaitText("outcome", first + " has been cancelled");
         }
     }
 
@@ -169,7 +169,7 @@ class WebPageTest {
             page.button("threads", scene.thread()).click();
             WebElement cancel = page.button("thread", "Cancel");
             cancel.click();
-            page.awaitText("outcome", "has been interrupted");
+            page.awaitText("outcome", "has been cancelled");
             page.run("arguments[0].dispatchEvent(new MouseEvent('click', {detail: 2}))", cancel);
             assertThat(page.run("return posts")).isEqualTo(1L);
 
@@ -300,7 +300,7 @@ class WebPageTest {
                 now -> now.get("ready").asBoolean()
                         && now.at("/coverage/complete").asBoolean());
         signIn(web);
-        if (kind.equals("deadlock")) {
+        if (kind.startsWith("deadlock")) {
             page.awaitText("trouble", "Deadlocked");
         }
         return scene;

@@ -11,6 +11,7 @@ import dev.weft.Weft;
 import dev.weft.kestrel.Booking;
 import dev.weft.kestrel.Customer;
 import dev.weft.kestrel.Depot;
+import dev.weft.kestrel.Dispatcher;
 import dev.weft.kestrel.Order;
 import dev.weft.kestrel.Plan;
 import dev.weft.kestrel.Quote;
@@ -91,6 +92,15 @@ class KestrelOrdersTest {
         assertThat(booking.place().join()).isEqualTo(70);
         assertThat(booking.place().join()).isEqualTo(70);
         assertThat(Resource.named("dock").isFree()).isFalse();
+    }
+
+    @Test
+    void aShipmentGetsAVehicleThatIsNeitherTakenNorBusy() throws Exception {
+        assertThat(Dispatcher.assign(1, List.of("taken"))).contains("taken");
+        synchronized (Resource.named("busy")) {
+            assertThat(Dispatcher.assign(2, List.of("taken", "busy", "free"))).contains("free");
+            assertThat(Dispatcher.assign(3, List.of("taken", "busy", "free"))).isEmpty();
+        }
     }
 
     /** Plays the carriers, and returns the orders that are still open. */

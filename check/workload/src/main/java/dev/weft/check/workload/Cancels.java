@@ -9,19 +9,26 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.random.RandomGenerator;
 
 /**
- * One interrupt for a chain whose head sleeps, waits or spins. It is sent by handle, by {@code Thread.interrupt}, or by
+ * One interrupt for a chain whose head sleeps, waits, spins or queues. It is sent by handle, by {@code Thread.interrupt}, or by
  * ID from a node, either while the call is on its way or up to two seconds later. The target counts what is raised.
  */
 final class Cancels {
     private static final int HEAD_LIMIT_MILLIS = 40_000;
     /** How long the target looks out for a second raise, at its head and again at its origin. */
     private static final int LINGER_MILLIS = 100;
+
+    /** Longer than a cancel may take. */
+    private static final int HOLD_MILLIS = 500;
 
     private static final int WARM_UPS = 150;
 
@@ -39,7 +46,9 @@ final class Cancels {
     private enum Posture {
         SLEEP,
         WAIT,
-        SPIN
+        SPIN,
+        /** It queues for a monitor, and gets a cancel. */
+        QUEUE
     }
 
     private record Report(int raises, List<String> trail, Moment arrived, Moment raised) {}
@@ -64,7 +73,40 @@ final class Cancels {
                     return linger(trail);
                 }
             }
-            return linger(trail);
+            return posture == Posture.QUEUE ? lingerBehindHolder(trail) : linger(trail);
+        }
+
+        /** The holder lets go every so often, so that a cancel may race with the grant. */
+        private Report lingerBehindHolder(List<String> trail) {
+            CountDownLatch over = new CountDownLatch(1);
+            var _ = Weft.start(() -> {
+                while (true) {
+                    synchronized (here) {
+                        if (over.await(HOLD_MILLIS, TimeUnit.MILLISECONDS)) {
+                            return true;
+                        }
+                    }
+                }
+            });
+            try {
+                return linger(trail);
+            } finally {
+                over.countDown();
+            }
+        }
+
+        private boolean raisedWhileQueueing() {
+            long deadline = System.nanoTime() + HEAD_LIMIT_MILLIS * 1_000_000L;
+            try {
+                while (System.nanoTime() < deadline) {
+                    synchronized (here) {
+                        LockSupport.parkNanos(1_000_000);
+                    }
+                }
+                return false;
+            } catch (CancellationException e) {
+                return true;
+            }
         }
 
         private Report linger(List<String> trail) {
@@ -74,6 +116,7 @@ final class Cancels {
                 case SLEEP -> raisedWithin(HEAD_LIMIT_MILLIS);
                 case WAIT -> raisedWhileWaiting();
                 case SPIN -> raisedWhileSpinning();
+                case QUEUE -> raisedWhileQueueing();
             };
             Moment raisedAt = onTheWay ? arrived : Moment.now();
             return new Report((raised ? 1 : 0) + furtherRaises(), trail, arrived, raisedAt);
@@ -114,7 +157,10 @@ final class Cancels {
     private Cancels(Session session, RandomGenerator random) {
         this.session = session;
         way = Event.Way.values()[random.nextInt(Event.Way.values().length)];
-        posture = random.nextInt(10) == 0 ? Posture.SPIN : random.nextBoolean() ? Posture.SLEEP : Posture.WAIT;
+        // A cancel arrives only while its sender lives, so it comes from the origin.
+        posture = way == Event.Way.HANDLE && random.nextInt(4) == 0
+                ? Posture.QUEUE
+                : random.nextInt(10) == 0 ? Posture.SPIN : random.nextBoolean() ? Posture.SLEEP : Posture.WAIT;
         delayMillis = random.nextInt(posture == Posture.SPIN ? 20 : random.nextInt(4) == 0 ? 3 : 2_000);
         hops = random.nextInt(1, 6);
         op = session.begin(Event.Kind.CANCEL, "");
@@ -163,12 +209,22 @@ final class Cancels {
         } else {
             LogicalThread<Report> target = Weft.start(chain);
             interrupter = session.help(
-                    way == Event.Way.ID ? () -> sendFromNode(sender, target) : () -> sendFromHere(target::interrupt));
+                    way == Event.Way.ID
+                            ? () -> sendFromNode(sender, target)
+                            : () -> sendFromHere(() -> signal(target, posture)));
             report = target.join();
         }
         session.visited(op, report.trail);
         session.record(
                 new Event.Raised(op, report.raises, report.trail.getLast(), time(report.arrived), time(report.raised)));
+    }
+
+    private static void signal(LogicalThread<?> target, Posture posture) {
+        if (posture == Posture.QUEUE) {
+            target.cancel();
+        } else {
+            target.interrupt();
+        }
     }
 
     private void sendFromHere(Runnable interrupt) throws InterruptedException {

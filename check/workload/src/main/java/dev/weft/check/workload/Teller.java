@@ -5,6 +5,7 @@ import dev.weft.LogicalThread;
 import dev.weft.Weft;
 import dev.weft.check.record.Event;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.random.RandomGenerator;
@@ -65,13 +66,18 @@ final class Teller {
         LogicalThread<List<Long>> thread =
                 Weft.start(() -> id == null ? Weft.atomically(body) : Weft.atomically(id, body));
         if (random.nextInt(8) == 0) {
-            session.help(thread::interrupt); // whether that arrives or fails, the join gives the outcome
+            session.help(
+                    random.nextBoolean()
+                            ? thread::interrupt
+                            : thread::cancel); // whether that arrives or fails, the join gives the outcome
         }
         List<Long> counts;
         try {
             counts = thread.join();
         } catch (ExecutionException e) {
-            if (!(e.getCause() instanceof Declined || e.getCause() instanceof InterruptedException)) {
+            if (!(e.getCause() instanceof Declined
+                    || e.getCause() instanceof InterruptedException
+                    || e.getCause() instanceof CancellationException)) {
                 throw e;
             }
             openId = null;

@@ -1,7 +1,7 @@
 package dev.weft.objects.hooks;
 
 import dev.weft.model.Ref;
-import dev.weft.objects.barrier.LateStores;
+import dev.weft.objects.SharedBlocks;
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Identity;
 import dev.weft.objects.shared.SharedObject;
@@ -45,11 +45,7 @@ public final class MonitorHooks {
     private static Hold enterShared(Identity identity) {
         ClassInits.requireNone();
         Hold hold = new Hold(CurrentThreads.require(), identity.ref);
-        hold.threads().enter(identity.ref);
-        if (LockWatch.any()) {
-            LockWatch.lockingShared(LateStores.nameOf(identity.ref));
-        }
-        LateStores.entered(identity.ref);
+        SharedBlocks.enter(hold.threads(), identity.ref);
         return hold;
     }
 
@@ -75,8 +71,7 @@ public final class MonitorHooks {
     }
 
     private static void exitShared(Hold hold) {
-        LateStores.exiting(hold.ref());
-        hold.threads().exit(hold.ref());
+        SharedBlocks.exit(hold.threads(), hold.ref());
     }
 
     public static void exitedAbruptly(Object locked) {

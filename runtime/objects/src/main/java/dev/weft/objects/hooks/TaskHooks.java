@@ -8,6 +8,7 @@ import dev.weft.thread.state.TaskGroup;
 import java.lang.invoke.MethodHandle;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ForkJoinTask;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +29,7 @@ public final class TaskHooks {
         Tasks.fork();
     }
 
-    // Each of the next six returns what to use in place of a function, which has that type.
+    // Each of the next seven returns what to use in place of a function, which has that type.
 
     /** For a stream. */
     public static @Nullable Object step(Class<?> type, @Nullable Object function) {
@@ -48,6 +49,13 @@ public final class TaskHooks {
     /** For a new logical thread. */
     public static @Nullable Object starting(Class<?> type, @Nullable Object task) {
         return Tasks.giveToNewThread(type, task);
+    }
+
+    /** As {@link #starting}, for a collection of them. */
+    public static @Nullable Object startingAll(Class<?> type, @Nullable Object tasks) {
+        return tasks instanceof Collection<?> all
+                ? all.stream().map(task -> starting(Callable.class, task)).toList()
+                : tasks;
     }
 
     /** As {@link #task}, for a collection or an array of them. */

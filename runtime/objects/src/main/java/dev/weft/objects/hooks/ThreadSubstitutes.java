@@ -18,7 +18,13 @@ public final class ThreadSubstitutes {
         return status == null ? thread.getState() : status.state();
     }
 
+    public static boolean interrupted() {
+        JavaThreads.refreshStatus();
+        return Thread.interrupted();
+    }
+
     public static boolean isInterrupted(Thread thread) {
+        JavaThreads.refreshStatus();
         if (thread.isInterrupted()) {
             return true;
         }

@@ -8,7 +8,7 @@ import java.util.Set;
 public final class HandOvers {
     private static final Set<String> SPAWNING = Names.words("""
             start startVirtualThread execute submit fork schedule scheduleAtFixedRate scheduleWithFixedDelay invoke
-            invokeAll invokeAny""");
+            invokeAll invokeAny firstOf""");
     private static final Set<String> SPAWNERS = Names.words("""
             java/lang/Thread java/lang/Thread$Builder java/util/Timer java/util/concurrent/Executor
             java/util/concurrent/CompletionService java/util/concurrent/CompletionStage java/util/concurrent/ForkJoinTask

@@ -43,7 +43,7 @@ public final class Substitutions {
                 String name = method.getName();
                 MethodTypeDesc type = Names.type(method);
                 switch (name) {
-                    case "holdsLock", "currentThread" ->
+                    case "holdsLock", "currentThread", "interrupted" ->
                         add(name, type, new Substitution(holder, "java/lang/Thread", name, type));
                     case "identityHashCode" ->
                         add(name, type, new Substitution(holder, "java/lang/System", name, type));

@@ -99,6 +99,9 @@ final class TaskSites {
             return owner.equals("dev/weft/Weft") ? "starting" : name.equals("execute") ? "queued" : "task";
         }
         boolean many = parameter.equals(ConstantDescs.CD_Collection) || parameter.isArray();
+        if (many && owner.equals("dev/weft/Weft")) {
+            return "startingAll";
+        }
         return many && name.startsWith("invoke") ? "tasks" : null;
     }
 

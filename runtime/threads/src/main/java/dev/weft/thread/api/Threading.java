@@ -1,6 +1,7 @@
 package dev.weft.thread.api;
 
 import dev.weft.model.ThreadId;
+import dev.weft.spi.Signals;
 import dev.weft.thread.state.Outcome;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeoutException;
@@ -18,7 +19,16 @@ public interface Threading {
     /** See {@link dev.weft.spi.Backend#startStandIn}. */
     Outcome startStandIn(String name, Callable<?> task, Function<Outcome, byte[]> encoder);
 
+    /** As {@link #start}, for a child of the calling thread. */
+    Outcome fork(Callable<?> task, Function<Outcome, byte[]> encoder);
+
     void interrupt(ThreadId thread);
+
+    /** Does not wait for the thread's head. */
+    void cancel(ThreadId thread);
+
+    /** Those of the calling thread. They last until its next call, and beyond that while it is in a scope. */
+    Signals signals();
 
     boolean isAlive(ThreadId thread);
 

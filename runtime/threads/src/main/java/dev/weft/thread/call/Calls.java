@@ -17,6 +17,7 @@ import dev.weft.thread.state.StreamStep;
 import dev.weft.thread.state.TaskGroup;
 import dev.weft.thread.state.ThreadSegment;
 import java.util.Objects;
+import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -305,6 +306,9 @@ public final class Calls {
         Reply reply = transfers.whole(call.segment, call.op, Objects.requireNonNull(call.reply));
         if (reply.kind() == Reply.Kind.REFUSED) {
             throw new RefusedError(reply.text());
+        }
+        if (reply.kind() == Reply.Kind.CANCELLED) {
+            throw new CancellationException(reply.text());
         }
         if (reply.kind() != Reply.Kind.MOVED) {
             call.reply = reply;

@@ -89,6 +89,9 @@ public final class Entries {
                 return false;
             }
             if (stage == Stage.BODY) {
+                if (locks) {
+                    monitors.checkSignals(segment, resident); // a cancelled entry runs no constructor either
+                }
                 boolean queuesFirst = locks && resident.maker() == null && resident.holder() != null;
                 if (!queuesFirst && !hasBody()) {
                     return makesBody || asksClass;

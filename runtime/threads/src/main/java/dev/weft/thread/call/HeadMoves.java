@@ -13,6 +13,7 @@ import dev.weft.thread.message.CallChain;
 import dev.weft.thread.message.Message;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.message.Return;
+import dev.weft.thread.state.SegmentSignals;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.Transaction;
 import dev.weft.wire.Out;
@@ -80,12 +81,15 @@ public final class HeadMoves {
 
     private Baggage depart(ThreadSegment segment, boolean returning) {
         segment.endSaveWait(); // enough of the records may have been saved before the rest
+        SegmentSignals signals = segment.signals();
+        leaving.setSignals(signals == null ? Baggage.NONE : signals.depart());
         segment.headLeaves();
         interrupts.reports.left(segment);
         int progressMillis = heartbeats.leaving(segment);
         leaving.setRecords(records.array(), records.size());
         Transaction transaction = segment.transaction();
         leaving.setTransaction(transaction == null ? Reply.EMPTY : transaction.depart(segment, returning));
+        leaving.setOrdinary(!returning && segment.beganAsOrdinary());
         leaving.setBinding(segment.binding());
         return leaving.fill(
                 segment.clearInterrupt(),
@@ -113,6 +117,7 @@ public final class HeadMoves {
         if (baggage.interrupted()) {
             segment.interruptJavaThread();
         }
+        SegmentSignals.arrive(segment, baggage.signals());
         interrupts.arrived(segment);
         interrupts.reports.arrived(segment, baggage.reports());
         if (!(returning && awaitsSavesNext(segment)) || causality.allSaved(segment)) {

@@ -13,6 +13,7 @@ import dev.weft.thread.state.SegmentCalls.ResultGate;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
 import java.util.Objects;
+import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -163,6 +164,9 @@ public final class IncomingCalls {
     private static Reply refusal(ThreadSegment segment, Throwable thrown) {
         OutOfMemory.inRuntime(thrown);
         segment.checkAlive();
+        if (thrown instanceof CancellationException) {
+            return Reply.of(Reply.Kind.CANCELLED, "" + thrown.getMessage());
+        }
         return Reply.of(
                 Reply.Kind.REFUSED, thrown instanceof RefusedError ? "" + thrown.getMessage() : thrown.toString());
     }

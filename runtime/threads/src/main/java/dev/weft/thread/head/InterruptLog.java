@@ -15,7 +15,7 @@ public final class InterruptLog {
     /** Shared by the threads that have had none, which is nearly all. Nothing may be added to it. */
     public static final InterruptLog NONE = new InterruptLog();
 
-    /** Pairs of a sender and the number of its newest interrupt that has been raised. It travels with the head. */
+    /** Pairs of a {@linkplain Interrupt#series series} and the number of its newest interrupt that has been raised. It travels with the head. */
     private long[] raised = Baggage.NONE;
 
     /** Copies that came by while the head was elsewhere, to be looked at when it is back. */
@@ -39,15 +39,15 @@ public final class InterruptLog {
     public void arrive(long[] brought) {
         int changed = Arrays.mismatch(raised, brought);
         if (changed >= 0 && changed < brought.length) {
-            latestSender = brought[changed & ~1];
+            latestSender = Interrupt.senderOf(brought[changed & ~1]);
         }
         raised = brought;
     }
 
-    /** Returns false if this interrupt, or a later one of its sender, has been raised before. */
+    /** Returns false if this interrupt, or a later one of its series, has been raised before. */
     public boolean markRaised(Interrupt interrupt) {
         int at = 0;
-        while (at < raised.length && raised[at] != interrupt.sender()) {
+        while (at < raised.length && raised[at] != interrupt.series()) {
             at += 2;
         }
         if (at < raised.length && raised[at + 1] >= interrupt.number()) {
@@ -55,7 +55,7 @@ public final class InterruptLog {
         }
         raised = Arrays.copyOf(raised, Math.max(raised.length, at + 2));
         latestSender = interrupt.sender();
-        raised[at] = interrupt.sender();
+        raised[at] = interrupt.series();
         raised[at + 1] = interrupt.number();
         return true;
     }

@@ -181,6 +181,13 @@ final class InterruptSender {
         messenger.send(origin, Lane.URGENT, sent.interrupt.on(Leg.TO_CHAIN));
     }
 
+    boolean isCancelling() {
+        return unacknowledged.values().stream()
+                .map(sent -> sent.interrupt)
+                .anyMatch(each ->
+                        each.kind() != Interrupt.Kind.INTERRUPT && each.thread().origin() != each.sender());
+    }
+
     void acknowledged(long number) {
         Sent sent = unacknowledged.remove(number);
         if (sent != null) {

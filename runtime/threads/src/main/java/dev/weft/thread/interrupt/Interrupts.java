@@ -18,6 +18,7 @@ import dev.weft.thread.message.Interrupt;
 import dev.weft.thread.message.Interrupt.Leg;
 import dev.weft.thread.message.Messenger;
 import dev.weft.thread.records.RecordSets;
+import dev.weft.thread.state.SegmentSignals;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
 import dev.weft.wire.Bytes;
@@ -116,6 +117,16 @@ public final class Interrupts {
      */
     public CompletableFuture<Void> send(ThreadId thread) {
         return send(make(thread, Bytes.NONE));
+    }
+
+    /** The same for any kind. */
+    public CompletableFuture<Void> send(ThreadId thread, Interrupt.Kind kind) {
+        return send(new Interrupt(thread, self, ++lastNumber, Bytes.NONE, Leg.TO_TRACKER, kind));
+    }
+
+    /** Whether a cancel of another member's thread has yet to arrive. */
+    public boolean isCancelling() {
+        return sender.isCancelling();
     }
 
     /** A new interrupt, with its sender's unsaved records for the thread to inherit. */
@@ -301,13 +312,30 @@ public final class Interrupts {
         if (interrupt.hasRecords()) {
             segment.inherit(sets.arrive(interrupt.records()));
         }
-        if (segment.ownInterrupts().markRaised(interrupt)) {
-            segment.interruptJavaThread();
+        if (segment.ownInterrupts().markRaised(interrupt) && signal(segment, interrupt.kind())) {
             onRaise.run();
             if (segment.lifetime() != null && segment.lifetime().standIn() != null) {
-                segment.lifetime().passingOn(send(segment.lifetime().standIn().id));
+                segment.lifetime().passingOn(send(segment.lifetime().standIn().id, interrupt.kind()));
             }
         }
+    }
+
+    /** False if it does not count. */
+    private static boolean signal(ThreadSegment segment, Interrupt.Kind kind) {
+        if (kind == Interrupt.Kind.INTERRUPT && segment.signals() == null) {
+            segment.interruptJavaThread();
+            return true;
+        }
+        SegmentSignals signals = SegmentSignals.of(segment);
+        signals.wakeIfQueued();
+        switch (kind) {
+            case INTERRUPT -> signals.interrupt();
+            case CANCEL -> signals.cancel();
+            case CANCEL_AS_CHILD -> {
+                return signals.cancelAsChild();
+            }
+        }
+        return true;
     }
 
     // The tracker
@@ -344,7 +372,7 @@ public final class Interrupts {
         Searches earlier = searches.remove(interrupt.thread());
         List<Interrupt> interrupts = earlier == null ? new ArrayList<>(1) : earlier.interrupts;
         // A sender's newest stands for its others, so a thread that is interrupted without end has a short list.
-        interrupts.removeIf(kept -> kept.sender() == interrupt.sender() && kept.number() < interrupt.number());
+        interrupts.removeIf(kept -> kept.series() == interrupt.series() && kept.number() < interrupt.number());
         interrupts.removeIf(kept -> kept.isCopyOf(interrupt) && !interrupt.hasRecords());
         if (interrupts.stream().noneMatch(interrupt::isCopyOf)) {
             interrupts.add(interrupt);

@@ -20,7 +20,9 @@ public final class Baggage implements Writable {
     private static final int THAWED = 32;
     private static final int IN_TRANSACTION = 64;
     private static final int BOUND = 128;
-    private static final int FLAG_BITS = 8;
+    private static final int HAS_SIGNALS = 256;
+    private static final int ORDINARY = 512;
+    private static final int FLAG_BITS = 10;
 
     /** The interrupt status. */
     private boolean interrupted;
@@ -63,6 +65,12 @@ public final class Baggage implements Writable {
 
     /** Empty unless the thread is in one; see {@code Transaction}. */
     private byte[] transaction = Reply.EMPTY;
+
+    /** Empty for most threads; see {@code SegmentSignals}. */
+    private long[] signals = NONE;
+
+    /** Whether the thread is one of the application's own. */
+    private boolean ordinary;
 
     private byte[] records = Bytes.NONE;
     private int recordBytes;
@@ -152,6 +160,22 @@ public final class Baggage implements Writable {
         binding = number;
     }
 
+    public boolean ordinary() {
+        return ordinary;
+    }
+
+    public void setOrdinary(boolean isOrdinary) {
+        ordinary = isOrdinary;
+    }
+
+    public long[] signals() {
+        return signals;
+    }
+
+    public void setSignals(long[] packed) {
+        signals = packed;
+    }
+
     public byte[] transaction() {
         return transaction;
     }
@@ -178,6 +202,7 @@ public final class Baggage implements Writable {
         permit = (flags & PERMIT) != 0;
         named = (flags & NAMED) != 0;
         thawed = (flags & THAWED) != 0;
+        ordinary = (flags & ORDINARY) != 0;
         contended = flags >>> FLAG_BITS;
         progressMillis = in.count();
         raised = readNumbers(in);
@@ -187,6 +212,7 @@ public final class Baggage implements Writable {
         anchors = readNumbers(in);
         context = (flags & HAS_CONTEXT) != 0 ? in.bytes() : Reply.EMPTY;
         vouchedUntil = in.i64();
+        signals = (flags & HAS_SIGNALS) != 0 ? readNumbers(in) : NONE;
         transaction = (flags & IN_TRANSACTION) != 0 ? in.bytes() : Reply.EMPTY;
         binding = (flags & BOUND) != 0 ? in.varint() : 0;
         return this;
@@ -200,6 +226,8 @@ public final class Baggage implements Writable {
                 | (context.length > 0 ? HAS_CONTEXT : 0)
                 | (named ? NAMED : 0)
                 | (thawed ? THAWED : 0)
+                | (ordinary ? ORDINARY : 0)
+                | (signals.length > 0 ? HAS_SIGNALS : 0)
                 | (transaction.length > 0 ? IN_TRANSACTION : 0)
                 | (binding != 0 ? BOUND : 0)
                 | (contended << FLAG_BITS));
@@ -211,6 +239,9 @@ public final class Baggage implements Writable {
             out.bytes(context);
         }
         out.i64(vouchedUntil);
+        if (signals.length > 0) {
+            writeNumbers(out, signals);
+        }
         if (transaction.length > 0) {
             out.bytes(transaction);
         }

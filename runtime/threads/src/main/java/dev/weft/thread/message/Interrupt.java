@@ -5,8 +5,11 @@ import dev.weft.wire.In;
 import dev.weft.wire.Out;
 
 /** One copy of an interrupt, with its sender's unsaved records. A sender's numbers rise. */
-public record Interrupt(ThreadId thread, long sender, long number, byte[] records, Leg leg) implements Message {
+public record Interrupt(ThreadId thread, long sender, long number, byte[] records, Leg leg, Kind kind)
+        implements Message {
     public static final int TAG = 2;
+
+    private static final int SENDER_BITS = 61;
 
     /** Why the receiver gets it; see {@code Interrupts}. The order is part of the wire format. */
     public enum Leg {
@@ -23,8 +26,28 @@ public record Interrupt(ThreadId thread, long sender, long number, byte[] record
         TO_ALL
     }
 
+    /** The order is part of the wire format. */
+    public enum Kind {
+        INTERRUPT,
+        CANCEL,
+        CANCEL_AS_CHILD
+    }
+
+    public Interrupt(ThreadId thread, long sender, long number, byte[] records, Leg leg) {
+        this(thread, sender, number, records, leg, Kind.INTERRUPT);
+    }
+
+    /** Names the sender and the kind. Only within one series may a later interrupt stand for an earlier one. */
+    public long series() {
+        return sender | ((long) kind.ordinal() << SENDER_BITS);
+    }
+
+    public static long senderOf(long series) {
+        return series & ((1L << SENDER_BITS) - 1);
+    }
+
     public Interrupt on(Leg next) {
-        return new Interrupt(thread, sender, number, records, next);
+        return new Interrupt(thread, sender, number, records, next, kind);
     }
 
     public boolean hasRecords() {
@@ -37,12 +60,17 @@ public record Interrupt(ThreadId thread, long sender, long number, byte[] record
 
     public static Interrupt read(In in) {
         return new Interrupt(
-                ThreadId.read(in), in.varint(), in.varint(), Baggage.readRecords(in), Interrupt.Leg.values()[in.u8()]);
+                ThreadId.read(in),
+                in.varint(),
+                in.varint(),
+                Baggage.readRecords(in),
+                Interrupt.Leg.values()[in.u8()],
+                Kind.values()[in.u8()]);
     }
 
     @Override
     public void write(Out out) {
         thread.write(out.u8(TAG));
-        out.varint(sender).varint(number).bytes(records).u8(leg.ordinal());
+        out.varint(sender).varint(number).bytes(records).u8(leg.ordinal()).u8(kind.ordinal());
     }
 }

@@ -24,7 +24,9 @@ public record Reply(Kind kind, byte[] payload) implements Writable {
         /** The payload is the message of a {@code RefusedError}. */
         REFUSED,
         /** The payload is the message of a {@code ThreadFailedError}. */
-        FAILED
+        FAILED,
+        /** The payload is the message of a {@code CancellationException}. */
+        CANCELLED
     }
 
     private static final Kind[] KINDS = Kind.values();

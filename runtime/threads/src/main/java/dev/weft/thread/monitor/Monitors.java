@@ -14,11 +14,13 @@ import dev.weft.thread.state.FrameUpdates;
 import dev.weft.thread.state.Monitor;
 import dev.weft.thread.state.Monitor.Place;
 import dev.weft.thread.state.ResidentObject;
+import dev.weft.thread.state.SegmentSignals;
 import dev.weft.thread.state.ThreadSegment;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CancellationException;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -62,12 +64,12 @@ public final class Monitors {
         this.heldByStuckThread = heldByStuckThread;
     }
 
-    /** The outermost entry. Queueing ignores interrupts, as in one process. */
+    /** The outermost entry. Queueing ignores interrupts, as in one process, but a cancel ends it. */
     public void enter(ThreadSegment segment, ResidentObject resident) {
         try {
             segment.await(() -> hold(segment, resident));
             unlocked.holding(segment, resident);
-        } catch (Error e) {
+        } catch (CancellationException | Error e) {
             giveUp(segment, resident);
             throw e;
         }
@@ -85,11 +87,22 @@ public final class Monitors {
 
     /** A step: done once the segment is the holder, and may run. */
     public boolean hold(ThreadSegment segment, ResidentObject resident) {
+        checkSignals(segment, resident);
         if (!take(segment, resident) || !causality.exchangeDeps(segment, resident)) {
             return false;
         }
         segment.callChain().push(local.self, segment.monitorName(resident));
         return true;
+    }
+
+    /** Part of a step: throws {@link CancellationException} if a cancel or a limit ends the entry. */
+    public void checkSignals(ThreadSegment segment, ResidentObject resident) {
+        SegmentSignals signals = segment.signals();
+        if (signals != null) {
+            signals.checkEntry(
+                    resident,
+                    resident.holder() == null ? heldByStuckThread.test(resident.ref) : resident.holder() != segment);
+        }
     }
 
     /** A step: done once the segment is the holder. */

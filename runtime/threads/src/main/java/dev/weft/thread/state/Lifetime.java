@@ -61,6 +61,8 @@ public final class Lifetime implements Outcome {
     /** Completes once the latest of those interrupts has been raised there. */
     private @Nullable CompletableFuture<Void> passedOn;
 
+    private @Nullable Runnable whenEnded;
+
     private volatile boolean ended;
     private volatile boolean named;
     private volatile @Nullable Remains remains;
@@ -178,6 +180,15 @@ public final class Lifetime implements Outcome {
         value = result;
         thrown = failure;
         ended = true;
+        if (whenEnded != null) {
+            whenEnded.run();
+            whenEnded = null;
+        }
+    }
+
+    /** There can be one such action. It runs under the lock. */
+    public void whenEnded(Runnable action) {
+        whenEnded = action;
     }
 
     /** Comes after {@link #end}. A stand-in that is still at work fails. */

@@ -30,6 +30,7 @@ public abstract sealed class SegmentHead extends SegmentLease permits ThreadSegm
     private Head head = Head.BEHIND;
     private CallChain callChain;
     private boolean named;
+    private boolean visitsAsOrdinary;
 
     SegmentHead(CallChain callChain, long nowNanos) {
         super(nowNanos);
@@ -69,6 +70,7 @@ public abstract sealed class SegmentHead extends SegmentLease permits ThreadSegm
         if (baggage.named()) {
             markNamed();
         }
+        visitsAsOrdinary |= baggage.ordinary();
         segment.contended = baggage.contended();
         setContext(baggage.context());
         segment.transaction = baggage.transaction().length == 0
@@ -91,6 +93,11 @@ public abstract sealed class SegmentHead extends SegmentLease permits ThreadSegm
     /** Whether the thread has asked for its own handle, on any member. It travels with the head. */
     public final boolean isNamed() {
         return named;
+    }
+
+    /** Whether the thread is one of the application's own on its origin, which may be another member. */
+    public final boolean beganAsOrdinary() {
+        return visitsAsOrdinary || segment().isOrdinary();
     }
 
     // The call chain

@@ -55,6 +55,9 @@ public final class ThreadSegment extends SegmentHead {
     @Nullable
     Transaction transaction;
 
+    @Nullable
+    SegmentSignals signals;
+
     /** Null while the thread is alive, as far as this member knows. It may be read without the lock. */
     volatile @Nullable Death death;
 
@@ -258,6 +261,10 @@ public final class ThreadSegment extends SegmentHead {
             locks = new AppLocks();
         }
         return locks;
+    }
+
+    public @Nullable SegmentSignals signals() {
+        return signals;
     }
 
     /** Null unless the thread is in one. See also {@link Transaction#activeIn}. */

@@ -1,5 +1,6 @@
 package dev.weft.thread.state;
 
+import dev.weft.model.ThreadId;
 import dev.weft.thread.change.ContainerUpdate;
 
 /**
@@ -49,4 +50,10 @@ public interface Upcalls {
 
     /** A dead thread's error has ended the update midway. */
     void updateBrokenOff(Frame frame, ContainerUpdate update);
+
+    /** Cancels a forked thread for its parent. */
+    void cancelChild(ThreadId child);
+
+    /** Whether this member knows that the thread is over. */
+    boolean hasEnded(ThreadId thread);
 }

@@ -15,6 +15,7 @@ import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.SlicedScan;
 import dev.weft.thread.head.Outcall;
 import dev.weft.thread.interrupt.Interrupts;
+import dev.weft.thread.message.Interrupt;
 import dev.weft.thread.metrics.Meters;
 import dev.weft.thread.migration.Migration;
 import dev.weft.thread.state.Death;
@@ -76,8 +77,10 @@ public final class ThreadQueries {
                 }
                 answerWith(migration.progress(), answer);
             }
-            case Query.Interrupt(ThreadId thread) -> {
-                var _ = interrupts.send(thread).thenRun(() -> answerWith(thread, answer));
+            case Query.Interrupt(ThreadId thread, boolean cancels) -> {
+                var _ = interrupts
+                        .send(thread, cancels ? Interrupt.Kind.CANCEL : Interrupt.Kind.INTERRUPT)
+                        .thenRun(() -> answerWith(thread, answer));
             }
         }
     }

@@ -79,6 +79,7 @@ public final class Transactions {
         Transaction attempt = null;
         while (true) {
             attempt = begin(segment, attempt);
+            long uses = segment.signals() == null ? 0 : segment.signals().uses();
             V result;
             try {
                 result = body.run();
@@ -88,7 +89,9 @@ public final class Transactions {
                 if (!attempt.isRestarting()) {
                     throw thrown;
                 }
-                if (thrown instanceof InterruptedException) {
+                boolean isCancelled =
+                        segment.signals() != null && segment.signals().restoreSince(uses);
+                if (!isCancelled && thrown instanceof InterruptedException) {
                     Thread.currentThread().interrupt(); // the next attempt is to have it
                 }
                 continue;

@@ -1,0 +1,124 @@
+package dev.weft.spi;
+
+import dev.weft.Action;
+import dev.weft.LogicalThread;
+import dev.weft.RefusedError;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+
+/** The methods of {@link dev.weft.Weft} that are the same on every backend, given its {@link Signals}. */
+public final class Cancellation {
+    /** A chain of causes can be a ring. */
+    private static final int MOST_CAUSES = 32;
+
+    private Cancellation() {}
+
+    public static <V extends @Nullable Object, X extends Exception> V within(
+            Signals signals, Duration limit, Action<V, X> body) throws X, TimeoutException {
+        int scope = signals.begin(Signals.Kind.WITHIN, limit, 0);
+        try {
+            V result = body.run();
+            signals.requireNoneMissed();
+            return result;
+        } catch (Exception e) {
+            signals.requireNoneMissed();
+            if (!signals.wasUsed(scope, wrapsInterrupt(e))) {
+                throw e;
+            }
+            TimeoutException timeout =
+                    new TimeoutException("the limit of " + TimeUnit.MILLISECONDS.convert(limit) + " ms has passed");
+            timeout.initCause(e);
+            throw timeout;
+        } finally {
+            signals.end(scope);
+        }
+    }
+
+    private static boolean wrapsInterrupt(Throwable thrown) {
+        Throwable next = thrown;
+        for (int i = 0; i < MOST_CAUSES && next != null && !(next instanceof InterruptedException); i++) {
+            next = next.getCause();
+        }
+        return next instanceof InterruptedException;
+    }
+
+    public static <V extends @Nullable Object, X extends Exception> V uncancellable(Signals signals, Action<V, X> body)
+            throws X {
+        int scope = signals.begin(Signals.Kind.UNCANCELLABLE, Duration.ZERO, 0);
+        try {
+            return body.run();
+        } finally {
+            signals.end(scope);
+        }
+    }
+
+    public static <V> List<V> firstOf(
+            Backend backend, int count, Duration limit, Collection<? extends Callable<V>> tasks)
+            throws InterruptedException {
+        if (count < 0) {
+            throw new IllegalArgumentException("the count is negative: " + count);
+        }
+        long start = System.nanoTime();
+        long nanos = Math.max(0, TimeUnit.NANOSECONDS.convert(limit));
+        List<Callable<V>> all = List.copyOf(tasks);
+        Signals signals = backend.signals();
+        int scope = signals.begin(Signals.Kind.FIRST_OF, Duration.ZERO, 0);
+        try {
+            BlockingQueue<Future<V>> ended = new LinkedBlockingQueue<>();
+            for (Callable<V> task : all) {
+                CompletableFuture<V> child = backend.fork(task).toFuture();
+                var _ = child.whenComplete((_, _) -> ended.add(child));
+            }
+            List<V> results = new ArrayList<>();
+            for (int left = all.size(); left > 0 && results.size() < count; left--) {
+                Future<V> child = ended.poll(nanos - (System.nanoTime() - start), TimeUnit.NANOSECONDS);
+                if (child == null) {
+                    break;
+                } else if (child.state() == Future.State.SUCCESS) {
+                    results.add(child.resultNow());
+                } else if (child.state() == Future.State.FAILED
+                        && child.exceptionNow() instanceof RefusedError refusal) {
+                    throw refusal;
+                }
+            }
+            return results;
+        } finally {
+            signals.end(scope);
+        }
+    }
+
+    public static <V> CompletableFuture<V> toFuture(LogicalThread<V> thread) {
+        CompletableFuture<V> future = new CompletableFuture<>() {
+            @Override
+            public boolean cancel(boolean mayInterruptIfRunning) {
+                if (completeExceptionally(new CancellationException())) {
+                    thread.cancel();
+                }
+                return isCancelled();
+            }
+        };
+        Thread.ofVirtual().name("weft-future").start(() -> {
+            try {
+                future.complete(thread.join());
+            } catch (ExecutionException e) {
+                future.completeExceptionally(Objects.requireNonNullElse(e.getCause(), e));
+            } catch (InterruptedException | RuntimeException | Error e) {
+                future.completeExceptionally(e);
+            }
+        });
+        return future;
+    }
+}

@@ -1,0 +1,396 @@
+package dev.weft.spi;
+
+import dev.weft.RefusedError;
+import java.nio.LongBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/**
+ * One thread's cancels, deadlines and children. A <em>signal</em> is an interrupt, a cancel or a deadline that has passed. Java has one
+ * status for them all, and clears it unannounced. So each method first looks whether that has happened, which uses up one signal, and in
+ * the end sets the status if another is left.
+ *
+ * <p>A subclass supplies the lock, the clock and the status. Methods are for the thread itself, unless they say otherwise.
+ */
+public abstract class Signals {
+    /** What the thread can be inside of. The order is part of the wire format. */
+    public enum Kind {
+        WITHIN,
+        /** It hides cancels, and the deadlines of the scopes around it. */
+        UNCANCELLABLE,
+        FIRST_OF,
+        /** The wait of {@code tryLock}. Its limit is no signal. */
+        TRY_LOCK
+    }
+
+    /** A forked thread's ID, and how many scopes were open at its fork. */
+    public record Child(long origin, long number, int depth) {}
+
+    protected static final long NEVER = Long.MAX_VALUE;
+
+    /** While one signal waits behind another, the status is looked at this often. */
+    private static final long LOOK_NANOS = 10_000_000;
+
+    private static final class Scope {
+        final Kind kind;
+        final long monitor;
+
+        /** When it is due by the clock of the member on which it began. */
+        final long name;
+
+        long dueNanos;
+        boolean passed;
+        boolean pending;
+
+        /** Whether any signal has been used up since it began. */
+        boolean sawUse;
+
+        /** The number of the last use of its signal, or 0. */
+        long use;
+
+        Scope(Kind kind, long monitor, long dueNanos) {
+            this.kind = kind;
+            this.monitor = monitor;
+            this.name = dueNanos;
+            this.dueNanos = dueNanos;
+        }
+    }
+
+    /** The outermost comes first. */
+    private final List<Scope> scopes = new ArrayList<>(1);
+
+    private final List<Child> children = new ArrayList<>();
+    private int childrenAfterPruning;
+    private boolean interrupted;
+    private boolean cancelled;
+    private boolean cancelledByParent;
+
+    /** The status as this class last left it. */
+    private volatile boolean shown;
+
+    private long uses;
+    private long cancelUse;
+
+    protected abstract <T> T locked(Supplier<T> action);
+
+    protected abstract long nowNanos();
+
+    /** The interrupt status, or {@code expected} if that says nothing of signals just now. */
+    protected abstract boolean status(boolean expected);
+
+    /** Only the thread itself is asked to clear it. */
+    protected abstract void setStatus(boolean set);
+
+    /** Has {@link #refresh} called at that time, or {@link #NEVER}, in place of the last such request. */
+    protected abstract void refreshAt(long nanos);
+
+    /** Has {@link #cancelAsChild} called for it, and does not wait. */
+    protected abstract void cancelChild(Child child);
+
+    /** False if that is not known. */
+    protected abstract boolean hasEnded(Child child);
+
+    /** Throws {@link RefusedError} if a deadline has passed while the thread was in a wait that it should have ended, and could not. */
+    void requireNoneMissed() {}
+
+    // Any thread may call these four.
+
+    public final void interrupt() {
+        change(() -> interrupted = true);
+    }
+
+    public final void cancel() {
+        change(() -> cancelled = true);
+    }
+
+    /** Counts once, however many reasons the parent gives. Returns whether this was the first. */
+    public final boolean cancelAsChild() {
+        return update(() -> {
+            boolean isFirst = !cancelledByParent;
+            cancelled |= isFirst;
+            cancelledByParent = true;
+            return isFirst;
+        });
+    }
+
+    public final void refresh() {
+        change(() -> {});
+    }
+
+    /** False if {@link #refresh} cannot find a signal used up. It takes no lock. */
+    public final boolean mayBeStale() {
+        return shown;
+    }
+
+    /** Restores the signal of a deadline that has been used up. With none, it is an ordinary interrupt. */
+    public final void interruptSelf() {
+        change(() -> {
+            Scope last = visible().stream()
+                    .filter(scope -> scope.use != 0 && scope.use == uses)
+                    .findAny()
+                    .orElse(null);
+            if (last == null) {
+                interrupted = true;
+            } else {
+                last.pending = true;
+            }
+        });
+    }
+
+    // Scopes
+
+    /** Returns what {@link #end} takes. The monitor is that of a {@link Kind#TRY_LOCK}. */
+    public final int begin(Kind kind, Duration limit, long monitor) {
+        long nanos = Math.clamp(TimeUnit.NANOSECONDS.convert(limit), 0, Long.MAX_VALUE / 4);
+        return update(() -> {
+            scopes.add(new Scope(kind, monitor, nowNanos() + nanos));
+            return scopes.size() - 1;
+        });
+    }
+
+    /** Discards the scope's signal, and cancels the children that were forked in it. */
+    public final void end(int scope) {
+        change(() -> {
+            scopes.subList(scope, scopes.size()).clear();
+            cancelChildren(scope + 1);
+        });
+    }
+
+    /** Code that is not woven can use a signal up and restore it unseen. Its exception is then the only sign. */
+    final boolean wasUsed(int index, boolean endedByInterrupt) {
+        return update(() -> {
+            Scope scope = scopes.get(index);
+            return scope.use != 0 || (endedByInterrupt && scope.pending && !scope.sawUse);
+        });
+    }
+
+    final boolean hasPendingDeadline() {
+        return update(() -> visible().stream().anyMatch(scope -> scope.pending));
+    }
+
+    // Monitors
+
+    /** Whether an entry of that monitor must end now. If a signal is the reason, it is used up, unless {@code tryLock} is to do that. */
+    public final boolean endsEntry(long monitor, boolean isTaken) {
+        return update(() -> {
+            Scope last = scopes.isEmpty() ? null : scopes.getLast();
+            if (last != null && last.kind == Kind.TRY_LOCK && last.monitor == monitor) {
+                return count() > 0 || (last.passed && isTaken);
+            }
+            if (isCancelVisible()) {
+                useUp();
+                return true;
+            }
+            return useUpDeadline();
+        });
+    }
+
+    // Transactions
+
+    /** How many signals have been used up. */
+    public final long uses() {
+        return update(() -> uses);
+    }
+
+    /** Brings back the cancel and the deadlines that have been used up since {@link #uses} gave that. Returns whether there were any. */
+    public final boolean restoreSince(long earlierUses) {
+        return update(() -> {
+            boolean any = cancelUse > earlierUses;
+            cancelled |= any;
+            for (Scope scope : scopes) {
+                if (scope.use > earlierUses) {
+                    scope.pending = true;
+                    any = true;
+                }
+            }
+            return any;
+        });
+    }
+
+    // Children
+
+    /** Nothing ends the children of an ordinary thread but a scope, since a pool's thread outlives its task. */
+    public final void requireScopeToFork() {
+        if (locked(
+                () -> scopes.stream().noneMatch(scope -> scope.kind == Kind.WITHIN || scope.kind == Kind.FIRST_OF))) {
+            throw new RefusedError(
+                    "Weft.fork is refused on a thread that Weft did not start, since nothing would end the child. Put Weft.within around it, or use Weft.start.");
+        }
+    }
+
+    public final void adopt(long origin, long number) {
+        change(() -> {
+            if (children.size() > 2 * childrenAfterPruning) {
+                pruneChildren();
+            }
+            children.add(new Child(origin, number, scopes.size()));
+        });
+    }
+
+    /** The thread has ended. */
+    final void endAll() {
+        change(() -> cancelChildren(0));
+    }
+
+    private void pruneChildren() {
+        children.removeIf(this::hasEnded);
+        childrenAfterPruning = children.size();
+    }
+
+    /** The depths in the list never fall. */
+    private void cancelChildren(int fromDepth) {
+        while (!children.isEmpty() && children.getLast().depth >= fromDepth) {
+            cancelChild(children.removeLast());
+        }
+    }
+
+    // The status
+
+    private void change(Runnable action) {
+        var _ = update(() -> {
+            action.run();
+            return true;
+        });
+    }
+
+    private <T> T update(Supplier<T> action) {
+        return locked(() -> {
+            boolean status = status(shown);
+            if (shown && !status) {
+                useUp();
+            }
+            interrupted |= status && !shown;
+            markPassed();
+            T result = action.get();
+            long next = markPassed();
+            int count = count();
+            shown = count > 0;
+            if (shown != status) {
+                setStatus(shown);
+            }
+            refreshAt(count > 1 ? Math.min(next, nowNanos() + LOOK_NANOS) : next);
+            if (isCancelVisible()) {
+                cancelChildren(0);
+            }
+            return result;
+        });
+    }
+
+    /** Returns when the next limit is due. */
+    private long markPassed() {
+        long next = NEVER;
+        for (Scope scope : scopes) {
+            if (!scope.passed && (scope.kind == Kind.WITHIN || scope.kind == Kind.TRY_LOCK)) {
+                scope.passed = scope.dueNanos <= nowNanos();
+                scope.pending = scope.passed && scope.kind == Kind.WITHIN;
+                next = scope.passed ? next : Math.min(next, scope.dueNanos);
+            }
+        }
+        return next;
+    }
+
+    private List<Scope> visible() {
+        int first = scopes.size();
+        while (first > 0 && scopes.get(first - 1).kind != Kind.UNCANCELLABLE) {
+            first--;
+        }
+        return first == 0 ? scopes : scopes.subList(first, scopes.size());
+    }
+
+    private boolean isCancelVisible() {
+        return cancelled && visible().size() == scopes.size();
+    }
+
+    /** An interrupt and a cancel merge, as two interrupts do. */
+    private int count() {
+        int count = interrupted || isCancelVisible() ? 1 : 0;
+        for (Scope scope : visible()) {
+            count += scope.pending ? 1 : 0;
+        }
+        return count;
+    }
+
+    private void useUp() {
+        if (isCancelVisible()) {
+            cancelled = false;
+            cancelUse = ++uses;
+        } else if (interrupted || !useUpDeadline()) {
+            uses++;
+        }
+        interrupted = false;
+        scopes.forEach(scope -> scope.sawUse = true);
+    }
+
+    /** The outermost goes first, so that no inner {@code within} takes its exception for its own. */
+    private boolean useUpDeadline() {
+        for (Scope scope : visible()) {
+            if (scope.pending) {
+                scope.pending = false;
+                scope.use = ++uses;
+                return true;
+            }
+        }
+        return false;
+    }
+
+    // Travelling, under the lock. A limit travels as the time that is left.
+
+    /**
+     * Empty if there is nothing to remember.
+     *
+     * @param mayRestore whether {@link #restoreSince} may follow, which needs the count of uses
+     */
+    protected final long[] pack(boolean mayRestore) {
+        pruneChildren();
+        if (scopes.isEmpty() && children.isEmpty() && !cancelled && !cancelledByParent && (uses == 0 || !mayRestore)) {
+            return new long[0];
+        }
+        LongBuffer out = LongBuffer.allocate(4 + 6 * scopes.size() + 3 * children.size());
+        out.put((interrupted ? 1 : 0) | (cancelled ? 2 : 0) | (cancelledByParent ? 4 : 0) | (shown ? 8 : 0));
+        out.put(uses).put(cancelUse).put(scopes.size());
+        for (Scope scope : scopes) {
+            out.put(scope.kind.ordinal())
+                    .put(scope.monitor)
+                    .put(scope.name)
+                    .put(Math.max(0, scope.dueNanos - nowNanos()))
+                    .put(scope.use);
+            out.put((scope.passed ? 1 : 0) | (scope.pending ? 2 : 0) | (scope.sawUse ? 4 : 0));
+        }
+        children.forEach(child -> out.put(child.origin).put(child.number).put(child.depth));
+        return out.array();
+    }
+
+    /** A member that knows a scope keeps its own time for it, so that short journeys count too. */
+    protected final void unpack(long[] packed, long journeyNanos) {
+        LongBuffer in = LongBuffer.wrap(packed);
+        long flags = in.get();
+        interrupted = (flags & 1) != 0;
+        cancelled = (flags & 2) != 0;
+        cancelledByParent = (flags & 4) != 0;
+        shown = (flags & 8) != 0;
+        uses = in.get();
+        cancelUse = in.get();
+        List<Scope> known = List.copyOf(scopes);
+        scopes.clear();
+        for (long left = in.get(); left > 0; left--) {
+            Scope scope = new Scope(Kind.values()[(int) in.get()], in.get(), in.get());
+            scope.dueNanos = nowNanos() + in.get() - journeyNanos;
+            if (scopes.size() < known.size() && known.get(scopes.size()).name == scope.name) {
+                scope.dueNanos = known.get(scopes.size()).dueNanos;
+            }
+            scope.use = in.get();
+            long state = in.get();
+            scope.passed = (state & 1) != 0;
+            scope.pending = (state & 2) != 0;
+            scope.sawUse = (state & 4) != 0;
+            scopes.add(scope);
+        }
+        children.clear();
+        while (in.hasRemaining()) {
+            children.add(new Child(in.get(), in.get(), (int) in.get()));
+        }
+    }
+}

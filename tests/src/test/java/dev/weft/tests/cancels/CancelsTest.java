@@ -1,0 +1,276 @@
+package dev.weft.tests.cancels;
+
+import static dev.weft.tests.harness.Promises.EVENTUALLY;
+import static dev.weft.tests.harness.Promises.FAILURE_LIMIT;
+import static dev.weft.tests.harness.Promises.since;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weft.LogicalThread;
+import dev.weft.RefusedError;
+import dev.weft.Retry;
+import dev.weft.Shared;
+import dev.weft.ThreadFailedError;
+import dev.weft.Weft;
+import dev.weft.tests.harness.Faults;
+import dev.weft.tests.harness.OnCluster;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+@OnCluster(nodes = 3)
+class CancelsTest {
+    private static final Duration SHORT = Duration.ofMillis(100);
+
+    interface Code<T> {
+        T run() throws Exception;
+    }
+
+    @Shared
+    static class Dock {
+        private int bookings;
+        private int notes;
+
+        static Dock fresh() {
+            return Weft.get(Dock.class, UUID.randomUUID().toString());
+        }
+
+        static Dock apartFrom(Dock other) {
+            String node = other.node();
+            return Stream.generate(Dock::fresh)
+                    .filter(dock -> !dock.node().equals(node))
+                    .findFirst()
+                    .orElseThrow();
+        }
+
+        String node() {
+            return Weft.nodeName();
+        }
+
+        synchronized int book() {
+            return ++bookings;
+        }
+
+        int bookInBlock() {
+            synchronized (this) {
+                return ++bookings;
+            }
+        }
+
+        synchronized int park() throws InterruptedException {
+            while (true) {
+                wait();
+            }
+        }
+
+        List<Integer> noteInChildren() throws InterruptedException {
+            return Weft.firstOf(1, EVENTUALLY, List.<Callable<Integer>>of(() -> ++notes));
+        }
+
+        int notes() {
+            return notes;
+        }
+
+        int pass(Dock next) {
+            return next.book();
+        }
+
+        <T> T call(Code<T> code) throws Exception {
+            return code.run();
+        }
+    }
+
+    private static int sleep() throws InterruptedException {
+        Thread.sleep(EVENTUALLY);
+        return 0;
+    }
+
+    private static void assertRuns(LogicalThread<?> thread) {
+        assertThatThrownBy(() -> thread.join(SHORT)).isInstanceOf(TimeoutException.class);
+    }
+
+    private static void assertEndsWith(Class<? extends Throwable> type, LogicalThread<?> thread) {
+        assertThatThrownBy(() -> thread.join(FAILURE_LIMIT)).hasCauseInstanceOf(type);
+    }
+
+    @Test
+    void aCancelOrADeadlineEndsEachKindOfQueueing() throws Exception {
+        Dock held = Dock.fresh();
+        Dock other = Dock.apartFrom(held);
+        List<Callable<?>> ways = List.of(
+                held::book,
+                held::bookInBlock,
+                () -> other.pass(held),
+                () -> Weft.atomically(() -> other.book() + held.book()),
+                () -> Weft.delete(Dock.class, Weft.keyOf(held)),
+                () -> {
+                    synchronized (held) {
+                        return held.book();
+                    }
+                });
+        synchronized (held) {
+            for (Callable<?> way : ways) {
+                LogicalThread<?> queued = Weft.start(Retry.DEFAULT, way);
+                assertRuns(queued);
+                queued.interrupt();
+                assertRuns(queued);
+                queued.cancel();
+                assertEndsWith(CancellationException.class, queued);
+                assertEndsWith(TimeoutException.class, Weft.start(() -> Weft.within(SHORT, way::call)));
+            }
+            assertThat(Weft.start(() -> Weft.tryLock(held, SHORT, held::book)).join())
+                    .isFalse();
+            LogicalThread<?> trying = Weft.start(() -> Weft.tryLock(held, EVENTUALLY, held::book));
+            trying.interrupt();
+            assertEndsWith(InterruptedException.class, trying);
+        }
+        assertThat(Weft.tryLock(held, Duration.ZERO, held::book)).isTrue();
+        assertThat(List.of(held.book(), other.book())).containsExactly(2, 1);
+    }
+
+    @Test
+    void aCancelThatRacesWithTheGrantBooksOrThrows() throws Exception {
+        Dock dock = Dock.fresh();
+        int booked = 0;
+        for (int i = 0; i < 200; i++) {
+            LogicalThread<Integer> queued;
+            synchronized (dock) {
+                queued = Weft.start(() -> {
+                    try {
+                        return Math.min(1, dock.book());
+                    } catch (CancellationException _) {
+                        synchronized (dock) {
+                            return Thread.interrupted() ? -1000 : 0;
+                        }
+                    }
+                });
+                LockSupport.parkNanos(i * 5_000L);
+                if (i % 2 == 0) {
+                    queued.cancel();
+                }
+            }
+            if (i % 2 != 0) {
+                queued.cancel();
+            }
+            booked += queued.join(EVENTUALLY);
+        }
+        assertThat(dock.book()).isEqualTo(booked + 1);
+    }
+
+    @Test
+    void aDeadlineIsASignalOfItsOwn() throws Exception {
+        Dock dock = Dock.fresh();
+        assertThatThrownBy(() -> Weft.within(SHORT, dock::park))
+                .isInstanceOf(TimeoutException.class)
+                .hasCauseInstanceOf(InterruptedException.class);
+        assertThatThrownBy(() -> dock.call(() -> Weft.within(SHORT, dock::park)))
+                .isInstanceOf(TimeoutException.class);
+        assertThatThrownBy(() -> Weft.within(Duration.ZERO, () -> Integer.parseInt(dock.node())))
+                .isInstanceOf(NumberFormatException.class);
+        assertThat(Thread.interrupted()).isFalse();
+
+        Thread.currentThread().interrupt();
+        assertThat(Weft.within(Duration.ZERO, () -> dock.call(() -> 1))).isEqualTo(1);
+        List<Boolean> seen = Weft.within(
+                Duration.ZERO,
+                () -> dock.call(() -> {
+                    List<Boolean> all = List.of(Thread.interrupted(), Thread.interrupted(), Thread.interrupted());
+                    Thread.currentThread().interrupt();
+                    return all;
+                }));
+        assertThat(seen).containsExactly(true, true, false);
+        assertThat(Thread.interrupted()).isFalse();
+    }
+
+    @Test
+    void aCancelWaitsForUncancellableCodeAndSparesAReentry() {
+        Dock dock = Dock.fresh();
+        synchronized (dock) {
+            Weft.currentThread().cancel();
+            dock.book();
+        }
+        assertThat(Weft.uncancellable(() -> dock.book() == 2 && !Thread.interrupted()))
+                .isTrue();
+        assertThatThrownBy(dock::book).isInstanceOf(CancellationException.class);
+        assertThat(dock.book()).isEqualTo(3);
+
+        Dock unmade = Dock.fresh();
+        Weft.currentThread().cancel();
+        assertThatThrownBy(unmade::book).isInstanceOf(CancellationException.class);
+        assertThat(Weft.exists(Dock.class, Weft.keyOf(unmade))).isFalse();
+    }
+
+    @Test
+    void childrenEndWithTheirParentOrTheirScope() throws Exception {
+        Dock dock = Dock.fresh();
+        Code<LogicalThread<Integer>> fork = () -> Weft.fork(CancelsTest::sleep);
+        assertThatThrownBy(fork::run).isInstanceOf(RefusedError.class);
+        assertThatThrownBy(() -> dock.call(fork)).isInstanceOf(RefusedError.class);
+        assertThatThrownBy(() -> Weft.within(EVENTUALLY, () -> Weft.atomically(fork::run)))
+                .isInstanceOf(RefusedError.class);
+        assertEndsWith(InterruptedException.class, Weft.within(EVENTUALLY, () -> dock.call(fork)));
+        assertEndsWith(
+                InterruptedException.class, Weft.start(() -> dock.call(fork)).join());
+
+        CompletableFuture<LogicalThread<Integer>> child = new CompletableFuture<>();
+        CountDownLatch cancelled = new CountDownLatch(1);
+        LogicalThread<?> parent = Weft.start(() -> {
+            child.complete(Weft.fork(() -> {
+                assertThatThrownBy(CancelsTest::sleep).isInstanceOf(InterruptedException.class);
+                cancelled.countDown();
+                return sleep();
+            }));
+            assertThatThrownBy(dock::park).isInstanceOf(InterruptedException.class);
+            cancelled.await();
+            return 0;
+        });
+        assertRuns(child.get());
+        assertThat(parent.toFuture().cancel(true)).isTrue();
+        parent.join(EVENTUALLY);
+        assertRuns(child.get()); // its parent's end is no second cancel
+        child.get().cancel();
+    }
+
+    @Test
+    void aFanOutSkipsAFrozenNodeAndAKilledParentTakesItsChildren() throws Exception {
+        Dock frozen = Dock.fresh();
+        Dock well = Dock.apartFrom(frozen);
+        String node = frozen.node();
+        assertThat(frozen.noteInChildren()).containsExactly(1);
+        List<Callable<String>> tasks = List.of(frozen::node, well::node, () -> "" + Integer.parseInt(well.node()));
+        assertThat(well.call(() -> Weft.firstOf(3, EVENTUALLY, tasks))).hasSize(2);
+        Faults.pause(node);
+        try {
+            long start = System.nanoTime();
+            assertThat(Weft.firstOf(3, Duration.ofMillis(300), tasks)).doesNotContain(node);
+            assertThat(since(start)).isLessThan(Duration.ofSeconds(2));
+        } finally {
+            Faults.resume(node);
+        }
+
+        CompletableFuture<LogicalThread<Integer>> child = new CompletableFuture<>();
+        LogicalThread<?> parent = Weft.start(() -> child.complete(Weft.fork(well::park)) ? frozen.park() : 0);
+        assertRuns(parent);
+        // This thread fails with the node too, and goes on under a new ID. Its deadline must stay with it.
+        assertThatThrownBy(() -> Weft.within(Duration.ofSeconds(3), () -> {
+                    assertThatThrownBy(() -> {
+                                synchronized (frozen) {
+                                    Faults.kill(node);
+                                }
+                            })
+                            .isInstanceOf(ThreadFailedError.class);
+                    return well.park();
+                }))
+                .isInstanceOf(TimeoutException.class);
+        assertEndsWith(InterruptedException.class, child.get());
+        assertThat(Weft.start(Retry.DEFAULT, frozen::notes).join()).isEqualTo(1);
+    }
+}

@@ -1,0 +1,2 @@
+/** Cancels, deadlines and children on a cluster. */
+package dev.weft.tests.cancels;

@@ -56,7 +56,13 @@ public final class Controller implements AutoCloseable {
         }
         RatisConsensus consensus = new RatisConsensus(loop, config, index, logPort, dataDir);
         var settings = new ControllerCore.Settings(
-                config.controllers(), index, machine, LinuxProcesses.self(), config.shards(), config.nodes());
+                config.controllers(),
+                index,
+                machine,
+                LinuxProcesses.self(),
+                config.shards(),
+                config.nodes(),
+                System::currentTimeMillis);
         loop.execute(
                 new ControllerCore(loop, network, consensus, new LinuxProcesses(), new SecureRandom(), settings)
                         ::start);

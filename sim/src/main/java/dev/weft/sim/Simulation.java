@@ -24,6 +24,7 @@ import dev.weft.sim.check.TheDeadStayDead;
 import dev.weft.sim.check.TokensRise;
 import dev.weft.sim.check.UnreleasedWritesAreUndone;
 import dev.weft.sim.cluster.Cluster;
+import dev.weft.sim.cluster.Stack;
 import dev.weft.sim.fault.Faults;
 import dev.weft.sim.fault.Scripts;
 import dev.weft.sim.fault.Weather;
@@ -34,6 +35,7 @@ import dev.weft.sim.world.SimProcess;
 import dev.weft.sim.world.Timeline;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -71,8 +73,11 @@ final class Simulation {
         workload = new Workload(timeline);
         bank = new Bank(timeline);
         cluster = new Cluster(
-                timeline, scenario.shape(nodes, timeline), stack -> bank.beside(workload.application(stack), stack));
-        cluster.onBoot(stack -> stack.threads.timeTransactionsBy(bank::nowMillis));
+                timeline,
+                scenario.shape(nodes, timeline),
+                bank::nowMillis,
+                stack -> bank.beside(workload.application(stack), stack));
+        cluster.onBoot(stack -> stack.threads.timeTransactionsBy(() -> bank.nowMillis() + clockError(stack)));
         weather = new Weather(cluster);
         faults = new Faults(cluster, weather, workload);
         causality = new SurvivorsHaveTheirCauses(timeline);
@@ -96,6 +101,11 @@ final class Simulation {
             watchForLostWrites();
         }
         timeline.afterEveryEvent(workload::afterEvent);
+    }
+
+    /** Every other node's wall clock is two days ahead, which is more than an ID lasts. */
+    private long clockError(Stack stack) {
+        return cluster.nodes.indexOf(stack.process.host) % 2 == 0 ? TimeUnit.DAYS.toMillis(2) : 0;
     }
 
     private void watchForLostWrites() {

@@ -25,6 +25,7 @@ import dev.weft.model.Address;
 import dev.weft.net.Network;
 import dev.weft.wire.In;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +44,13 @@ public final class ControllerCore {
      * @param firstNodes how many nodes must have joined before the shards are first placed
      */
     public record Settings(
-            List<Address> controllers, int index, String machine, ProcessId process, int shards, int firstNodes) {}
+            List<Address> controllers,
+            int index,
+            String machine,
+            ProcessId process,
+            int shards,
+            int firstNodes,
+            LongSupplier wallMillis) {}
 
     private final Loop loop;
     private final Network network;
@@ -85,6 +92,7 @@ public final class ControllerCore {
         grants = new Grants(
                 loop,
                 random.nextInt(1, Integer.MAX_VALUE),
+                settings.wallMillis(),
                 lifecycle,
                 watch,
                 new NoticedFences(watch, this::suspicions),

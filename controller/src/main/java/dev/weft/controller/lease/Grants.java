@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Answers members' renewals, and keeps their views up to date. */
@@ -24,6 +25,7 @@ final class Grants {
 
     private final Loop loop;
     private final int clockName;
+    private final LongSupplier wallMillis;
     private final NoticedFences noticed;
     private final InstanceLifecycle lifecycle;
     private final Watch watch;
@@ -43,6 +45,7 @@ final class Grants {
     Grants(
             Loop loop,
             int clockName,
+            LongSupplier wallMillis,
             InstanceLifecycle lifecycle,
             Watch watch,
             NoticedFences noticed,
@@ -51,6 +54,7 @@ final class Grants {
         this.noticed = noticed;
         this.loop = loop;
         this.clockName = clockName;
+        this.wallMillis = wallMillis;
         this.lifecycle = lifecycle;
         this.watch = watch;
     }
@@ -88,6 +92,7 @@ final class Grants {
             session.send(new FromController.Grant(
                     renew.sentAt(),
                     ClusterTime.of(clockName, Math.floorDiv(loop.nanoTime(), Timing.MILLI)),
+                    wallMillis.getAsLong(),
                     watch.now(),
                     state.view().epoch(),
                     member.placed(),

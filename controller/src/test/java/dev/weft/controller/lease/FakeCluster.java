@@ -56,7 +56,8 @@ final class FakeCluster {
             controllers.get(index).kill();
         }
         World.Host host = world.new Host("c" + index, "c" + index);
-        var settings = new ControllerCore.Settings(addresses, index, "c" + index, host.id, 8 * firstNodes, firstNodes);
+        var settings = new ControllerCore.Settings(
+                addresses, index, "c" + index, host.id, 8 * firstNodes, firstNodes, () -> 0);
         controllers.set(index, host);
         cores.set(index, new ControllerCore(host, host, log.on(host, index), host, world.random, settings));
         host.execute(cores.get(index)::start);

@@ -68,6 +68,11 @@ public interface Membership {
     /** How long after {@code nowNanos} the cluster time comes, at the least. Not positive if this member cannot tell. */
     long nanosUntil(long clusterTime, long nowNanos);
 
+    /** The time of day that most controllers agree on, given this process's own. So no one clock's jump moves it. It needs no lock. */
+    default long agreedMillis(long ownMillis) {
+        return ownMillis;
+    }
+
     /** Gives the shard map a node's report. Each is applied once and in order, unless the incarnation ends first. */
     void place(byte[] report);
 

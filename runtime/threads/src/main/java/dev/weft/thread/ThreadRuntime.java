@@ -72,8 +72,10 @@ public final class ThreadRuntime
             @Override
             public void joined() {
                 LocalMember local = new LocalMember(loop, links, membership, shards, monitorNames);
-                current.begin(
-                        new Wiring(local, app, upgrader, timerClock, transactionClock, loader, segments::newThread));
+                // One clock's jump must not end an ID's 24 hours, nor leave a member's transactions the youngest ever
+                // after.
+                LongSupplier agreedClock = () -> membership.agreedMillis(transactionClock.getAsLong());
+                current.begin(new Wiring(local, app, upgrader, timerClock, agreedClock, loader, segments::newThread));
             }
 
             @Override
@@ -116,7 +118,7 @@ public final class ThreadRuntime
         upgrader = states;
     }
 
-    /** Has transactions take their ages from that clock, in milliseconds. Call under the loop lock, before the member joins. */
+    /** Has transactions take that for this process's wall clock, in milliseconds. Call under the loop lock, before the member joins. */
     public void timeTransactionsBy(LongSupplier nowMillis) {
         transactionClock = nowMillis;
     }

@@ -172,6 +172,7 @@ final class LoneNode implements AutoCloseable {
             case "horizon" -> Horizon.NONE;
             case "isExpulsionNoticed" -> false;
             case "renewalOverdueNanos" -> 0L;
+            case "agreedMillis" -> arguments[0];
             case "toClusterTime" -> FOR_EVER;
             case "nanosUntil" -> arguments[0].equals(FOR_EVER) ? TimeUnit.HOURS.toNanos(1) : 0L;
             case "report" -> reports.add((Long) arguments[0]);

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** All the hosts of one run. */
@@ -19,6 +20,10 @@ public final class Cluster {
     public final Timeline timeline;
     public final Shape shape;
     public final Wires wires;
+
+    /** The true time of day, which the controllers have. */
+    final LongSupplier wallMillis;
+
     public final List<Machine> machines = new ArrayList<>();
     public final List<ControllerHost> controllers = new ArrayList<>();
     public final List<MemberHost> nodes = new ArrayList<>();
@@ -28,9 +33,10 @@ public final class Cluster {
 
     private final List<Consumer<Stack>> bootListeners = new ArrayList<>();
 
-    public Cluster(Timeline timeline, Shape shape, Function<Stack, Application> application) {
+    public Cluster(Timeline timeline, Shape shape, LongSupplier wallMillis, Function<Stack, Application> application) {
         this.timeline = timeline;
         this.shape = shape;
+        this.wallMillis = wallMillis;
         this.wires = new Wires(timeline);
         for (int i = 0; i < shape.machines(); i++) {
             machines.add(new Machine("m" + i));

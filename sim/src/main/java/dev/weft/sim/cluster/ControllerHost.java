@@ -86,7 +86,8 @@ public final class ControllerHost extends Host {
                 machine.name,
                 fresh.id,
                 cluster.shape.shards(),
-                cluster.shape.nodes());
+                cluster.shape.nodes(),
+                cluster.wallMillis);
         core = new ControllerCore(fresh, fresh.network, raft, this::isGone, timeline.random.split(), settings);
         core.start();
     }

@@ -47,6 +47,8 @@ final class ControllerSession {
         /** The view has reached the epoch of the grant that brought these. */
         void heard(long round, Horizon horizon);
 
+        void readWallClock(int controller, long millis);
+
         void evicted(String reason);
 
         /** It has had no lease for too long. */
@@ -198,6 +200,7 @@ final class ControllerSession {
         boolean newLeader = grant.leads() && (controller.grant == null || !controller.grant.leads());
         controller.grant = grant;
         clocks.granted(controller.index, grant.time(), grant.sentAt(), clock.getAsLong());
+        owner.readWallClock(controller.index, grant.wallMillis());
         lease.add(controller.index, grant.sentAt(), grant.epoch());
         requests.placed(grant.placed());
         // A horizon passes lost records too. If this member holds one, the view that is missing evicts it.

@@ -69,6 +69,7 @@ public final class MembershipClient implements Membership {
     private final List<ControllerConnection> controllers = new ArrayList<>();
     private final List<Listener> listeners = new ArrayList<>();
     private final Accusers accusers;
+    private final WallClocks wallClocks;
 
     private Phase phase = Phase.JOINING;
     private Ticket ticket;
@@ -112,6 +113,7 @@ public final class MembershipClient implements Membership {
         this.processes = processes;
         origin = loop.nanoTime();
         accusers = new Accusers(network);
+        wallClocks = new WallClocks(addresses.size());
         ticket = new Ticket(random.nextLong(), 0);
         ticks = random.nextInt(addresses.size());
         ControllerConnection.Owner owner = new Dispatch();
@@ -244,6 +246,11 @@ public final class MembershipClient implements Membership {
     @Override
     public long nanosUntil(long clusterTime, long nowNanos) {
         return held == null ? 0 : held.clocks.nanosUntil(clusterTime, nowNanos - origin);
+    }
+
+    @Override
+    public long agreedMillis(long ownMillis) {
+        return wallClocks.medianMillis(ownMillis, loop.nanoTime());
     }
 
     @Override
@@ -413,6 +420,11 @@ public final class MembershipClient implements Membership {
             return IntStream.range(0, pairs.length / 2)
                     .mapToObj(i -> new ToController.Claim((int) pairs[2 * i], pairs[2 * i + 1]))
                     .toList();
+        }
+
+        @Override
+        public void readWallClock(int controller, long millis) {
+            wallClocks.read(controller, millis, loop.nanoTime());
         }
 
         /** Each controller has its own horizon. One that cannot hear some node must not hide another's that can. */

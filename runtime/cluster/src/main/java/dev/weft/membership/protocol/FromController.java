@@ -21,6 +21,7 @@ public sealed interface FromController extends Writable {
                 new Grant(
                         in.varint(),
                         in.i64(),
+                        in.i64(),
                         in.varint(),
                         in.varint(),
                         in.varint(),
@@ -70,6 +71,7 @@ public sealed interface FromController extends Writable {
      * One controller's share of a lease. It may be used once the member has applied the epoch.
      *
      * @param time the controller's {@link ClusterTime} when it granted
+     * @param wallMillis its wall clock then
      * @param placed how many of the member's reports the shard map has applied
      * @param counted false if the renewal acknowledged no recent grant, so that the member still counts as silent
      * @param overdue whether some member should have been evicted for its silence by now
@@ -79,6 +81,7 @@ public sealed interface FromController extends Writable {
     record Grant(
             long sentAt,
             long time,
+            long wallMillis,
             long tick,
             long epoch,
             long placed,
@@ -93,6 +96,7 @@ public sealed interface FromController extends Writable {
             Encodings.tag(out, 4)
                     .varint(sentAt)
                     .i64(time)
+                    .i64(wallMillis)
                     .varint(tick)
                     .varint(epoch)
                     .varint(placed)

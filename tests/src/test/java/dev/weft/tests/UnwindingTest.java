@@ -11,6 +11,8 @@ import dev.weft.LogicalThread;
 import dev.weft.Shared;
 import dev.weft.ThreadFailedError;
 import dev.weft.Weft;
+import dev.weft.tests.Indirections.Plain;
+import dev.weft.tests.Indirections.Remote;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Faults;
 import dev.weft.tests.harness.OnCluster;
@@ -268,6 +270,90 @@ class UnwindingTest {
                         (byte) -3, 1L << 33, -0.25f, -1e300, "text", true, 195, 99, "null", (1L << 34) + 1.25, true);
         assertThat(near.goesThroughHelpers(hops.getLast())).isEqualTo("(210 549755813888 true)");
         assertThat(near.log()).containsExactly("down 2", "down 1", "down 0", "up 0", "up 1", "up 2");
+    }
+
+    private interface Way {
+        CharSequence take(Plain near, Plain far, String text) throws Exception;
+    }
+
+    /** The result, or else the traces as far as they lie in the objects; and then what each object has logged. */
+    private static List<Object> outcome(Way way, Plain near, Plain far, String text) {
+        List<Object> seen = new ArrayList<>();
+        try {
+            seen.add(way.take(near, far, text));
+        } catch (Exception e) {
+            Stream.concat(Stream.of(e, e.getCause()), Stream.of(e.getSuppressed()))
+                    .flatMap(thrown -> Stream.concat(
+                            Stream.of(thrown),
+                            Stream.of(thrown.getStackTrace())
+                                    .takeWhile(line -> !line.getMethodName().equals("outcome"))))
+                    .forEach(line -> seen.add(line.toString().replaceFirst(".*//", "")));
+        }
+        return List.of(seen, near.takeLog(), far.takeLog());
+    }
+
+    @Test
+    void everyWayToACallGivesTheResultsAndTracesOfPlainObjects() {
+        List<Box> boxes = Box.apart(2);
+        Plain near = Remote.beside(boxes.getFirst());
+        Plain far = Remote.beside(boxes.getLast());
+        List<Way> ways = List.of(
+                Plain::byAnOverridableMethod,
+                Plain::covariant,
+                Plain::byDefault,
+                Plain::byBridges,
+                Plain::byALambda,
+                Plain::byTheHelpersOfBoth,
+                Plain::throughFinallyBlocks);
+
+        for (Way way : ways) {
+            for (String text : List.of("text", "throw")) {
+                assertThat(outcome(way, near, far, text)).isEqualTo(outcome(way, new Plain(), new Plain(), text));
+            }
+        }
+    }
+
+    @Test
+    void anUnwoundFrameKeepsItsObjectFromBeingDeleted() throws Exception {
+        List<Box> boxes = Box.apart(2);
+        Remote near = Remote.beside(boxes.getFirst());
+        Box gate = boxes.getLast();
+        LogicalThread<String> thread = Weft.start(() -> near.await(gate, "at "));
+        gate.awaitCount(1);
+
+        assertThatThrownBy(() -> Weft.delete(Remote.class, Weft.keyOf(near)))
+                .hasMessageContaining("cannot be deleted while another thread");
+        gate.add(1);
+        assertThat(thread.join()).startsWith("at 2");
+        assertThat(Weft.delete(Remote.class, Weft.keyOf(near))).isTrue();
+    }
+
+    @Test
+    void anUnwoundFrameShowsInItsStackAndHoldsUpADrain() throws Exception {
+        List<Box> boxes = Box.apart(2);
+        Remote near = Remote.beside(boxes.getFirst());
+        Box gate = boxes.getLast();
+        String node = near.node();
+        LogicalThread<String> thread = Weft.start(() -> near.awaitHolding(gate, "at "));
+        gate.awaitCount(1);
+
+        assertThat(Faults.weft("stack " + thread.id()))
+                .contains(
+                        "Remote.awaitHolding(Indirections.java:",
+                        "Remote.await(Indirections.java:",
+                        "Box.awaitCount(Box.java:")
+                .doesNotContain("Dispatch");
+        LogicalThread<String> drain = Weft.start(() -> Faults.weft("drain " + node));
+        while (boxes.getFirst().node().equals(node)) {
+            Thread.sleep(20);
+        }
+        assertThat(drain.isAlive()).isTrue();
+        gate.add(1);
+        assertThat(thread.join()).isEqualTo("at 2" + node);
+        drain.join();
+        assertThat(near.node()).isNotEqualTo(node);
+        Faults.weft("drain --cancel " + node);
+        assertThat(near.takeLog()).containsExactly("before", "after");
     }
 
     @Test

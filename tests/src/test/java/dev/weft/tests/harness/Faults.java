@@ -31,6 +31,11 @@ public final class Faults {
         ask("signal", process, "CONT");
     }
 
+    /** Runs a command of {@code weft} on the cluster, and gives its output on one line. */
+    public static String weft(String arguments) {
+        return ask("weft", arguments);
+    }
+
     public static void awaitReady() {
         ask("ready", "");
     }

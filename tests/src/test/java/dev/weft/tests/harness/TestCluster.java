@@ -165,6 +165,11 @@ public final class TestCluster implements AutoCloseable {
             case "balance" -> awaitBalance(spec.nodes());
             case "spawn" -> run(name, Invoke.class.getName(), words[2], words[3]);
             case "succeed" -> clients.get(name).awaitSuccess();
+            case "weft" -> {
+                Object[] arguments = Stream.concat(Stream.of(words).skip(1), Stream.of("--dir", dir()))
+                        .toArray();
+                return Command.weft(arguments).awaitSuccess().replace('\n', ' ');
+            }
             case "evictions" -> {
                 try (Admin admin = Admin.connect(local.config())) {
                     return admin.status(Command.PATIENCE).evictions().stream()

@@ -37,6 +37,8 @@ class ReadinessTest {
                 4,
                 4,
                 IntList.of(),
+                List.of(),
+                List.of(),
                 none.stuck(),
                 none.departures());
         return new Readiness(() -> status).isServing();

@@ -1,5 +1,7 @@
 package dev.weft.controller;
 
+import java.util.concurrent.CompletableFuture;
+import dev.weft.placement.Location;
 import dev.weft.config.ClusterConfig;
 import dev.weft.config.PrivateFiles;
 import dev.weft.controller.lease.ControllerCore;
@@ -20,10 +22,12 @@ public final class Controller implements AutoCloseable {
 
     private final CarrierLoop loop;
     private final RatisConsensus consensus;
+    private final CompletableFuture<String> refusal;
 
-    private Controller(CarrierLoop loop, RatisConsensus consensus) {
+    private Controller(CarrierLoop loop, RatisConsensus consensus, CompletableFuture<String> refusal) {
         this.loop = loop;
         this.consensus = consensus;
+        this.refusal = refusal;
     }
 
     /**
@@ -32,7 +36,7 @@ public final class Controller implements AutoCloseable {
      * @param index its place in {@link ClusterConfig#controllers}
      * @param logPort a second port on the same host, for the replicated log, or 0 for any free one
      */
-    public static Controller start(ClusterConfig config, int index, int logPort, String machine, Path dataDir) {
+    public static Controller start(ClusterConfig config, int index, int logPort, Location location, Path dataDir) {
         int count = config.controllers().size();
         if (index < 0 || index >= count) {
             throw new IllegalArgumentException(
@@ -56,17 +60,15 @@ public final class Controller implements AutoCloseable {
         }
         RatisConsensus consensus = new RatisConsensus(loop, config, index, logPort, dataDir);
         var settings = new ControllerCore.Settings(
-                config.controllers(),
-                index,
-                machine,
-                LinuxProcesses.self(),
-                config.shards(),
-                config.nodes(),
-                System::currentTimeMillis);
-        loop.execute(
-                new ControllerCore(loop, network, consensus, new LinuxProcesses(), new SecureRandom(), settings)
-                        ::start);
-        return new Controller(loop, consensus);
+                config.controllers(), index, location, LinuxProcesses.self(), config.shards(), config.nodes(), System::currentTimeMillis);
+        var core = new ControllerCore(loop, network, consensus, new LinuxProcesses(), new SecureRandom(), settings);
+        loop.execute(core::start);
+        return new Controller(loop, consensus, core.refusal());
+    }
+
+    /** Returns only if this controller does not fit the cluster, with the cause and the fix. */
+    public String awaitRefusal() {
+        return refusal.join();
     }
 
     /** The log takes its port in the background, and keeps trying. A wrong port should stop the start instead. */

@@ -1,5 +1,6 @@
 package dev.weft.controller;
 
+import dev.weft.placement.Location;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -70,7 +71,7 @@ class RealControllersTest {
             start(index);
         }
         admin = Admin.connect(config);
-        Profile profile = new Profile("n1", "m1", true, new Address("127.0.0.1", 1), "app", LinuxProcesses.self());
+        Profile profile = new Profile("n1", "m1", "", true, new Address("127.0.0.1", 1), "app", LinuxProcesses.self());
         node = new MembershipClient(
                 loop,
                 new NettyNetwork(loop, config),
@@ -313,7 +314,7 @@ class RealControllersTest {
         assertThat(admin.view(LIMIT).members()).extracting(View.Member::name).containsExactly("n1");
         assertThatThrownBy(() -> admin.drain("n9", LIMIT)).hasMessageContaining("no node is named \"n9\"");
         assertThatThrownBy(() -> admin.evict(999, LIMIT)).hasMessageContaining("no member has incarnation 999");
-        assertThatThrownBy(() -> Controller.start(config, 0, 0, "m", folder(0)))
+        assertThatThrownBy(() -> Controller.start(config, 0, 0, new Location("m", ""), folder(0)))
                 .hasMessageContaining("" + config.controllers().getFirst().port());
         try (Admin stranger = Admin.connect(ClusterConfig.create(config.controllers(), 2))) {
             assertThatThrownBy(() -> stranger.status(Duration.ofSeconds(1)))
@@ -354,7 +355,7 @@ class RealControllersTest {
     }
 
     private void start(int index) {
-        controllers[index] = Controller.start(config, index, logPorts[index], "m" + index, folder(index));
+        controllers[index] = Controller.start(config, index, logPorts[index], new Location("m" + index, ""), folder(index));
     }
 
     private void stop(int index) {

@@ -1,5 +1,6 @@
 package dev.weft.local;
 
+import java.util.Objects;
 import com.google.gson.Gson;
 import com.google.gson.GsonBuilder;
 import com.google.gson.JsonParseException;
@@ -110,6 +111,7 @@ final class ClusterFolder {
                 entry.name(),
                 entry.role(),
                 roster.machineOf(entry),
+                Objects.requireNonNullElse(entry.zone(), ""),
                 entry.address(),
                 dir.resolve("data").resolve(entry.name()),
                 dir.resolve("logs").resolve(entry.name() + ".log"),

@@ -1,5 +1,7 @@
 package dev.weft.local;
 
+import java.util.Objects;
+import dev.weft.placement.Location;
 import dev.weft.config.ClusterConfig;
 import dev.weft.local.os.ProcessStat;
 import dev.weft.membership.Restoration;
@@ -74,7 +76,21 @@ public final class LocalCluster implements AutoCloseable {
             return cluster;
         });
         cluster.startAll(cluster.processes(), true);
+        cluster.restartIntoZones();
         return cluster;
+    }
+
+    /** A process that ran before the cluster had zones gets its own by a restart. One goes at a time, so the cluster serves on. */
+    private void restartIntoZones() throws InterruptedException {
+        Roster roster = folder.read();
+        for (Roster.Entry entry : roster.entries()) {
+            if (!Objects.equals(entry.zone(), roster.zoneFor(entry))) {
+                progress.report("restarting " + entry.name() + " in " + roster.zoneFor(entry));
+                stop(entry.name());
+                start(entry.name());
+                awaitReady(START_LIMIT);
+            }
+        }
     }
 
     /** An existing cluster, running or not. Processes started through it are detached. */
@@ -296,6 +312,7 @@ public final class LocalCluster implements AutoCloseable {
                 }
                 entry = entry.onPort(ports.reserveAny());
             }
+            entry = entry.inZone(roster.zoneFor(entry));
             LocalProcess planned = folder.describe(roster, entry);
             long logOffset = planned.log().toFile().length();
             try (HeldProcess held = new HeldProcess(lifetime, command(planned, roster))) {
@@ -317,11 +334,12 @@ public final class LocalCluster implements AutoCloseable {
             options.addFirst(Server.heapOption(nodes));
             options.addAll(0, Server.crowdingOptions(nodes));
         }
+        Location location = new Location(process.machine(), process.zone());
         List<String> args = switch (process.role()) {
             case NODE ->
-                Server.nodeArgs(dir(), process.name(), process.machine(), process.address(), process.dataDir(), app);
+                Server.nodeArgs(dir(), process.name(), location, process.address(), process.dataDir(), app);
             case CONSOLE -> Server.consoleArgs(dir(), process.address(), app);
-            default -> Server.controllerArgs(dir(), process.machine(), process.address(), process.dataDir());
+            default -> Server.controllerArgs(dir(), location, process.address(), process.dataDir());
         };
         ProcessBuilder command = weft.command(process.role(), options, args)
                 .directory(dir().toFile())

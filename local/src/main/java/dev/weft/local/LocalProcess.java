@@ -8,11 +8,12 @@ import java.util.Optional;
 /**
  * A node or controller of a local cluster, as of its latest start.
  *
+ * @param zone empty if it has none
  * @param pid 0 if it has not been started from this folder
  * @param startTicks tells it from a later process with the same pid
  */
 public record LocalProcess(
-        String name, Role role, String machine, Address address, Path dataDir, Path log, long pid, long startTicks) {
+        String name, Role role, String machine, String zone, Address address, Path dataDir, Path log, long pid, long startTicks) {
 
     /** Whether it runs now. A frozen process does. */
     public boolean alive() {

@@ -22,7 +22,7 @@ record Preparation(ClusterFolder folder, Ports ports, ClusterSpec spec) {
         boolean made = folder.isUsed()
                 && (ClusterConfig.exists(folder.dir())
                         || Files.exists(folder.dir().resolve("data")));
-        folder.write((made ? resume(folder.read()) : create()).grownTo(Role.NODE, spec.nodes(), ports, spec.hosts()));
+        folder.write((made ? resume(folder.read()) : create()).withZones(spec.zones()).grownTo(Role.NODE, spec.nodes(), ports, spec.hosts()));
         FolderHome.claim(folder.dir());
     }
 
@@ -32,7 +32,7 @@ record Preparation(ClusterFolder folder, Ports ports, ClusterSpec spec) {
                     + " processes with `weft machine`, or choose another folder");
         }
         folder.requireNamesFree();
-        Roster roster = new Roster(spec.machines(), 0, List.of())
+        Roster roster = new Roster(spec.machines(), null, 0, List.of())
                 .grownTo(Role.CONTROLLER, Roster.CONTROLLERS, ports, spec.hosts());
         ClusterConfig config = ClusterConfig.create(roster.controllerAddresses(), spec.nodes());
         folder.write(roster);
@@ -48,6 +48,12 @@ record Preparation(ClusterFolder folder, Ports ports, ClusterSpec spec) {
         }
         if (spec.machines() != 0 && spec.machines() != roster.machines()) {
             throw new UserError(folder.dir() + " was made with other machines; leave --machines out");
+        }
+        if (spec.zones() != 0 && roster.zones() != null && spec.zones() != roster.zones()) {
+            throw new UserError(folder.dir() + " has " + roster.zones() + " zones; leave --zones out");
+        }
+        if (roster.machines() != 0 && spec.zones() > roster.machines()) {
+            throw new UserError(folder.dir() + " has " + roster.machines() + " machines, too few for that many zones");
         }
         if (roster.entries().stream()
                 .anyMatch(entry -> folder.describe(roster, entry).alive())) {

@@ -1,5 +1,6 @@
 package dev.weft.local;
 
+import dev.weft.placement.Location;
 import com.sun.management.OperatingSystemMXBean;
 import dev.weft.model.Address;
 import java.lang.management.ManagementFactory;
@@ -75,9 +76,10 @@ public final class Server {
 
     /** The arguments of {@code weft node}. */
     public static List<String> nodeArgs(
-            Path dir, String name, String machine, Address listen, Path dataDir, List<Path> app) {
+            Path dir, String name, Location location, Address listen, Path dataDir, List<Path> app) {
         List<String> args = new ArrayList<>(
-                List.of("node", "--name=" + name, "--dir=" + dir, "--machine=" + machine, "--listen=" + listen));
+                List.of("node", "--name=" + name, "--dir=" + dir, "--listen=" + listen));
+        args.addAll(options(location));
         args.add("--data=" + dataDir);
         args.addAll(Installation.appOptions(app));
         return args;
@@ -91,7 +93,14 @@ public final class Server {
     }
 
     /** The arguments of {@code weft controller}. */
-    public static List<String> controllerArgs(Path dir, String machine, Address listen, Path dataDir) {
-        return List.of("controller", "--dir=" + dir, "--machine=" + machine, "--listen=" + listen, "--data=" + dataDir);
+    public static List<String> controllerArgs(Path dir, Location location, Address listen, Path dataDir) {
+        List<String> args = new ArrayList<>(List.of("controller", "--dir=" + dir, "--listen=" + listen, "--data=" + dataDir));
+        args.addAll(options(location));
+        return args;
+    }
+
+    private static List<String> options(Location location) {
+        String machine = "--machine=" + location.machine();
+        return location.zone().isEmpty() ? List.of(machine) : List.of(machine, "--zone=" + location.zone());
     }
 }

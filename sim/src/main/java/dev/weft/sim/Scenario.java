@@ -5,12 +5,14 @@ import dev.weft.sim.fault.Scripts;
 import dev.weft.sim.world.Timeline;
 import java.util.function.Consumer;
 
-/** What a run does to its cluster. In all but the first three, the seed varies only the load and the timing. */
+/** What a run does to its cluster. In all but the first five, the seed varies only the load and the timing. */
 @SuppressWarnings("ImmutableEnumChecker") // a script is a method reference
 enum Scenario {
     RANDOM(0, Scripts::random),
     LARGE_RECORDS(0, Scripts::largeRecords),
     TRANSFERS(0, Scripts::random),
+    ZONES(0, Scripts::random),
+    ZONES_LOST_IN_TURN(0, scripts -> scripts.zones().lostInTurn()),
     MACHINE_LOSS(100, Scripts::machineLoss),
     CHAIN_LOST_IN_TURN(5, Scripts::chainLostInTurn),
     MIDDLE_LOST_BEHIND_BLIPS(5, Scripts::middleLostBehindBlips),
@@ -75,6 +77,9 @@ enum Scenario {
 
     /** With 0 nodes, the scenario picks the size. */
     Shape shape(int nodes, Timeline timeline) {
+        if (this == ZONES || this == ZONES_LOST_IN_TURN) {
+            return Shape.zoned(timeline);
+        }
         int size = nodes == 0 ? usualNodes : nodes;
         return size == 0 ? Shape.random(timeline) : Shape.large(size);
     }

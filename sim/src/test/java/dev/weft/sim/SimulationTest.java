@@ -41,6 +41,12 @@ class SimulationTest {
     }
 
     @Test
+    void aZoneIsLostLikeAMachine() throws InterruptedException {
+        assertPasses(20, Scenario.ZONES);
+        assertPasses(20, Scenario.ZONES_LOST_IN_TURN);
+    }
+
+    @Test
     void aLargerClusterSurvivesTheLossOfAMachine() {
         assertThat(Simulation.run(0, Scenario.MACHINE_LOSS, 100, null).violation())
                 .isNull();

@@ -58,6 +58,9 @@ public final class CheckCommand implements Callable<Integer> {
     @Option(names = "--nodes", description = "Nodes of the fresh cluster, on 3 or more pretend machines.")
     int nodes = 8;
 
+    @Option(names = "--zones", description = "Zones of the fresh cluster: none, or 3 or more. It then loses whole zones too.")
+    int zones;
+
     @Option(names = "--clients", description = "Client processes.")
     int clients = 3;
 
@@ -136,7 +139,7 @@ public final class CheckCommand implements Callable<Integer> {
             loadExisting(dir, workload);
             return part == null ? conclude(folder, JudgeCommand.CLOCK_ERROR, Optional.empty()) : 0;
         }
-        LocalCheck check = new LocalCheck(workload, nodes, root, kinds, victims);
+        LocalCheck check = new LocalCheck(workload, nodes, zones, root, kinds, victims);
         return conclude(folder, Duration.ZERO, check.run(Duration.ofSeconds(seconds), minFaults));
     }
 
@@ -171,9 +174,10 @@ public final class CheckCommand implements Callable<Integer> {
         require(rate > 0 && rate <= 1e6, "--rate takes more than 0 and at most 1000000 plans a second");
         require(hot >= 0 && hot <= 1, "--hot takes a share from 0 to 1");
         require(nodes >= 3, "--nodes takes 3 or more, so that every object has its three copies");
+        require(zones == 0 || (zones >= 3 && zones <= nodes), "--zones takes 0, or from 3 to the number of nodes");
         require(clients >= 2 && clients < Workload.MAX_CLIENTS, "--clients takes 2 to " + (Workload.MAX_CLIENTS - 1));
         CommandLine.ParseResult given = spec.commandLine().getParseResult();
-        for (String option : List.of("--nodes", "--faults", "--victims", "--min-faults", "--root")) {
+        for (String option : List.of("--nodes", "--zones", "--faults", "--victims", "--min-faults", "--root")) {
             require(
                     dir == null || !given.hasMatchedOption(option),
                     option + " is for a fresh cluster; leave out it or --dir");
@@ -192,8 +196,9 @@ public final class CheckCommand implements Callable<Integer> {
             require(Kinds.NAMES.contains(name), "there is no fault \"" + name + "\"; choose from " + Kinds.NAMES);
         }
         kinds.removeIf(kind ->
-                faults.isEmpty() ? !kind.isUsual() || (kind.needsRoot() && !root) : !faults.contains(kind.toString()));
+                faults.isEmpty() ? !kind.isUsual() || (kind.needsRoot() && !root) || (kind.needsZones() && zones == 0) : !faults.contains(kind.toString()));
         kinds.forEach(kind -> require(root || !kind.needsRoot(), "the fault " + kind + " needs --root"));
+        kinds.forEach(kind -> require(zones > 0 || !kind.needsZones(), "the fault " + kind + " needs --zones"));
         return kinds;
     }
 

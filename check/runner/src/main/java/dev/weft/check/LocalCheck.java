@@ -24,7 +24,7 @@ import java.util.Set;
 import java.util.concurrent.ExecutionException;
 
 /** A check on a fresh cluster on this machine, with faults. Its data is removed afterwards; its logs stay. */
-record LocalCheck(Workload workload, int nodes, boolean root, Set<FaultKind> kinds, List<Victim> victims) {
+record LocalCheck(Workload workload, int nodes, int zones, boolean root, Set<FaultKind> kinds, List<Victim> victims) {
     private static final Duration RAMP_UP = Duration.ofSeconds(4);
 
     /** Returns what cut it short, if anything did. The record is worth judging even then. */
@@ -33,7 +33,7 @@ record LocalCheck(Workload workload, int nodes, boolean root, Set<FaultKind> kin
         Optional<Lab> lab = root
                 ? Optional.of(new Lab(workload.folder().resolve("lab"), kinds.contains(FaultKind.CLOCK_JUMP)))
                 : Optional.empty();
-        ClusterSpec spec = ClusterSpec.of(nodes, List.of(Workload.app())).withMachines(Math.max(3, nodes / 2));
+        ClusterSpec spec = ClusterSpec.of(nodes, List.of(Workload.app())).withMachines(Math.max(Math.max(3, zones), nodes / 2)).withZones(zones);
         if (lab.isPresent()) {
             spec = spec.withHosts(lab.get()::host).withLaunchHook(lab.get()::fit);
         }

@@ -1,5 +1,6 @@
 package dev.weft.cli.admin;
 
+import org.jspecify.annotations.Nullable;
 import dev.weft.cli.common.Console;
 import dev.weft.cli.common.DirOption;
 import dev.weft.cli.common.Names;
@@ -41,6 +42,9 @@ public final class StatusCommand implements Callable<Integer> {
             int shardsServed,
             int shardsFullyCopied,
             List<Integer> shardsThatMayLackWrites,
+            List<String> zones,
+            boolean survivesZoneLoss,
+            List<String> whyZoneLossHurts,
             List<Row> members,
             List<String> evictions,
             MigrationStatus migration,
@@ -48,7 +52,7 @@ public final class StatusCommand implements Callable<Integer> {
             List<String> warnings) {}
 
     private record Row(
-            String name, String role, String machine, String address, long pid, String state, int serves, int copies) {}
+            String name, String role, String machine, @Nullable String zone, String address, long pid, String state, int serves, int copies) {}
 
     @Override
     public Integer call() throws InterruptedException {
@@ -90,6 +94,9 @@ public final class StatusCommand implements Callable<Integer> {
                 status.shardsServed(),
                 status.shardsFullyCopied(),
                 List.copyOf(status.shardsThatMayLackWrites()),
+                status.zones(),
+                status.whyZoneLossHurts().isEmpty(),
+                status.whyZoneLossHurts(),
                 rows,
                 status.evictions().stream()
                         .map(gone ->
@@ -111,6 +118,7 @@ public final class StatusCommand implements Callable<Integer> {
                 Names.ofController(controller.index()),
                 Role.CONTROLLER.toString(),
                 controller.machine(),
+                controller.zone().isEmpty() ? null : controller.zone(),
                 controller.address().toString(),
                 controller.pid(),
                 state,
@@ -130,6 +138,7 @@ public final class StatusCommand implements Callable<Integer> {
                 profile.name(),
                 (profile.isNode() ? Role.NODE : Role.CLIENT).toString(),
                 profile.machine(),
+                profile.zone().isEmpty() ? null : profile.zone(),
                 profile.address().toString(),
                 profile.process().pid(),
                 state,
@@ -142,7 +151,7 @@ public final class StatusCommand implements Callable<Integer> {
         rows.add(List.of("NAME", "ROLE", "MACHINE", "ADDRESS", "STATE", "SERVES", "COPIES"));
         for (Row row : report.members()) {
             rows.add(List.of(
-                    row.name(), row.role(), row.machine(), row.address(), row.state(), row.serves(), row.copies()));
+                    row.name(), row.role(), Names.ofPlace(row.machine(), row.zone()), row.address(), row.state(), row.serves(), row.copies()));
         }
         Console.printTable(rows);
         report.evictions().forEach(System.out::println);
@@ -150,6 +159,11 @@ public final class StatusCommand implements Callable<Integer> {
                 + report.shardsFullyCopied() + " have all their copies.");
         if (report.ready() && !report.unfitNodes().isEmpty()) {
             System.out.println("It does without these " + String.join("; ", report.unfitNodes()) + ".");
+        }
+        if (!report.zones().isEmpty()) {
+            System.out.println(report.survivesZoneLoss()
+                    ? "It would survive the loss of any one of its " + report.zones().size() + " zones."
+                    : "It might not survive the loss of a zone: " + String.join("; ", report.whyZoneLossHurts()) + ".");
         }
         // On a cluster that is not ready, the command would do more than dismiss the warning.
         String dismissal = status.ready() ? " `weft accept-data-loss --yes` dismisses this warning." : "";

@@ -1,5 +1,6 @@
 package dev.weft.cli.common;
 
+import org.jspecify.annotations.Nullable;
 import dev.weft.local.Role;
 import picocli.CommandLine;
 
@@ -17,6 +18,11 @@ public final class Names implements CommandLine.ITypeConverter<String> {
     /** The first controller has index 0. */
     public static String ofController(int index) {
         return Role.CONTROLLER + "-" + (index + 1);
+    }
+
+    /** For a table: the machine, after its zone if it has one. */
+    public static String ofPlace(String machine, @Nullable String zone) {
+        return zone == null || zone.isEmpty() ? machine : zone + "/" + machine;
     }
 
     /** The name under which the console in that process joins the cluster. */

@@ -46,8 +46,11 @@ public final class ControllerCommand implements Callable<Integer> {
     @Mixin
     LogPortOption logPort = new LogPortOption();
 
+    @Mixin
+    ZoneOption zone = new ZoneOption();
+
     @Override
-    public Integer call() throws InterruptedException {
+    public Integer call() {
         logPort.check();
         ClusterConfig config = dir.config();
         int index = config.controllers().indexOf(listen);
@@ -59,10 +62,9 @@ public final class ControllerCommand implements Callable<Integer> {
         String machineName = Objects.requireNonNullElse(machine, Hosts.defaultMachine(listen.host()));
         Path dataDir = Objects.requireNonNullElse(data, dir.path.resolve("data").resolve(name));
         Controller controller =
-                Serving.start(name, () -> Controller.start(config, index, logPort.port, machineName, dataDir));
+                Serving.start(name, () -> Controller.start(config, index, logPort.port, zone.locate(machineName), dataDir));
         Serving.atExit(controller::close);
         System.out.println(Server.startedLine(name, listen));
-        Serving.untilStopped();
-        return 0;
+        throw new UserError("the cluster refuses " + name + ": " + controller.awaitRefusal());
     }
 }

@@ -79,6 +79,9 @@ public final class MachineCommand implements Callable<Integer> {
     @Mixin
     LogPortOption logPort = new LogPortOption();
 
+    @Mixin
+    ZoneOption zone = new ZoneOption();
+
     @Override
     public Integer call() throws InterruptedException {
         if (nodes < 0 || port < 1 || (long) port + nodes > 65_536) {
@@ -143,7 +146,7 @@ public final class MachineCommand implements Callable<Integer> {
                 Hosts.requireUsable(address, config);
                 String controller = Names.ofController(config.controllers().indexOf(address));
                 List<String> args =
-                        new ArrayList<>(Server.controllerArgs(dir.path, machine(here), address, dataDir(controller)));
+                        new ArrayList<>(Server.controllerArgs(dir.path, zone.locate(machine(here)), address, dataDir(controller)));
                 args.add("--log-port=" + logPort.port);
                 commands.put(controller, Installation.current().command(Role.CONTROLLER, List.of(), args));
             }
@@ -169,7 +172,7 @@ public final class MachineCommand implements Callable<Integer> {
                 throw new UserError(address + " is a controller's; give the nodes other ports with --port");
             }
             String node = machine + "-" + (index + 1);
-            List<String> args = Server.nodeArgs(dir.path, node, machine, address, dataDir(node), app.jars);
+            List<String> args = Server.nodeArgs(dir.path, node, zone.locate(machine), address, dataDir(node), app.jars);
             commands.put(node, Installation.current().command(Role.NODE, nodeOptions(), args));
         }
         return commands;

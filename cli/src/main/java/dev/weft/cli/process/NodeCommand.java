@@ -55,6 +55,9 @@ public final class NodeCommand implements Callable<Integer> {
     @Nullable
     Path data;
 
+    @Mixin
+    ZoneOption zone = new ZoneOption();
+
     @Override
     public Integer call() {
         Thread.setDefaultUncaughtExceptionHandler(OutOfMemory::uncaught);
@@ -63,7 +66,7 @@ public final class NodeCommand implements Callable<Integer> {
         MemberOptions options = MemberOptions.node(
                 config,
                 name,
-                Objects.requireNonNullElse(machine, Hosts.defaultMachine(listen.host())),
+                zone.locate(Objects.requireNonNullElse(machine, Hosts.defaultMachine(listen.host()))),
                 listen,
                 Objects.requireNonNullElse(data, dir.path.resolve("data").resolve(name)),
                 app.load());

@@ -1,5 +1,6 @@
 package dev.weft.cli.setup;
 
+import dev.weft.cli.common.Names;
 import dev.weft.cli.admin.MigrationWatch;
 import dev.weft.cli.admin.RollCommand;
 import dev.weft.cli.admin.RollTurn;
@@ -52,6 +53,7 @@ public final class ClusterCommand {
             String address,
             String dataDir,
             String machine,
+            @Nullable String zone,
             String log) {}
 
     @Command(
@@ -66,9 +68,14 @@ public final class ClusterCommand {
                             names = "--machines",
                             paramLabel = "M",
                             description = "Deals the processes out to M pretend machines. Default: one each.")
-                    int machines)
+                    int machines,
+            @Option(
+                            names = "--zones",
+                            paramLabel = "N",
+                            description = "Deals the machines out to N zones. On a running cluster that has none, it restarts each process in turn.")
+                    int zones)
             throws InterruptedException {
-        ClusterSpec spec = ClusterSpec.of(nodes, app.jars).withMachines(machines);
+        ClusterSpec spec = ClusterSpec.of(nodes, app.jars).withMachines(machines).withZones(zones);
         Console.say("starting " + Console.count(nodes, "node") + " and the controllers");
         boolean isResumed = LocalCluster.exists(dir.path);
         LocalCluster cluster = LocalCluster.up(dir.path, spec, Lifetime.DETACHED, Console::say);
@@ -98,6 +105,7 @@ public final class ClusterCommand {
                         process.address().toString(),
                         process.dataDir().toString(),
                         process.machine(),
+                        process.zone().isEmpty() ? null : process.zone(),
                         process.log().toString()))
                 .toList();
         Optional<Web> console = cluster.console().map(Web::of);
@@ -109,7 +117,7 @@ public final class ClusterCommand {
         rows.add(List.of("NAME", "MACHINE", "ADDRESS", "PID", "STATE"));
         for (Entry entry : entries) {
             String state = entry.alive() ? "running" : "dead";
-            rows.add(List.of(entry.name(), entry.machine(), entry.address(), entry.pid(), state));
+            rows.add(List.of(entry.name(), Names.ofPlace(entry.machine(), entry.zone()), entry.address(), entry.pid(), state));
         }
         Console.printTable(rows);
         console.ifPresent(web -> System.out.println(web.name() + (web.alive() ? " serves " + web.url() : " is dead")));

@@ -1,5 +1,7 @@
 package dev.weft.controller.lease;
 
+import dev.weft.placement.Zones;
+import dev.weft.placement.Location;
 import dev.weft.controller.quorum.PeerMessage.Beat;
 import dev.weft.controller.quorum.Peers;
 import dev.weft.controller.quorum.Ticks;
@@ -38,6 +40,7 @@ final class AdminDesk {
     private final Watch watch;
     private final Grants grants;
     private final CrashProofs proofs;
+    private final ZoneWatch zones;
     private final RandomGenerator random;
     private final Consumer<Command> submit;
     private final Map<Long, Session> waiting = new HashMap<>();
@@ -47,12 +50,14 @@ final class AdminDesk {
             Watch watch,
             Grants grants,
             CrashProofs proofs,
+            ZoneWatch zones,
             RandomGenerator random,
             Consumer<Command> submit) {
         this.peers = peers;
         this.watch = watch;
         this.grants = grants;
         this.proofs = proofs;
+        this.zones = zones;
         this.random = random;
         this.submit = submit;
     }
@@ -120,6 +125,8 @@ final class AdminDesk {
         if (placement != null) {
             reasons.add(placement);
             reasons.addAll(whyClosed);
+        } else {
+            zones.earlierWrites().ifPresent(reasons::add);
         }
         List<MemberInfo> members = state == null ? List.of() : members(state, reasons);
         Health health = Health.of(view.shards());
@@ -137,6 +144,8 @@ final class AdminDesk {
                 health.served(),
                 health.fullyCopied(),
                 view.shards().shards(Entry::mayLackWrites),
+                Zones.counted(view.shards().nodes()),
+                zones.weaknesses(view.shards()),
                 view.stuck(),
                 view.departures());
     }
@@ -159,8 +168,8 @@ final class AdminDesk {
             reasons.add("controller-" + (index + 1) + " at " + address
                     + (reachable ? " has not caught up" : " does not answer"));
         }
-        return new ControllerInfo(
-                index, address, beat == null ? "" : beat.machine(), beat == null ? 0 : beat.pid(), reachable, caughtUp);
+        Location location = beat == null ? new Location("", "") : beat.location();
+ return new ControllerInfo(index, address, location.machine(), location.zone(), beat == null ? 0 : beat.pid(), reachable, caughtUp);
     }
 
     private List<MemberInfo> members(ClusterState state, List<String> reasons) {

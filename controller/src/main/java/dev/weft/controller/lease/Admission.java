@@ -25,12 +25,14 @@ final class Admission {
 
     private final Watch watch;
     private final CrashProofs proofs;
+    private final ZoneWatch zones;
     private final Consumer<Command> submit;
     private final Map<Session, Joiner> joiners = new LinkedHashMap<>();
 
-    Admission(Watch watch, CrashProofs proofs, Consumer<Command> submit) {
+    Admission(Watch watch, CrashProofs proofs, ZoneWatch zones, Consumer<Command> submit) {
         this.watch = watch;
         this.proofs = proofs;
+        this.zones = zones;
         this.submit = submit;
     }
 
@@ -73,7 +75,7 @@ final class Admission {
         if (answer == null) {
             joiner.blockedSince = 0;
             joiner.submitted = true;
-            submit.accept(new Command.Admit(joiner.join));
+            submit.accept(new Command.Admit(joiner.join, zones.zoneOfMajority()));
             answer = new FromController.Wait("the controllers have not committed the join");
         }
         if (asked || answer instanceof FromController.Refuse) {

@@ -1,5 +1,8 @@
 package dev.weft.controller.lease;
 
+import java.util.concurrent.CompletableFuture;
+import dev.weft.placement.Location;
+import java.util.function.LongSupplier;
 import dev.weft.controller.quorum.Consensus;
 import dev.weft.controller.quorum.InstanceLifecycle;
 import dev.weft.controller.quorum.PeerMessage;
@@ -25,7 +28,6 @@ import dev.weft.model.Address;
 import dev.weft.net.Network;
 import dev.weft.wire.In;
 import java.util.List;
-import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,13 +46,7 @@ public final class ControllerCore {
      * @param firstNodes how many nodes must have joined before the shards are first placed
      */
     public record Settings(
-            List<Address> controllers,
-            int index,
-            String machine,
-            ProcessId process,
-            int shards,
-            int firstNodes,
-            LongSupplier wallMillis) {}
+            List<Address> controllers, int index, Location location, ProcessId process, int shards, int firstNodes, LongSupplier wallMillis) {}
 
     private final Loop loop;
     private final Network network;
@@ -63,12 +59,15 @@ public final class ControllerCore {
     private final Grants grants;
     private final CrashProofs proofs;
     private final ClosedPorts closedPorts;
+    private final ZoneWatch zones;
     private final Admission admission;
     private final AdminDesk desk;
 
     private @Nullable Leadership leadership;
     private @Nullable Beat lastBeat;
     private long arrivals;
+    private final CompletableFuture<String> refusal = new CompletableFuture<>();
+    private boolean hasCheckedItsZone;
 
     public ControllerCore(
             Loop loop,
@@ -99,8 +98,9 @@ public final class ControllerCore {
                 horizons);
         proofs = new CrashProofs(loop, settings.process(), processes, lifecycle, watch, this::submit);
         closedPorts = new ClosedPorts(loop, network, watch, proofs);
-        admission = new Admission(watch, proofs, this::submit);
-        desk = new AdminDesk(peers, watch, grants, proofs, random, this::submit);
+        zones = new ZoneWatch(peers, horizons, settings.location().zone());
+        admission = new Admission(watch, proofs, zones, this::submit);
+        desk = new AdminDesk(peers, watch, grants, proofs, zones, random, this::submit);
     }
 
     public void start() {
@@ -123,9 +123,26 @@ public final class ControllerCore {
         if (state != null) {
             proofs.tick(state);
             grants.advanceNoticed(state);
+            checkZone(state);
         }
         sendBeat(watch.now() % BEAT_TICKS == 0);
         wakeLeader();
+    }
+
+    /** Only a controller that has just started is refused, so that a wrong newcomer stops no other. */
+    private void checkZone(ClusterState state) {
+        if (!hasCheckedItsZone) {
+            hasCheckedItsZone = true;
+            String why = zones.refusal(state.view().shards());
+            if (why != null) {
+                refusal.complete(why);
+            }
+        }
+    }
+
+    /** Completes with the cause and the fix if this controller does not fit the cluster. Its process is then to end. */
+    public CompletableFuture<String> refusal() {
+        return refusal;
     }
 
     private SuspicionReport suspicionReport() {
@@ -138,7 +155,7 @@ public final class ControllerCore {
                 peers.fresh().stream().map(beat -> (long) beat.index()).toList();
         return new Beat(
                 settings.index(),
-                settings.machine(),
+                settings.location(),
                 settings.process().pid(),
                 hears,
                 lifecycle.post(),
@@ -293,6 +310,7 @@ public final class ControllerCore {
                     log.info("Epoch {}: every member has fenced the dead up to epoch {}", delta.to(), stableEpoch);
                 }
                 horizons.applied(state.view());
+                zones.applied(state.view());
                 grants.applied(state, delta);
             }
             admission.applied(state, change);
@@ -311,6 +329,7 @@ public final class ControllerCore {
             ClusterState state = lifecycle.state();
             watch.reset(state);
             horizons.reset(state == null ? ClusterView.EMPTY : state.view());
+            zones.reset(state == null ? ClusterView.EMPTY : state.view());
             grants.reset();
         }
 

@@ -1,5 +1,7 @@
 package dev.weft.controller.lease;
 
+import java.util.Collections;
+import dev.weft.placement.Location;
 import dev.weft.controller.quorum.PeerMessage.SuspicionReport;
 import dev.weft.controller.quorum.Ticks;
 import dev.weft.controller.state.ClusterState;
@@ -25,7 +27,7 @@ final class Watch {
     /** The time between two renewals, and a pause as long as a lease. */
     private static final int SILENT_TICKS = Ticks.ofMillis(3_000);
 
-    /** A lost machine's members last renewed up to this far apart. They go in one epoch, when the first is due. */
+    /** A lost machine's or zone's members last renewed up to this far apart. They go in one epoch, when the first is due. */
     private static final int RENEWAL_TICKS = (int) (Timing.RENEW / Ticks.NANOS);
 
     private static final int VERDICT_TICKS = Ticks.ofMillis(500);
@@ -199,20 +201,24 @@ final class Watch {
 
     private List<Long> silent(ClusterState state) {
         List<Long> nearly = silentFor(SILENT_TICKS - RENEWAL_TICKS);
-        Set<String> machines = new HashSet<>();
+        Set<String> places = new HashSet<>();
         for (long member : nearly) {
             if (silenceTicks(member) >= SILENT_TICKS) {
-                machines.add(machineOf(state, member));
+                places.addAll(placesOf(state, member));
             }
         }
         return nearly.stream()
-                .filter(member -> machines.contains(machineOf(state, member)))
+                .filter(member -> !Collections.disjoint(places, placesOf(state, member)))
                 .toList();
     }
 
-    private static String machineOf(ClusterState state, long incarnation) {
+    /** Its machine, and its zone if it has one. */
+    private static List<String> placesOf(ClusterState state, long incarnation) {
         Registration member = state.member(incarnation);
-        return member == null ? "" : member.profile().machine();
+        Location location = member == null ? new Location("", "") : member.profile().location();
+        return location.zone().isEmpty()
+                ? List.of(location.machine())
+                : List.of(location.machine(), "zone " + location.zone());
     }
 
     private List<Long> silentFor(int ticks) {

@@ -1,5 +1,6 @@
 package dev.weft.controller.quorum;
 
+import dev.weft.placement.Location;
 import dev.weft.controller.quorum.Consensus.Group;
 import dev.weft.controller.quorum.Consensus.Position;
 import dev.weft.controller.quorum.Consensus.RaftInstance;
@@ -20,7 +21,7 @@ public sealed interface PeerMessage extends Writable {
             case 0 ->
                 new Beat(
                         in.count(),
-                        in.string(),
+                        new Location(in.string(), in.string()),
                         in.varint(),
                         Encodings.numbers(in),
                         Post.read(in),
@@ -40,12 +41,12 @@ public sealed interface PeerMessage extends Writable {
      *
      * @param hears the indexes of the controllers whose beats reach it
      */
-    record Beat(int index, String machine, long pid, List<Long> hears, Post post, SuspicionReport suspicionReport)
+    record Beat(int index, Location location, long pid, List<Long> hears, Post post, SuspicionReport suspicionReport)
             implements PeerMessage {
         @Override
         public void write(Out out) {
             Encodings.numbers(
-                    Encodings.tag(out, FIRST_TAG).varint(index).string(machine).varint(pid), hears);
+                    Encodings.tag(out, FIRST_TAG).varint(index).string(location.machine()).string(location.zone()).varint(pid), hears);
             post.write(out);
             suspicionReport.write(out);
         }

@@ -15,7 +15,7 @@ public sealed interface Command extends Writable {
     static Command read(In in) {
         int tag = in.u8();
         return switch (tag) {
-            case 1 -> new Admit(ToController.Join.read(in));
+            case 1 -> new Admit(ToController.Join.read(in), "");
             case 2 -> new Evict(in.varint(), in.string(), in.bool(), Encodings.numbers(in));
             case 3 -> new Depart(in.varint());
             case 4 -> new Condemn(ThreadId.read(in), in.string());
@@ -36,14 +36,17 @@ public sealed interface Command extends Writable {
             case 15 -> new Clear(in.varint(), Encodings.counts(in), in.bool());
             case 16 -> new ForgetLosses(in.varint());
             case 17 -> new EndEpoch(in.varint());
+            case 18 -> new Admit(ToController.Join.read(in), in.string());
             default -> throw new IllegalArgumentException("malformed input: command type " + tag);
         };
     }
 
-    record Admit(ToController.Join join) implements Command {
+    /** @param controllersZone the zone that has a majority of the controllers, or empty */
+    record Admit(ToController.Join join, String controllersZone) implements Command {
         @Override
         public void write(Out out) {
-            join.writeFields(out.u8(1));
+            join.writeFields(out.u8(18));
+            out.string(controllersZone);
         }
     }
 

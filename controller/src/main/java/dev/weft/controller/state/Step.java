@@ -58,7 +58,7 @@ final class Step {
     /** Returns why an operator's command failed, or an empty string. */
     String apply(Command command) {
         switch (command) {
-            case Command.Admit admit -> admit(admit.join());
+            case Command.Admit admit -> admit(admit.join(), admit.controllersZone());
             case Command.Evict evict -> {
                 if (!evict(evict) && evict.incarnation() > used) {
                     return "no member has incarnation " + evict.incarnation() + ": the cluster's status lists them";
@@ -135,7 +135,7 @@ final class Step {
         state.placer.goOnAbove(earlier.term() + Restoration.TERM_MARGIN);
     }
 
-    private void admit(ToController.Join join) {
+    private void admit(ToController.Join join, String controllersZone) {
         Registration incumbent = state.incumbent(join);
         if (incumbent != null) {
             Ticket held = incumbent.ticket();
@@ -155,7 +155,7 @@ final class Step {
         long incarnation = used + 1;
         if (profile.isNode()) {
             try {
-                state.placer.joined(incarnation, profile.name(), profile.machine(), join.joinBytes());
+                state.placer.joined(incarnation, profile.name(), profile.location(), controllersZone, join.joinBytes());
             } catch (IllegalArgumentException e) {
                 refusals.put(join.ticket(), String.valueOf(e.getMessage()));
                 return;

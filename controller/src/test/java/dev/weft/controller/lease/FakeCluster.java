@@ -1,5 +1,6 @@
 package dev.weft.controller.lease;
 
+import dev.weft.placement.Location;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.membership.Membership;
@@ -56,8 +57,7 @@ final class FakeCluster {
             controllers.get(index).kill();
         }
         World.Host host = world.new Host("c" + index, "c" + index);
-        var settings = new ControllerCore.Settings(
-                addresses, index, "c" + index, host.id, 8 * firstNodes, firstNodes, () -> 0);
+        var settings = new ControllerCore.Settings(addresses, index, new Location("c" + index, ""), host.id, 8 * firstNodes, firstNodes, () -> 0);
         controllers.set(index, host);
         cores.set(index, new ControllerCore(host, host, log.on(host, index), host, world.random, settings));
         host.execute(cores.get(index)::start);
@@ -137,7 +137,7 @@ final class FakeCluster {
 
         Member(String name, String machine, boolean isNode, String digest) {
             host = world.new Host(name + "@" + machine, machine);
-            Profile profile = new Profile(name, machine, isNode, host.address, digest, host.id);
+            Profile profile = new Profile(name, machine, "", isNode, host.address, digest, host.id);
             client = new MembershipClient(host, host, addresses, profile, this, host, world.random);
             client.listen(this);
             members.add(this);

@@ -22,12 +22,12 @@ public final class DrainRules {
                 .filter(node -> !node.sound() && !node.draining())
                 .map(Node::name)
                 .collect(Collectors.joining(", "));
-        long machines = Node.machines(after, Node::open);
-        if (open < Planner.copiesWanted(after) || machines < Planner.leastSpread(after)) {
+        Domain domain = Zones.widest(after, layout.entries());
+        if (open < Planner.copiesWanted(after) || domain.count(after, Node::open) < Planner.leastSpread(after, domain)) {
             return "the copies would have to go to " + absent + ", which the cluster expects back; bring those back"
                     + " first, or drain them too if they are gone for good";
         }
-        if (machines < 2 && Node.machines(after, Node::live) > 2) {
+        if (Domain.MACHINE.count(after, Node::open) < 2 && Domain.MACHINE.count(after, Node::live) > 2) {
             return "all copies would be on one machine; take back another machine's nodes first, with `weft drain"
                     + " --cancel`";
         }

@@ -7,10 +7,10 @@ import java.util.function.Predicate;
 
 /**
  * What every report means by "served", "fully copied" and "ready". When all shards are fully copied, the loss of any one
- * machine loses nothing, unless the cluster has no other.
+ * machine loses nothing, nor in a zoned cluster that of a zone, unless the cluster has no other.
  *
  * @param served how many shards have a primary that can save, a hand-over's pause aside
- * @param fullyCopied how many of those have all their copies, caught up, on sound disks and on enough machines
+ * @param fullyCopied how many of those have all their copies, caught up, on sound disks and in enough machines or zones
  * @param troubles empty if that is all of them
  * @param unfit names the nodes that are absent or can take no copies, even if the others have made up for them
  */
@@ -24,7 +24,8 @@ public record Health(int served, int fullyCopied, List<String> troubles, List<St
         List<Node> nodes = layout.nodes();
         long copies = Math.min(
                 Planner.COPIES, nodes.stream().filter(node -> !node.draining()).count());
-        long machines = Math.max(Math.min(copies, Node.machines(nodes, Node::open)), Planner.leastSpread(nodes));
+        Domain domain = layout.widest();
+        long spread = Math.max(Math.min(copies, domain.count(nodes, Node::open)), Planner.leastSpread(nodes, domain));
         int unserved = 0;
         int lacking = 0;
         int crowded = 0;
@@ -35,7 +36,7 @@ public record Health(int served, int fullyCopied, List<String> troubles, List<St
                 unserved++;
             } else if (!entry.whole() || voters.size() < copies || layout.sound(voters) < voters.size()) {
                 lacking++;
-            } else if (layout.soundMachines(voters) < machines) {
+            } else if (layout.count(domain, voters, Node::sound) < spread) {
                 crowded++;
             }
         }
@@ -45,7 +46,10 @@ public record Health(int served, int fullyCopied, List<String> troubles, List<St
                     + " lack a copy");
         }
         if (crowded > 0) {
-            troubles.add(crowded + " shards have two copies on one machine");
+            troubles.add(crowded + " shards have two copies " + (layout.isZoned() ? "in one zone" : "on one machine"));
+        }
+        if (layout.isZoned() && domain.count(nodes, Node::open) < 2) {
+            troubles.add("a save needs two zones, and fewer are up: bring one back, or drain the nodes of those that are gone for good");
         }
         List<String> unfit = new ArrayList<>();
         name(nodes, node -> !node.live() && !node.draining(), ABSENT, unfit);

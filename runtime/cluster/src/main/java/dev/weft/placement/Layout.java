@@ -23,6 +23,7 @@ public final class Layout implements ShardMap {
     private final Node[] nodes;
     private final Entry[] entries;
     private final int closed;
+    private final Domain widest;
 
     Layout(Node[] nodes, Entry[] entries) {
         this(nodes, entries, (int) Arrays.stream(entries).filter(Entry::closed).count());
@@ -32,6 +33,7 @@ public final class Layout implements ShardMap {
         this.nodes = nodes;
         this.entries = entries;
         this.closed = closed;
+        widest = Zones.widest(Arrays.asList(nodes), entries);
     }
 
     /** How many shards a node keeps a copy of, and how many of those it leads. */
@@ -85,7 +87,8 @@ public final class Layout implements ShardMap {
     @Override
     public boolean lacksQuorum(int shard) {
         IntList voters = entries[shard].voters();
-        return sound(voters) < Entry.quorum(voters.size());
+        return sound(voters) < Entry.quorum(voters.size())
+                || (savesAcrossZones(voters) && count(Domain.ZONE, voters, Node::sound) < 2);
     }
 
     @Override
@@ -112,9 +115,36 @@ public final class Layout implements ShardMap {
         return sound;
     }
 
-    /** On how many machines the nodes are that can store a write. */
-    public long soundMachines(IntList ids) {
-        return Node.machines(ids.intStream().mapToObj(this::node).toList(), Node::sound);
+    /** In how many domains of that kind some of those nodes are. */
+    public long count(Domain domain, IntList ids, Predicate<Node> which) {
+        return domain.count(ids.intStream().mapToObj(this::node).toList(), which);
+    }
+
+    /** What the two disks of a save by those voters must differ in. A save makes do with one machine, but not with one zone. */
+    public Domain savesAcross(IntList voters) {
+        if (savesAcrossZones(voters)) {
+            return Domain.ZONE;
+        }
+        return count(Domain.MACHINE, voters, Node::sound) > 1 ? Domain.MACHINE : Domain.NODE;
+    }
+
+    private boolean savesAcrossZones(IntList voters) {
+        return isZoned() && count(Domain.ZONE, voters, _ -> true) > 1;
+    }
+
+    /** See {@link Zones}. */
+    public boolean isZoned() {
+        return widest == Domain.ZONE;
+    }
+
+    /** What copies are kept apart by. */
+    Domain widest() {
+        return widest;
+    }
+
+    /** Not a copy. */
+    Entry[] entries() {
+        return entries;
     }
 
     public Node node(int id) {

@@ -9,6 +9,7 @@ import java.util.function.Predicate;
  * A node as the shard map knows it: by name, across restarts.
  *
  * @param id its index in {@link Layout#nodes}
+ * @param zone empty if it has none
  * @param incarnation 0 while it is not a member
  * @param since the first of the unbroken run of incarnations that one process has had under this name
  * @param revision the epoch of its last change, or 0 until that is committed
@@ -17,6 +18,7 @@ public record Node(
         int id,
         String name,
         String machine,
+        String zone,
         long incarnation,
         long since,
         boolean draining,
@@ -41,16 +43,6 @@ public record Node(
         }
     }
 
-    /** On how many machines some of those nodes are. One that is known only from another's memory has none yet. */
-    static long machines(List<Node> nodes, Predicate<Node> which) {
-        return nodes.stream()
-                .filter(which)
-                .map(Node::machine)
-                .filter(machine -> !machine.isEmpty())
-                .distinct()
-                .count();
-    }
-
     public boolean is(Condition other) {
         return condition == other;
     }
@@ -69,24 +61,24 @@ public record Node(
         return sound() && !draining;
     }
 
-    Node joined(String newMachine, long newIncarnation, long newSince) {
-        return new Node(id, name, newMachine, newIncarnation, newSince, draining, Condition.SOUND, 0);
+    Node joined(Location location, long newIncarnation, long newSince) {
+        return new Node(id, name, location.machine(), location.zone(), newIncarnation, newSince, draining, Condition.SOUND, 0);
     }
 
     Node gone() {
-        return new Node(id, name, machine, 0, since, draining, Condition.SOUND, 0);
+        return new Node(id, name, machine, zone, 0, since, draining, Condition.SOUND, 0);
     }
 
     Node draining(boolean on) {
-        return new Node(id, name, machine, incarnation, since, on, condition, 0);
+        return new Node(id, name, machine, zone, incarnation, since, on, condition, 0);
     }
 
     Node in(Condition now) {
-        return new Node(id, name, machine, incarnation, since, draining, now, 0);
+        return new Node(id, name, machine, zone, incarnation, since, draining, now, 0);
     }
 
     Node at(long epoch) {
-        return new Node(id, name, machine, incarnation, since, draining, condition, epoch);
+        return new Node(id, name, machine, zone, incarnation, since, draining, condition, epoch);
     }
 
     static Node read(int id, In in, int version) {
@@ -94,6 +86,7 @@ public record Node(
                 id,
                 in.string(),
                 in.string(),
+                version < 4 ? "" : in.string(),
                 in.varint(),
                 in.varint(),
                 in.bool(),
@@ -104,6 +97,7 @@ public record Node(
     void write(Out out) {
         out.string(name)
                 .string(machine)
+                .string(zone)
                 .varint(incarnation)
                 .varint(since)
                 .bool(draining)

@@ -80,8 +80,13 @@ public final class Placer {
         return layout;
     }
 
-    /** Join bytes that cannot be read are an IllegalArgumentException, and change nothing. */
-    public void joined(long incarnation, String name, String machine, byte[] joinBytes) {
+    /**
+     * Join bytes that cannot be read, or a place that breaks the rules of {@link Zones}, are an IllegalArgumentException and change nothing.
+     *
+     * @param controllersZone the zone that has a majority of the controllers, or empty
+     */
+    public void joined(long incarnation, String name, Location location, String controllersZone, byte[] joinBytes) {
+        Zones.requireFit(nodes, entries, name, location, controllersZone);
         JoinHistory history = historyIn(joinBytes);
         if (history.lines().stream().anyMatch(line -> line.shard() >= entries.length)) {
             throw new IllegalArgumentException("node " + name + " has data from a cluster of more than "
@@ -91,7 +96,7 @@ public final class Placer {
         evicted(nodes.get(id).incarnation());
         boolean sameProcess =
                 history.since() != 0 && history.since() == nodes.get(id).since();
-        set(nodes.get(id).joined(machine, incarnation, sameProcess ? history.since() : incarnation));
+        set(nodes.get(id).joined(location, incarnation, sameProcess ? history.since() : incarnation));
         byIncarnation.put(incarnation, id);
         for (JoinHistory.Line line : history.lines()) {
             Entry entry = entries[line.shard()];
@@ -307,7 +312,7 @@ public final class Placer {
         if (placed()) {
             new Planner(nodes, draft, rules).plan();
         } else if (nodes.stream().filter(Node::open).count() >= Math.max(1, firstNodes)) {
-            Ring.place(nodes.stream().filter(Node::open).toList(), draft);
+            Ring.place(nodes.stream().filter(Node::open).toList(), Zones.widest(nodes, entries), draft);
         }
         boolean fenced = false;
         for (int shard = 0; shard < entries.length; shard++) {
@@ -368,7 +373,7 @@ public final class Placer {
 
     private int idOf(String name) {
         return byName.computeIfAbsent(name, _ -> {
-            nodes.add(new Node(nodes.size(), name, "", 0, 0, false, Node.Condition.SOUND, 0));
+            nodes.add(new Node(nodes.size(), name, "", "", 0, 0, false, Node.Condition.SOUND, 0));
             return nodes.size() - 1;
         });
     }

@@ -1,5 +1,6 @@
 package dev.weft.placement;
 
+import java.util.function.IntPredicate;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntImmutableList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -33,29 +34,34 @@ final class Planner {
     private final int wanted;
     private final long leastSpread;
     private final int[] transfers;
-    private final int[] machineOf;
+
+    /** What copies are kept apart by: zones in a zoned cluster, and otherwise machines. */
+    private final Domain domain;
+
+    private final int[] domainOf;
 
     /** Open nodes, fewest copies first. */
     private final TreeSet<Integer> lightest;
 
-    private final long machines;
+    private final long domains;
 
     Planner(List<Node> nodes, Draft draft, Placer.Rules rules) {
         this.rules = rules;
         this.nodes = nodes;
         this.draft = draft;
         entries = draft.entries();
-        Map<String, Integer> machineIds = new HashMap<>();
-        machineOf = nodes.stream()
-                .mapToInt(node -> machineIds.computeIfAbsent(node.machine(), _ -> machineIds.size()))
+        domain = Zones.widest(nodes, entries);
+        Map<String, Integer> domainIds = new HashMap<>();
+        domainOf = nodes.stream()
+                .mapToInt(node -> domainIds.computeIfAbsent(domain.of(node), _ -> domainIds.size()))
                 .toArray();
         wanted = copiesWanted(nodes);
-        leastSpread = rules == Placer.Rules.PRESENT ? leastSpread(nodes) : 0;
+        leastSpread = rules == Placer.Rules.PRESENT ? leastSpread(nodes, domain) : 0;
         transfers = new int[nodes.size()];
         Arrays.stream(entries).forEach(this::countTransfer);
         lightest = new TreeSet<>(Comparator.<Integer>comparingInt(draft::copies).thenComparingInt(id -> id));
         nodes.stream().filter(Node::open).forEach(node -> lightest.add(node.id()));
-        machines = Node.machines(nodes, Node::open);
+        domains = domain.count(nodes, Node::open);
     }
 
     /** An absent node counts, as it is expected back. Draining never leaves a shard with one copy. */
@@ -64,9 +70,9 @@ final class Planner {
         return Math.clamp(staying, Entry.quorum(nodes.size()), COPIES);
     }
 
-    /** On how many machines a drain must leave each shard. Here too an absent node counts. */
-    static long leastSpread(List<Node> nodes) {
-        return Math.min(2, Node.machines(nodes, node -> !node.draining()));
+    /** In how many domains a drain must leave each shard. Here too an absent node counts. */
+    static long leastSpread(List<Node> nodes, Domain domain) {
+        return Math.min(2, domain.count(nodes, node -> !node.draining()));
     }
 
     void plan() {
@@ -116,6 +122,10 @@ final class Planner {
                 }
                 voters = with(voters, added);
             }
+            if (domain == Domain.ZONE && spread(voters) < 2) {
+                int added = newcomer(voters, 2, Integer.MAX_VALUE, voters);
+                voters = added == Node.NONE ? IntList.of() : with(voters, added);
+            }
             if (!voters.isEmpty()) {
                 set(shard, entry.salvaged(voters));
                 salvaged++;
@@ -140,11 +150,16 @@ final class Planner {
         IntList voters = entry.voters();
         // A primary cannot leave the voters, so one whose disk has failed stays until others can save without it.
         IntList sound = those(voters, node -> node.sound() || node.id() == entry.primary());
-        boolean canSave = those(sound, Node::sound).size() >= Entry.quorum(voters.size());
+        IntList storing = those(sound, Node::sound);
+        boolean needsTwoZones = domain == Domain.ZONE && spread(voters) > 1;
+        boolean canSave = needsTwoZones ? spread(storing) > 1 : storing.size() >= Entry.quorum(voters.size());
         if (canSave && !nodes.get(entry.primary()).sound() && entry.serving() && handOver(shard)) {
             return;
         }
-        if (!canSave) {
+        if (!canSave && needsTwoZones) {
+            IntList inOneZone = storing.isEmpty() ? sound : storing;
+            move(shard, sound, newcomer(inOneZone, 2, Integer.MAX_VALUE, voters));
+        } else if (!canSave) {
             add(shard, sound, 0, Integer.MAX_VALUE);
         } else if (!entry.serving()) {
             return;
@@ -152,15 +167,20 @@ final class Planner {
             // Dropping such a voter needs no copying, and then recovery never has to wait for it.
             set(shard, entry.withTarget(sound));
         } else if (voters.size() > COPIES) {
-            set(
-                    shard,
-                    entry.withTarget(
-                            without(voters, without(voters, entry.primary()).getInt(0))));
+            set(shard, entry.withTarget(without(voters, leastNeeded(entry))));
         } else if (voters.size() < wanted) {
             add(shard, voters, 0, Integer.MAX_VALUE);
         } else {
             relieve(shard);
         }
+    }
+
+    /** A backup to drop. In a zoned cluster, the rest are in as many zones as can be. */
+    private int leastNeeded(Entry entry) {
+        IntList backups = without(entry.voters(), entry.primary());
+        return domain == Domain.ZONE
+                ? Collections.max(backups, Comparator.comparingInt(id -> spread(without(entry.voters(), id))))
+                : backups.getInt(0);
     }
 
     /** Returns whether an open voter can take over. */
@@ -172,7 +192,7 @@ final class Planner {
         return nodes.get(successor).open();
     }
 
-    /** Takes the shard off a draining node, or a copy off a machine that has two. */
+    /** Takes the shard off a draining node, or a copy out of a domain that has two. */
     private void relieve(int shard) {
         Entry entry = entries[shard];
         IntList voters = entry.voters();
@@ -182,7 +202,7 @@ final class Planner {
         int spread = spread(voters);
         for (int voter : voters) {
             boolean draining = nodes.get(voter).draining();
-            if (voter == entry.primary() || !(draining || spread < Math.min(machines, voters.size()))) {
+            if (voter == entry.primary() || !(draining || spread < Math.min(domains, voters.size()))) {
                 continue;
             }
             IntList rest = without(voters, voter);
@@ -221,8 +241,11 @@ final class Planner {
 
     /** Returns whether there is a node to add to those kept. The move starts only if both its ends have room. */
     private boolean add(int shard, IntList kept, int minSpread, int maxLoad) {
+        return move(shard, kept, newcomer(kept, minSpread, maxLoad, entries[shard].voters()));
+    }
+
+    private boolean move(int shard, IntList kept, int added) {
         Entry entry = entries[shard];
-        int added = newcomer(kept, minSpread, maxLoad, entry.voters());
         if (added == Node.NONE) {
             return false;
         }
@@ -233,20 +256,32 @@ final class Planner {
         return true;
     }
 
-    /** The lightest open node that spreads the copies best, for choice one with room that is already a partner. */
+    /** Two copies that must share a zone are kept on two machines, if there are. */
     private int newcomer(IntList kept, int minSpread, int maxLoad, IntList barred) {
+        if (domain == Domain.ZONE && domains <= spread(kept)) {
+            Predicate<Node> isApart =
+                    node -> kept.intStream().noneMatch(id -> Domain.MACHINE.isShared(nodes.get(id), node));
+            if (nodes.stream().anyMatch(isApart.and(Node::open))) {
+                return lightest(kept, minSpread, maxLoad, id -> barred.contains(id) || !isApart.test(nodes.get(id)));
+            }
+        }
+        return lightest(kept, minSpread, maxLoad, barred::contains);
+    }
+
+    /** The lightest open node that spreads the copies best, for choice one with room that is already a partner. */
+    private int lightest(IntList kept, int minSpread, int maxLoad, IntPredicate isBarred) {
         int best = Node.NONE;
         int bestRank = -1;
         int searched = 0;
-        boolean needsNewMachine = minSpread > spread(kept) || machines > spread(kept);
+        boolean needsNewDomain = minSpread > spread(kept) || domains > spread(kept);
         for (int node : lightest) {
             int load = draft.copies(node);
             if (load > maxLoad || (best != Node.NONE && (load > draft.copies(best) || ++searched > PARTNER_SEARCH))) {
                 break;
             }
-            if (barred.contains(node)
+            if (isBarred.test(node)
                     || nodes.get(node).is(Node.Condition.NO_ROOM)
-                    || (needsNewMachine && onMachineOf(kept, node))) {
+                    || (needsNewDomain && inDomainOf(kept, node))) {
                 continue;
             }
             int rank = (transfers[node] < TRANSFERS ? 2 : 0) + (draft.partners(kept, node) ? 1 : 0);
@@ -284,21 +319,21 @@ final class Planner {
         affected.intStream().filter(node -> nodes.get(node).open()).forEach(lightest::add);
     }
 
-    private boolean onMachineOf(IntList others, int node) {
+    private boolean inDomainOf(IntList others, int node) {
         for (int i = 0; i < others.size(); i++) {
-            if (machineOf[others.getInt(i)] == machineOf[node]) {
+            if (domainOf[others.getInt(i)] == domainOf[node]) {
                 return true;
             }
         }
         return false;
     }
 
-    /** How many machines the nodes are on. */
+    /** How many domains the nodes are in. */
     private int spread(IntList ids) {
         int spread = 0;
         for (int i = 0; i < ids.size(); i++) {
             int first = 0;
-            while (machineOf[ids.getInt(first)] != machineOf[ids.getInt(i)]) {
+            while (domainOf[ids.getInt(first)] != domainOf[ids.getInt(i)]) {
                 first++;
             }
             spread += first == i ? 1 : 0;

@@ -8,18 +8,19 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * The first placement. Nodes stand in a ring in which neighbours are on different machines, and a shard's backups are
+ * The first placement. Nodes stand in a ring in which neighbours are on different machines or in different zones, and a shard's backups are
  * the next two nodes on one side of its primary. So a node has four partners, and all four share its primaries if it
  * dies.
  */
 final class Ring {
     private Ring() {}
 
-    static void place(List<Node> nodes, Draft draft) {
+    static void place(List<Node> nodes, Domain domain, Draft draft) {
         Entry[] entries = draft.entries();
-        List<Node> ring = arrange(nodes);
+        List<Node> byName = nodes.stream().sorted(Comparator.comparing(Node::name)).toList();
+        List<Node> ring = arrange(byName, domain);
         int copies = Math.min(Planner.COPIES, ring.size());
-        long machines = ring.stream().map(Node::machine).distinct().count();
+        long domains = ring.stream().map(domain::of).distinct().count();
         for (int shard = 0; shard < entries.length; shard++) {
             int round = shard / ring.size();
             // The shards of a last, partial round are spaced out, or their backups would crowd together.
@@ -29,9 +30,8 @@ final class Ring {
             List<Node> chosen = new ArrayList<>();
             for (int step = 0; chosen.size() < copies; step++) {
                 Node next = ring.get(Math.floorMod(start + step * direction, ring.size()));
-                boolean newMachine =
-                        chosen.stream().noneMatch(node -> node.machine().equals(next.machine()));
-                if (newMachine || (chosen.size() >= machines && !chosen.contains(next))) {
+                boolean isApart = chosen.stream().noneMatch(node -> domain.isShared(node, next));
+                if (isApart || (chosen.size() >= domains && !chosen.contains(next))) {
                     chosen.add(next);
                 }
             }
@@ -43,21 +43,21 @@ final class Ring {
         }
     }
 
-    /** Spaces each machine's nodes evenly round the ring. */
-    private static List<Node> arrange(List<Node> nodes) {
-        Map<String, List<Node>> machines = new TreeMap<>();
-        nodes.stream()
-                .sorted(Comparator.comparing(Node::name))
-                .forEach(node -> machines.computeIfAbsent(node.machine(), _ -> new ArrayList<>())
-                        .add(node));
+    /** Spaces each domain's nodes evenly round the ring, and within a zone each machine's. */
+    private static List<Node> arrange(List<Node> nodes, Domain domain) {
+        Map<String, List<Node>> groups = new TreeMap<>();
+        nodes.forEach(node -> groups.computeIfAbsent(domain.of(node), _ -> new ArrayList<>()).add(node));
+        if (domain == Domain.ZONE) {
+            groups.replaceAll((_, zone) -> arrange(zone, Domain.MACHINE));
+        }
         record Place(Node node, double angle) {}
         List<Place> places = new ArrayList<>();
         double phase = 0;
-        for (List<Node> machine : machines.values()) {
-            for (int i = 0; i < machine.size(); i++) {
-                places.add(new Place(machine.get(i), (i + phase) / machine.size()));
+        for (List<Node> group : groups.values()) {
+            for (int i = 0; i < group.size(); i++) {
+                places.add(new Place(group.get(i), (i + phase) / group.size()));
             }
-            phase += 1.0 / machines.size();
+            phase += 1.0 / groups.size();
         }
         return places.stream()
                 .sorted(Comparator.comparingDouble(Place::angle))

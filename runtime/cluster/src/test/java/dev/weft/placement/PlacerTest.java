@@ -1,5 +1,6 @@
 package dev.weft.placement;
 
+import java.util.function.IntFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -24,6 +25,7 @@ class PlacerTest {
     private Placer placer = new Placer(1, 1);
     private final Map<Integer, Long> incarnations = new HashMap<>();
     private int machines;
+    private IntFunction<String> zoneOf = _ -> "";
     private long epoch;
     private int copiesMade;
 
@@ -36,7 +38,7 @@ class PlacerTest {
 
     private void join(int node) {
         incarnations.put(node, ++epoch);
-        placer.joined(epoch, "n" + node, "m" + node % machines, new byte[0]);
+        placer.joined(epoch, "n" + node, new Location("m" + node % machines, zoneOf.apply(node % machines)), "", new byte[0]);
     }
 
     private void evict(int node) {
@@ -116,6 +118,86 @@ class PlacerTest {
         assertThat(copiesMade).isZero();
     }
 
+    private void startInZones(int nodes, int machineCount, int zones, int shards) {
+        zoneOf = machine -> "z" + machine % zones;
+        start(nodes, machineCount, shards);
+    }
+
+    private void assertInZones(int zones) {
+        Layout layout = placer.layout();
+        assertThat(layout.shards(entry -> layout.count(Domain.ZONE, entry.voters(), _ -> true) != zones).size())
+                .isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3,3,3,32", "9,9,3,72", "8,8,3,64", "12,6,4,96", "400,100,3,3200"})
+    void copiesLieInThreeZones(int nodes, int machineCount, int zones, int shards) {
+        startInZones(nodes, machineCount, zones, shards);
+        assertThat(placer.balanced()).isTrue();
+        assertInZones(3);
+        assertThat(Zones.weaknesses(placer.layout())).isEmpty();
+        assertThat(spreadOf(Layout.Load::primaries)).isLessThanOrEqualTo(2);
+    }
+
+    @Test
+    void aZoneCountsUntilItIsDrainedAndNoSaveMakesDoWithOne() {
+        startInZones(12, 6, 3, 48);
+        List.of(2, 5, 8, 11).forEach(this::evict);
+        settle();
+        assertCopies(3, 3);
+        assertInZones(2);
+        assertThat(placer.ready()).isTrue();
+        assertThat(Zones.weaknesses(placer.layout())).containsExactly("48 shards lack a copy in a third zone");
+
+        List.of(1, 4, 7, 10).forEach(this::evict);
+        settle();
+        placer.acceptDataLoss();
+        settle();
+        assertInZones(2);
+        assertThat(Health.of(placer.layout()).served()).isZero();
+        assertThat(placer.whyNotReady()).contains("a save needs two zones");
+
+        List.of(2, 5, 8, 11, 1, 4, 7, 10).forEach(node -> placer.drain("n" + node, true));
+        placer.acceptDataLoss();
+        settle();
+        assertThat(placer.ready()).isTrue();
+        assertCopies(3, 2);
+    }
+
+    @Test
+    void aClusterGetsItsZonesMachineByMachine() {
+        start(9, 9, 72);
+        for (int node = 0; node < 8; node++) {
+            int last = node;
+            zoneOf = machine -> machine <= last ? "z" + machine / 2 % 3 : "";
+            join(node);
+            join(8); // it has no zone yet, and may come back so
+            settle();
+            assertThat(placer.ready()).isTrue();
+        }
+        assertThat(Zones.weaknesses(placer.layout())).containsExactly("nodes that have no zone yet: n8");
+        assertThatThrownBy(() -> placer.joined(++epoch, "new", new Location("m9", ""), "", new byte[0]))
+                .hasMessageContaining("--zone");
+        zoneOf = machine -> "z" + machine / 2 % 3;
+        join(8);
+        settle();
+        assertInZones(3);
+        zoneOf = _ -> "";
+        assertThatThrownBy(() -> join(8)).hasMessageContaining("node n8 has no zone");
+    }
+
+    @Test
+    void aMachineHasOneZoneAndAThirdZoneNeedsTheControllersApart() {
+        startInZones(2, 2, 2, 8);
+        assertThatThrownBy(() -> placer.joined(++epoch, "n2", new Location("m0", "z1"), "", new byte[0]))
+                .hasMessageContaining("n0 is in z0");
+        placer.joined(++epoch, "n2", new Location("m2", "z1"), "z0", new byte[0]);
+        assertThatThrownBy(() -> placer.joined(++epoch, "n3", new Location("m3", "z2"), "z0", new byte[0]))
+                .hasMessageContaining("a majority of the controllers would be in zone z0");
+        settle();
+        assertThat(placer.layout().nodes()).hasSize(3);
+    }
+
     @Test
     void machinesComeBeforeBalance() {
         start(7, 3, 56);
@@ -185,7 +267,7 @@ class PlacerTest {
         settle();
         assertThat(IntStream.range(0, 21))
                 .allMatch(shard -> placer.layout()
-                                .soundMachines(placer.layout().entry(shard).voters())
+                                .count(Domain.MACHINE, placer.layout().entry(shard).voters(), Node::sound)
                         == 2);
     }
 
@@ -269,7 +351,7 @@ class PlacerTest {
     void aNodeFromALargerClusterIsRefused() {
         Out bytes = new Out();
         new JoinHistory(0, List.of(new JoinHistory.Line(5, 1, 1, 0, 1, List.of("a")))).write(bytes);
-        assertThatThrownBy(() -> placer.joined(1, "a", "m", bytes.toBytes())).hasMessageContaining("shard count");
+        assertThatThrownBy(() -> placer.joined(1, "a", new Location("m", ""), "", bytes.toBytes())).hasMessageContaining("shard count");
         assertThat(placer.commit(1)).isEqualTo(Placer.Outcome.UNCHANGED);
     }
 

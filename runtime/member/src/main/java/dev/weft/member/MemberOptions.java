@@ -1,5 +1,6 @@
 package dev.weft.member;
 
+import dev.weft.placement.Location;
 import dev.weft.config.ClusterConfig;
 import dev.weft.model.Address;
 import dev.weft.weave.AppCode;
@@ -15,16 +16,16 @@ import org.jspecify.annotations.Nullable;
 public record MemberOptions(
         ClusterConfig config,
         String name,
-        String machine,
+        Location location,
         Address listen,
         @Nullable Path dataDir,
         AppCode app) {
     public static MemberOptions node(
-            ClusterConfig config, String name, String machine, Address listen, Path dataDir, AppCode app) {
-        return new MemberOptions(config, name, machine, listen, dataDir, app);
+            ClusterConfig config, String name, Location location, Address listen, Path dataDir, AppCode app) {
+        return new MemberOptions(config, name, location, listen, dataDir, app);
     }
 
     public static MemberOptions client(ClusterConfig config, String name, String machine, Address listen, AppCode app) {
-        return new MemberOptions(config, name, machine, listen, null, app);
+        return new MemberOptions(config, name, new Location(machine, ""), listen, null, app);
     }
 }

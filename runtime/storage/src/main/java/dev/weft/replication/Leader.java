@@ -1,5 +1,6 @@
 package dev.weft.replication;
 
+import dev.weft.placement.Domain;
 import dev.weft.loop.log.LoopLog;
 import dev.weft.membership.View;
 import dev.weft.model.Stamp;
@@ -75,10 +76,10 @@ final class Leader implements Flusher.Copies {
     private Entry entry;
     private Layout layout = Layout.EMPTY;
 
-    /** Whether the sound nodes among the voters, and among the target, are on two machines. A save then needs both. */
-    private boolean votersAreApart;
+    /** What the two disks of a save must differ in, among the voters and among the target. */
+    private Domain votersAcross = Domain.NODE;
 
-    private boolean targetIsApart;
+    private Domain targetAcross = Domain.NODE;
 
     /** The highest stamp reported as {@link Kind#REACHED} for the present revision. */
     private long toldReached;
@@ -165,8 +166,8 @@ final class Leader implements Flusher.Copies {
         boolean newVoters = now.replicaSetVersion() != entry.replicaSetVersion();
         entry = now;
         this.layout = layout;
-        votersAreApart = layout.soundMachines(now.voters()) > 1;
-        targetIsApart = layout.soundMachines(now.target()) > 1;
+        votersAcross = layout.savesAcross(now.voters());
+        targetAcross = layout.savesAcross(now.target());
         stable = view.stableEpoch() >= now.fence();
         boolean balancing =
                 now.successor() != Node.NONE && !layout.nodes().get(self).draining();
@@ -329,7 +330,7 @@ final class Leader implements Flusher.Copies {
             Feed feed = feed(node);
             return node == self ? beganEmpty : feed != null && feed.probed() && feed.position() == 0;
         }));
-        return empty.size() > 1 && (!votersAreApart || layout.soundMachines(empty) > 1);
+        return empty.size() > 1 && (votersAcross == Domain.NODE || layout.count(votersAcross, empty, Node::sound) > 1);
     }
 
     /** The copy has every record of the outgoing primary, which writes no more. */
@@ -429,7 +430,7 @@ final class Leader implements Flusher.Copies {
             }
             if (feed.caughtUp()
                     && entry.voters().contains(feed.node)
-                    && !(votersAreApart && shareAMachine(self, feed.node))
+                    && areApart(votersAcross, self, feed.node)
                     && (first == null
                             || BackupSpeed.isClearlyLess(feed.expectedNanos(now), first.expectedNanos(now)))) {
                 first = feed;
@@ -478,9 +479,9 @@ final class Leader implements Flusher.Copies {
     }
 
     private long savable() {
-        long stamp = quorumStamp(entry.voters(), votersAreApart);
+        long stamp = quorumStamp(entry.voters(), votersAcross);
         if (moveFloor != NOT_YET && !entry.target().isEmpty()) {
-            stamp = Math.min(stamp, quorumStamp(entry.target(), targetIsApart));
+            stamp = Math.min(stamp, quorumStamp(entry.target(), targetAcross));
         }
         for (int i = 0; i < feeds.size(); i++) {
             if (feeds.get(i).owesReplicaSetVersion() && isSound(feeds.get(i).node)) {
@@ -504,11 +505,11 @@ final class Leader implements Flusher.Copies {
     }
 
     /** The highest stamp that a quorum of those nodes have on disk. */
-    private long quorumStamp(IntList nodes, boolean onTwoMachines) {
+    private long quorumStamp(IntList nodes, Domain across) {
         long best = nodes.size() == 1 ? onDisk(nodes.getInt(0)) : 0;
         for (int i = 1; i < nodes.size(); i++) {
             for (int j = 0; j < i; j++) {
-                if (!onTwoMachines || !shareAMachine(nodes.getInt(i), nodes.getInt(j))) {
+                if (areApart(across, nodes.getInt(i), nodes.getInt(j))) {
                     best = Math.max(best, Math.min(onDisk(nodes.getInt(i)), onDisk(nodes.getInt(j))));
                 }
             }
@@ -516,8 +517,8 @@ final class Leader implements Flusher.Copies {
         return best;
     }
 
-    private boolean shareAMachine(int one, int other) {
-        return layout.node(one).machine().equals(layout.node(other).machine());
+    private boolean areApart(Domain across, int one, int other) {
+        return across == Domain.NODE || !across.isShared(layout.node(one), layout.node(other));
     }
 
     private long onDisk(int node) {

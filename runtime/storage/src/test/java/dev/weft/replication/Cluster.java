@@ -1,5 +1,6 @@
 package dev.weft.replication;
 
+import java.util.function.UnaryOperator;
 import static dev.weft.replication.Timeline.MILLI;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -32,8 +33,13 @@ final class Cluster {
     double hurriedShare = 0.3;
 
     Cluster(long seed, int nodeCount, int machines, int shards) {
+        this(seed, nodeCount, machines, shards, _ -> "");
+    }
+
+    Cluster(long seed, int nodeCount, int machines, int shards, UnaryOperator<String> zoneOfMachine) {
         time = new Timeline(seed);
         controllers = new FakeControllers(time, shards, nodeCount);
+        controllers.zoneOf = zoneOfMachine;
         ledgers = IntStream.range(0, shards).mapToObj(Ledger::new).toList();
         for (int i = 0; i < nodeCount; i++) {
             add("m" + i % machines);

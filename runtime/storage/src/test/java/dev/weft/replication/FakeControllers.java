@@ -1,5 +1,7 @@
 package dev.weft.replication;
 
+import java.util.function.UnaryOperator;
+import dev.weft.placement.Location;
 import dev.weft.membership.View;
 import dev.weft.model.Address;
 import dev.weft.model.ThreadId;
@@ -29,6 +31,7 @@ final class FakeControllers {
     /** Set when a shard changes voters and keeps only one of the former. */
     boolean oneWitness;
 
+    UnaryOperator<String> zoneOf = _ -> "";
     boolean clears = true;
     boolean clearsSlowly;
 
@@ -86,7 +89,7 @@ final class FakeControllers {
         members.values().removeIf(other -> other.name.equals(node.name));
         long incarnation = nextEpoch;
         members.put(incarnation, node);
-        placer.joined(incarnation, node.name, node.machine, joinBytes);
+        placer.joined(incarnation, node.name, new Location(node.machine, zoneOf.apply(node.machine)), "", joinBytes);
         commit();
         return incarnation;
     }

@@ -1,5 +1,6 @@
 package dev.weft.replication;
 
+import java.util.function.UnaryOperator;
 import static dev.weft.replication.Timeline.MILLI;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -26,7 +27,16 @@ class RandomFaultsTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void savedWritesSurviveAndCutsAreFinal(long seed) {
-        assertThatCode(() -> new Storm(seed).run()).as("seed %d", seed).doesNotThrowAnyException();
+        assertThatCode(() -> new Storm(seed, _ -> "").run()).as("seed %d", seed).doesNotThrowAnyException();
+    }
+
+    /** Drains and new nodes take the cluster in and out of having three zones. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void alsoInZones(long seed) {
+        assertThatCode(() -> new Storm(seed, machine -> "z" + machine.charAt(1) % 3).run())
+                .as("seed %d", seed)
+                .doesNotThrowAnyException();
     }
 
     private static final class Storm {
@@ -38,10 +48,10 @@ class RandomFaultsTest {
         /** Two copies make a save, so only one disk may go back between moments at which the cluster is whole. */
         private boolean diskWentBack;
 
-        Storm(long seed) {
+        Storm(long seed, UnaryOperator<String> zoneOfMachine) {
             random = new Random(seed * 0x9E3779B97F4A7C15L);
             int nodes = 1 + random.nextInt(7);
-            cluster = new Cluster(seed, nodes, 1 + random.nextInt(nodes), 1 + random.nextInt(10));
+            cluster = new Cluster(seed, nodes, 1 + random.nextInt(nodes), 1 + random.nextInt(10), zoneOfMachine);
             cluster.hurriedShare = new double[] {0, 0.1, 1}[(int) (seed % 3)];
             cluster.controllers.clearsSlowly = true;
             cluster.entertainGuests();

@@ -39,7 +39,7 @@ public final class Cluster {
         this.wallMillis = wallMillis;
         this.wires = new Wires(timeline);
         for (int i = 0; i < shape.machines(); i++) {
-            machines.add(new Machine("m" + i));
+            machines.add(new Machine("m" + i, shape.zones() == 0 ? "" : "z" + i % shape.zones()));
         }
         for (int i = 0; i < shape.controllers(); i++) {
             controllers.add(new ControllerHost(this, i, machines.get(i)));

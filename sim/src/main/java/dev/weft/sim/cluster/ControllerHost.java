@@ -1,5 +1,6 @@
 package dev.weft.sim.cluster;
 
+import dev.weft.placement.Location;
 import dev.weft.controller.lease.ControllerCore;
 import dev.weft.controller.quorum.Consensus;
 import dev.weft.membership.protocol.ClusterStatus;
@@ -83,7 +84,7 @@ public final class ControllerHost extends Host {
         var settings = new ControllerCore.Settings(
                 cluster.controllerAddresses(),
                 index,
-                machine.name,
+                new Location(machine.name, machine.zone),
                 fresh.id,
                 cluster.shape.shards(),
                 cluster.shape.nodes(),

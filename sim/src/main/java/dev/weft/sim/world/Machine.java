@@ -6,11 +6,16 @@ import java.util.List;
 /** A computer, with the places for processes on it. */
 public final class Machine {
     public final String name;
+
+    /** Empty if it has none. */
+    public final String zone;
+
     public final List<Host> hosts = new ArrayList<>();
     private int cuts;
 
-    public Machine(String name) {
+    public Machine(String name, String zone) {
         this.name = name;
+        this.zone = zone;
     }
 
     public boolean isOn() {

@@ -17,6 +17,7 @@ public enum Rule {
     TOLD("nobody is told of a release that is then lost", ""),
     CAUSE("no write outlives what it saw or followed", ""),
     ATOMIC("a transaction counts whole and once, or not at all", ""),
+    ZONE("every object serves again within 5 s of a zone's loss", "outage"),
     PROGRESS("untouched threads finish, and every lock is freed", ""),
     HEALTH("no healthy node is evicted", ""),
     RECORD("the record is complete", "");

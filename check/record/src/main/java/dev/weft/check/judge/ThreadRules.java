@@ -12,6 +12,9 @@ final class ThreadRules {
     static final long INTERRUPT_LIMIT = 200_000;
     static final long FAILURE_LIMIT = 5_000_000;
 
+    /** A probe that takes longer has waited for its object to be served. */
+    private static final long HELD_UP = 1_000_000;
+
     private final Touches touches;
     private final Timeline timeline;
     private final Verdict verdict;
@@ -149,6 +152,10 @@ final class ThreadRules {
         if (op.failed() || took > FAILURE_LIMIT) {
             verdict.checkTime(Rule.P6, took, FAILURE_LIMIT, () -> touches.describe(op));
         }
+        timeline.loneZoneLoss(op.from(), op.to()).ifPresent(loss -> {
+            long unservedAt = op.failed() ? op.from() : took > HELD_UP ? op.to() : loss.start();
+            verdict.checkTime(Rule.ZONE, unservedAt - loss.start(), FAILURE_LIMIT + timeline.clockError(), () -> touches.describe(op));
+        });
     }
 
     private void parked(Operation op, Event.Parked parked) {

@@ -1,5 +1,6 @@
 package dev.weft.check.judge;
 
+import java.util.Optional;
 import dev.weft.check.record.Fault;
 import java.util.Collection;
 import java.util.List;
@@ -76,6 +77,14 @@ final class Timeline {
 
     boolean hit(Collection<String> processes, long from, long to) {
         return during(from, to).anyMatch(fault -> processes.stream().anyMatch(fault::hits));
+    }
+
+    /** The loss of a zone that lasted all that time, if no other fault was at work from its start until then. */
+    Optional<Fault> loneZoneLoss(long from, long to) {
+        return during(from, to)
+                .filter(fault -> fault.isOfAZone() && fault.start() <= from && to <= fault.end())
+                .filter(fault -> during(fault.start(), to).allMatch(fault::equals))
+                .findAny();
     }
 
     /** Whether a fault that may have stopped whole shards was at work. */

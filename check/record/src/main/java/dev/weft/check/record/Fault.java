@@ -48,6 +48,11 @@ public record Fault(long start, long end, Effect effect, List<String> targets, S
         return targets.contains(process) || targets.contains(EVERYONE);
     }
 
+    /** Whether its targets are a whole zone, which its remark says. */
+    public boolean isOfAZone() {
+        return remark.startsWith("zone");
+    }
+
     public String toLine() {
         return "%d %d %s %s # %s"
                 .formatted(start / 1_000, Math.ceilDiv(end, 1_000), effect.word(), String.join(" ", targets), remark);

@@ -313,6 +313,16 @@ class JudgeTest extends PlantedRecord {
     }
 
     @Test
+    void catchesAnObjectThatIsNotServedFiveSecondsAfterItsZoneWasLost() throws IOException {
+        fault(1_000, 12_000, "paused node-1 node-2 controller-1 # zone-pause");
+        op(Kind.PROBE, 2_000, 5_500, Outcome.FAILED, _ -> List.of());
+        op(Kind.PROBE, 2_000, 5_500, _ -> List.of());
+        op(Kind.PROBE, 8_000, 8_010, _ -> List.of());
+        op(Kind.PROBE, 6_100, 6_110, Outcome.FAILED, _ -> List.of());
+        assertThat(judge().findings()).singleElement().asString().startsWith("LATE ZONE 5100.0 ms");
+    }
+
+    @Test
     void catchesALateAnswerHoweverManyFaultsOverlap() throws IOException {
         fault(0, 3_000, "killed node-2");
         fault(3_500, 9_000, "killed node-3");

@@ -20,6 +20,9 @@ public enum FaultKind {
     BLIPS(Needs.NOTHING, Scope.ANY_PROCESS),
     /** A controller's machine goes, with its nodes. With root, it falls silent and loses what was not synced. */
     MACHINE(Needs.NOTHING, Scope.MACHINE),
+    /** A whole zone goes as that machine does, for 8 to 12 s. */
+    ZONE_KILL(Needs.NOTHING, Scope.ZONE),
+    ZONE_PAUSE(Needs.NOTHING, Scope.ZONE),
     /** Two controllers are killed or paused, and come back. */
     MAJORITY(Needs.NOTHING, Scope.CLUSTER),
     /** Every node and controller is killed at once. With root, they lose what was not synced. */
@@ -46,6 +49,8 @@ public enum FaultKind {
     LINK(Needs.ROOT, Scope.ANY_PROCESS),
     /** A controller's machine and a client are on one side, and the rest on the other. */
     SPLIT(Needs.ROOT, Scope.MACHINE),
+    /** A zone is cut off from the others and from the clients, for 8 to 12 s. */
+    ZONE_SPLIT(Needs.ROOT, Scope.ZONE),
     /** All the connections of a process are reset, several times. */
     RESET(Needs.ROOT, Scope.ANY_PROCESS),
     /** 1 to 5% of the packets to and from a process are lost. */
@@ -66,6 +71,7 @@ public enum FaultKind {
         /** May destroy saved data, which is promised to survive one such fault at a time. */
         DISK_CONTENTS,
         MACHINE,
+        ZONE,
         CLUSTER
     }
 
@@ -81,13 +87,17 @@ public enum FaultKind {
         return needs == Needs.ROOT;
     }
 
+    public boolean needsZones() {
+        return scope == Scope.ZONE;
+    }
+
     public boolean isUsual() {
         return this != LAG_THEN_OLD_DISK;
     }
 
     /** The effect by which it puts P9 or P10 to the test, if it does. */
     Optional<Fault.Effect> graveEffect() {
-        if (this == MACHINE || this == POWER_CUT) {
+        if (this == MACHINE || this == ZONE_KILL || this == POWER_CUT) {
             return Optional.of(Fault.Effect.POWERED_OFF);
         }
         return scope == Scope.DISK_CONTENTS ? Optional.of(Fault.Effect.DISK_CHANGED) : Optional.empty();
@@ -104,7 +114,7 @@ public enum FaultKind {
         return switch (scope) {
             case ANY_PROCESS -> true;
             case DISK, DISK_CONTENTS -> victim != Victim.CLIENT;
-            case MACHINE, CLUSTER -> victim == Victim.LEADER || victim == Victim.FOLLOWER;
+            case MACHINE, ZONE, CLUSTER -> victim == Victim.LEADER || victim == Victim.FOLLOWER;
         };
     }
 

@@ -49,7 +49,14 @@ final class Injector {
             case PAUSE -> whilePaused(() -> sleep(2_500, 8_000));
             case LONG_PAUSE -> whilePaused(() -> sleep(8_000, 60_000));
             case BLIPS -> blip();
-            case MACHINE, POWER_CUT -> logged(Effect.POWERED_OFF, this::cutPower);
+            case MACHINE, POWER_CUT -> logged(Effect.POWERED_OFF, () -> cutPower(() -> sleep(500, 6_000)));
+            case ZONE_KILL -> logged(Effect.POWERED_OFF, () -> cutPower(this::outlastFailover));
+            case ZONE_PAUSE -> whilePaused(this::outlastFailover);
+            case ZONE_SPLIT -> logged(Effect.CUT_OFF, () -> {
+                try (Undo _ = lab().network.drop(targets, stage.allBut(targets), true, 100)) {
+                    outlastFailover();
+                }
+            });
             case MAJORITY -> {
                 if (random.nextBoolean()) {
                     whileDead(Effect.KILLED, () -> sleep(500, 7_000));
@@ -107,21 +114,26 @@ final class Injector {
     }
 
     /** A machine without power closes no connections, so its peers hear only silence. */
-    private void cutPower() throws InterruptedException, ExecutionException {
+    private void cutPower(Action meanwhile) throws IOException, InterruptedException, ExecutionException {
         stage.signal("STOP", targets);
         if (stage.lab().isPresent()) {
             List<Path> disks = targets.stream().map(stage::dataDir).toList();
             try (Undo _ = lab().network.drop(targets, stage.names(), true, 100)) {
                 disks.forEach(lab().disks::cutPower);
                 stage.kill(targets);
-                sleep(500, 6_000);
+                meanwhile.run();
                 disks.forEach(lab().disks::restorePower);
             }
         } else {
             stage.kill(targets);
-            sleep(500, 6_000);
+            meanwhile.run();
         }
         stage.start(targets);
+    }
+
+    /** The other zones must serve every object long before it ends. */
+    private void outlastFailover() throws InterruptedException {
+        sleep(8_000, 12_000);
     }
 
     private void restoreOldDisk(Path folder) throws IOException, InterruptedException, ExecutionException {

@@ -137,6 +137,7 @@ public final class Nemesis {
         String victim = pick(card, busy);
         return switch (card.kind) {
             case MACHINE -> stage.machineOf(victim);
+            case ZONE_KILL, ZONE_PAUSE, ZONE_SPLIT -> stage.zoneOf(victim);
             case SPLIT -> with(stage.machineOf(victim), any(stage.named(Role.CLIENT), busy));
             case MAJORITY -> List.of(victim, any(stage.named(Role.CONTROLLER), List.of(victim)));
             case POWER_CUT -> stage.allBut(stage.named(Role.CLIENT));
@@ -201,6 +202,7 @@ public final class Nemesis {
     private static boolean isNarrow(Card card) {
         return !card.kind.hitsSeveralNodes()
                 && card.kind.scope != FaultKind.Scope.MACHINE
+                && card.kind.scope != FaultKind.Scope.ZONE
                 && card.kind.scope != FaultKind.Scope.CLUSTER;
     }
 

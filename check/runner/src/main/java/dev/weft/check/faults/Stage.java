@@ -1,5 +1,6 @@
 package dev.weft.check.faults;
 
+import java.util.function.Function;
 import dev.weft.check.run.Clients;
 import dev.weft.local.LocalCluster;
 import dev.weft.local.LocalProcess;
@@ -32,9 +33,17 @@ public record Stage(LocalCluster cluster, Clients clients, Optional<Lab> lab) {
     }
 
     List<String> machineOf(String process) {
-        String machine = cluster.process(process).machine();
+        return sharing(LocalProcess::machine, process);
+    }
+
+    List<String> zoneOf(String process) {
+        return sharing(LocalProcess::zone, process);
+    }
+
+    private List<String> sharing(Function<LocalProcess, String> place, String process) {
+        String its = place.apply(cluster.process(process));
         return cluster.processes().stream()
-                .filter(other -> other.machine().equals(machine))
+                .filter(other -> place.apply(other).equals(its))
                 .map(LocalProcess::name)
                 .toList();
     }

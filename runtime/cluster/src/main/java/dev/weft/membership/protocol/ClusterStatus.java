@@ -19,6 +19,8 @@ import java.util.Optional;
  * @param leader the leading controller's index, or -1
  * @param absentNodes those that the cluster expects back. One that was drained and holds no copy is retired, not absent
  * @param shardsThatMayLackWrites those that went on without a lost log that may have had their last writes
+ * @param zones those that count
+ * @param whyZoneLossHurts empty if the loss of any one zone would lose no write and stop no object
  * @param evictions the most recent ones, oldest first
  */
 public record ClusterStatus(
@@ -35,6 +37,8 @@ public record ClusterStatus(
         int shardsServed,
         int shardsFullyCopied,
         IntList shardsThatMayLackWrites,
+        List<String> zones,
+        List<String> whyZoneLossHurts,
         List<View.Stuck> stuck,
         List<Departure> evictions)
         implements Writable {
@@ -92,6 +96,8 @@ public record ClusterStatus(
                 in.count(),
                 in.count(),
                 Encodings.counts(in),
+                Encodings.list(in, In::string),
+                Encodings.list(in, In::string),
                 Encodings.stuck(in),
                 Encodings.list(in, Departure::read));
     }
@@ -106,23 +112,25 @@ public record ClusterStatus(
         Encodings.list(out, absentNodes);
         out.varint(shards).varint(shardsServed).varint(shardsFullyCopied);
         Encodings.counts(out, shardsThatMayLackWrites);
+        Encodings.list(out, zones, (zone, to) -> to.string(zone));
+        Encodings.list(out, whyZoneLossHurts, (why, to) -> to.string(why));
         Encodings.stuck(out, stuck);
         Encodings.list(out, evictions);
     }
 
-    /** A controller. The machine is empty and the pid 0 if it has not been heard from. */
+    /** A controller. The machine and the zone are empty and the pid 0 if it has not been heard from. */
     public record ControllerInfo(
-            int index, Address address, String machine, long pid, boolean reachable, boolean caughtUp)
+            int index, Address address, String machine, String zone, long pid, boolean reachable, boolean caughtUp)
             implements Writable {
         static ControllerInfo read(In in) {
             return new ControllerInfo(
-                    in.count(), Encodings.address(in), in.string(), in.varint(), in.bool(), in.bool());
+                    in.count(), Encodings.address(in), in.string(), in.string(), in.varint(), in.bool(), in.bool());
         }
 
         @Override
         public void write(Out out) {
             Encodings.address(out.varint(index), address);
-            out.string(machine).varint(pid).bool(reachable).bool(caughtUp);
+            out.string(machine).string(zone).varint(pid).bool(reachable).bool(caughtUp);
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.weft.membership.protocol;
 
+import dev.weft.placement.Location;
 import dev.weft.membership.process.ProcessId;
 import dev.weft.model.Address;
 import dev.weft.wire.In;
@@ -10,19 +11,35 @@ import dev.weft.wire.Writable;
  * What a process says of itself when it joins.
  *
  * @param name unique among nodes; clients may share one
+ * @param zone empty if it has none, as no client has
  * @param digest identifies the application's code; empty for a client whose class path is not the nodes' jars
  */
-public record Profile(String name, String machine, boolean isNode, Address address, String digest, ProcessId process)
+public record Profile(String name, String machine, String zone, boolean isNode, Address address, String digest, ProcessId process)
         implements Writable {
+    // The controllers' logs up to format 4 have only the first of these bits.
+    private static final int IS_NODE = 1;
+    private static final int HAS_ZONE = 2;
+
     public static Profile read(In in) {
-        return new Profile(in.string(), in.string(), in.bool(), Encodings.address(in), in.string(), ProcessId.read(in));
+        String name = in.string();
+        String machine = in.string();
+        int bits = in.u8();
+        String zone = (bits & HAS_ZONE) == 0 ? "" : in.string();
+        return new Profile(name, machine, zone, (bits & IS_NODE) != 0, Encodings.address(in), in.string(), ProcessId.read(in));
     }
 
     @Override
     public void write(Out out) {
-        out.string(name).string(machine).bool(isNode);
+        out.string(name).string(machine).u8((isNode ? IS_NODE : 0) | (zone.isEmpty() ? 0 : HAS_ZONE));
+        if (!zone.isEmpty()) {
+            out.string(zone);
+        }
         Encodings.address(out, address);
         process.write(out.string(digest));
+    }
+
+    public Location location() {
+        return new Location(machine, zone);
     }
 
     /** For logs and errors, such as "node n3". */

@@ -1,0 +1,82 @@
+package dev.weft.tests.lifecycle;
+
+import static dev.weft.tests.harness.Promises.retrying;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weft.Weft;
+import dev.weft.local.ClusterSpec;
+import dev.weft.local.os.Folders;
+import dev.weft.local.Lifetime;
+import dev.weft.local.LocalCluster;
+import dev.weft.local.LocalProcess;
+import dev.weft.tests.harness.Box;
+import dev.weft.tests.harness.Command;
+import dev.weft.tests.harness.TestCluster;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+class ZonesTest {
+    private static final int BOXES = 100;
+
+    @Test
+    void aServingClusterGetsZonesAndThenSurvivesTheLossOfOneWithItsDisks() throws Exception {
+        ClusterSpec spec = ClusterSpec.of(4, List.of(TestCluster.APP));
+        try (TestCluster cluster = TestCluster.start("zones", spec);
+                Command writer = cluster.run(Writer.class)) {
+            LocalCluster local = cluster.local();
+            writer.awaitLine("writing");
+            LocalCluster.up(cluster.dir(), spec.withZones(3), Lifetime.OWNED, _ -> {});
+            assertThat(status(cluster)).contains("zone-1/machine-4", "would survive the loss of any one of its 3 zones");
+            assertThat(Command.weft("cluster", "status", "--json", "--dir", cluster.dir()).awaitSuccess())
+                    .contains("\"zone\": \"zone-3\"");
+
+            List<LocalProcess> lost = local.processes().stream()
+                    .filter(process -> process.zone().equals("zone-1"))
+                    .toList();
+            assertThat(lost).extracting(LocalProcess::name).containsExactly("controller-1", "node-1", "node-4");
+            lost.forEach(process -> local.pause(process.name()));
+            for (LocalProcess process : lost) {
+                local.kill(process.name());
+                Folders.delete(process.dataDir());
+            }
+            writer.send("check");
+            writer.awaitSuccess();
+            Command status = Command.weft("status", "--dir", cluster.dir());
+            assertThat(status.awaitExit()).isOne();
+            assertThat(status.output()).contains("32 are served", "32 shards lack a copy in a third zone", "controller-1 is away");
+
+            LocalProcess node = lost.getLast();
+            Command noZone = Command.weft("node", "--dir", cluster.dir(), "--name", node.name(), "--listen", node.address(), "--app", TestCluster.APP);
+            Command crowding = Command.weft("controller", "--dir", cluster.dir(), "--listen", lost.getFirst().address(), "--zone", "zone-2");
+            try (noZone; crowding) {
+                assertThat(noZone.awaitExit()).isOne();
+                assertThat(noZone.output()).contains("node node-4 has no zone", "--zone");
+                assertThat(crowding.awaitExit()).isOne();
+                assertThat(crowding.output()).contains("a majority of the controllers would be in zone zone-2");
+            }
+        }
+    }
+
+    private static String status(TestCluster cluster) throws InterruptedException {
+        return Command.weft("status", "--wait", 60, "--dir", cluster.dir()).awaitSuccess();
+    }
+
+    /** Adds one to each box in turn until it is told to check them. */
+    static class Writer {
+        public static void main(String[] args) throws Exception {
+            Thread told = Thread.ofPlatform().start(IO::readln);
+            System.out.println("writing");
+            long rounds = 0;
+            for (boolean isLast = false; !isLast; ) {
+                isLast = !told.isAlive();
+                rounds++;
+                for (int i = 0; i < BOXES; i++) {
+                    Box box = Weft.get(Box.class, "box-" + i);
+                    String id = UUID.randomUUID().toString();
+                    assertThat(retrying(() -> Weft.atomically(id, () -> box.add(1)))).isEqualTo(rounds);
+                }
+            }
+        }
+    }
+}

@@ -1,5 +1,6 @@
 package dev.weft.thread.resident;
 
+import java.util.function.BiFunction;
 import dev.weft.membership.View;
 import dev.weft.model.Ref;
 import dev.weft.thread.base.Limits;
@@ -109,6 +110,7 @@ public final class Loans {
     /** Evicted borrowers, with the fence epoch that covers each. */
     private final Map<Long, Long> goneAt = new HashMap<>();
 
+    private BiFunction<Integer, Ref, RecordSet> beforeLentWrite = (_, _) -> RecordSet.NONE;
     private long lastRequest;
     private boolean retryDue;
 
@@ -130,6 +132,11 @@ public final class Loans {
         inbox.on(LoanWritten.TAG, (_, in) -> answered(LoanWritten.read(in)));
         inbox.on(LoanClaim.TAG, (from, in) -> claimed(from, LoanClaim.read(in)));
         inbox.on(LoanClaimed.TAG, (_, in) -> answered(LoanClaimed.read(in)));
+    }
+
+    /** The action is given the shard and the key before the primary stores a borrower's write. It returns what that must also follow. */
+    public void beforeLentWrite(BiFunction<Integer, Ref, RecordSet> action) {
+        beforeLentWrite = action;
     }
 
     /** Who has an object of a shard that this node serves, or 0 if it is not on loan. */
@@ -303,7 +310,8 @@ public final class Loans {
             }
             local.send(from, new LoanWritten(write.request(), local.serves(shard), Reply.EMPTY));
         } else if (current && writer.takesWrites(shard)) {
-            RecordSet made = writer.writeNow(shard, write.ref(), write.value(), sets.arrive(write.followed()));
+            RecordSet followed = sets.arrive(write.followed()).union(beforeLentWrite.apply(shard, write.ref()));
+            RecordSet made = writer.writeNow(shard, write.ref(), write.value(), followed);
             answer(from, write.request(), shard, made);
         } else {
             local.send(from, new LoanWritten(write.request(), false, Reply.EMPTY));

@@ -1,5 +1,6 @@
 package dev.weft.thread.transaction;
 
+import dev.weft.thread.records.RecordSet;
 import dev.weft.Action;
 import dev.weft.model.Ref;
 import dev.weft.thread.base.LocalMember;
@@ -46,6 +47,7 @@ public final class TransactionIds {
         this.decisions = decisions;
         this.performer = performer;
         this.nowMillis = nowMillis;
+        loans.beforeLentWrite((shard, key) -> TransactionKeys.isId(key) ? decisions.raiseFlag(shard) : RecordSet.NONE);
     }
 
     /** All of one attempt but its end, on the origin. */
@@ -75,7 +77,7 @@ public final class TransactionIds {
         changed.add(id.ref);
         Growth.requireRoom(local, id, state);
         try (var _ = local.loop.lock()) {
-            if (local.serves(id.shard)) {
+            if (local.serves(id.shard)) { // otherwise it is on loan, and its primary does this
                 segment.dependOn(decisions.raiseFlag(id.shard));
             }
         }

@@ -41,4 +41,10 @@ A booking takes a vehicle, a dock and a charge. One kill left 14,219, 14,220 and
 | `--atomic` | 1.79 | 11.9 | 37 |
 
 The scenario `transfers` caught nine mutants, the rarest at seed 105. It did not catch a borrower that drops its intent in 67 seeds, so that has a unit test.
-Nor did it catch a sweeper that deletes a decision without its visits. That needs an object which nobody uses for seconds after a failover, and has no judge yet.
+Seven more mutants, of the sweeper, the settler and the backup's reader, were caught by seed 13 or a unit test. One that lets threads into an object in doubt only crashes, so it is not kept.
+
+## What a second pair of eyes found
+
+- **A repeat ran again if its ID's node had a wall clock a day ahead,** though a clock's jump may only cost time. No check had both a jump and a repeat in one window. A member whose clock had once jumped
+  also kept the youngest transactions, since their numbers never fall. Both now go by the median of the controllers' clocks. Counting only monotonic time would have started the 24 hours again at each failover.
+- **An ID that was written on loan raised no flag,** so its shard was never swept. The simulation's judge had allowed one key in each shard, taking it for the flag, and so saw this in one seed of 750. It now shows at seed 10.

@@ -1,7 +1,5 @@
 package dev.weft.controller;
 
-import java.util.concurrent.CompletableFuture;
-import dev.weft.placement.Location;
 import dev.weft.config.ClusterConfig;
 import dev.weft.config.PrivateFiles;
 import dev.weft.controller.lease.ControllerCore;
@@ -9,12 +7,14 @@ import dev.weft.controller.ratis.RatisConsensus;
 import dev.weft.loop.CarrierLoop;
 import dev.weft.membership.process.LinuxProcesses;
 import dev.weft.net.NettyNetwork;
+import dev.weft.placement.Location;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.concurrent.CompletableFuture;
 
 /** A running controller: {@link ControllerCore} on real sockets, the real process table and Ratis. */
 public final class Controller implements AutoCloseable {
@@ -60,7 +60,13 @@ public final class Controller implements AutoCloseable {
         }
         RatisConsensus consensus = new RatisConsensus(loop, config, index, logPort, dataDir);
         var settings = new ControllerCore.Settings(
-                config.controllers(), index, location, LinuxProcesses.self(), config.shards(), config.nodes(), System::currentTimeMillis);
+                config.controllers(),
+                index,
+                location,
+                LinuxProcesses.self(),
+                config.shards(),
+                config.nodes(),
+                System::currentTimeMillis);
         var core = new ControllerCore(loop, network, consensus, new LinuxProcesses(), new SecureRandom(), settings);
         loop.execute(core::start);
         return new Controller(loop, consensus, core.refusal());

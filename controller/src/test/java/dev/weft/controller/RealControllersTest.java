@@ -1,6 +1,5 @@
 package dev.weft.controller;
 
-import dev.weft.placement.Location;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,6 +17,7 @@ import dev.weft.membership.protocol.Profile;
 import dev.weft.model.Address;
 import dev.weft.model.ThreadId;
 import dev.weft.net.NettyNetwork;
+import dev.weft.placement.Location;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.BindException;
@@ -355,7 +355,8 @@ class RealControllersTest {
     }
 
     private void start(int index) {
-        controllers[index] = Controller.start(config, index, logPorts[index], new Location("m" + index, ""), folder(index));
+        controllers[index] =
+                Controller.start(config, index, logPorts[index], new Location("m" + index, ""), folder(index));
     }
 
     private void stop(int index) {

@@ -34,7 +34,8 @@ public record ClusterSpec(
         }
         int allMachines = machines == 0 ? nodes : machines;
         if (zones < 0 || zones > allMachines) {
-            throw new UserError("--zones takes at most the number of the nodes' machines, " + allMachines + ", not " + zones);
+            throw new UserError(
+                    "--zones takes at most the number of the nodes' machines, " + allMachines + ", not " + zones);
         }
         app = List.copyOf(app);
         jvmOptions = List.copyOf(jvmOptions);

@@ -1,16 +1,16 @@
 package dev.weft.local;
 
-import java.util.Objects;
-import dev.weft.placement.Location;
 import dev.weft.config.ClusterConfig;
 import dev.weft.local.os.ProcessStat;
 import dev.weft.membership.Restoration;
+import dev.weft.placement.Location;
 import dev.weft.weave.AppCode;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiConsumer;
@@ -336,8 +336,7 @@ public final class LocalCluster implements AutoCloseable {
         }
         Location location = new Location(process.machine(), process.zone());
         List<String> args = switch (process.role()) {
-            case NODE ->
-                Server.nodeArgs(dir(), process.name(), location, process.address(), process.dataDir(), app);
+            case NODE -> Server.nodeArgs(dir(), process.name(), location, process.address(), process.dataDir(), app);
             case CONSOLE -> Server.consoleArgs(dir(), process.address(), app);
             default -> Server.controllerArgs(dir(), location, process.address(), process.dataDir());
         };

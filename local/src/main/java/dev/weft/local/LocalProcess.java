@@ -13,7 +13,15 @@ import java.util.Optional;
  * @param startTicks tells it from a later process with the same pid
  */
 public record LocalProcess(
-        String name, Role role, String machine, String zone, Address address, Path dataDir, Path log, long pid, long startTicks) {
+        String name,
+        Role role,
+        String machine,
+        String zone,
+        Address address,
+        Path dataDir,
+        Path log,
+        long pid,
+        long startTicks) {
 
     /** Whether it runs now. A frozen process does. */
     public boolean alive() {

@@ -22,7 +22,9 @@ record Preparation(ClusterFolder folder, Ports ports, ClusterSpec spec) {
         boolean made = folder.isUsed()
                 && (ClusterConfig.exists(folder.dir())
                         || Files.exists(folder.dir().resolve("data")));
-        folder.write((made ? resume(folder.read()) : create()).withZones(spec.zones()).grownTo(Role.NODE, spec.nodes(), ports, spec.hosts()));
+        folder.write((made ? resume(folder.read()) : create())
+                .withZones(spec.zones())
+                .grownTo(Role.NODE, spec.nodes(), ports, spec.hosts()));
         FolderHome.claim(folder.dir());
     }
 

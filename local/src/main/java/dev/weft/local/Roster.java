@@ -1,10 +1,10 @@
 package dev.weft.local;
 
-import org.jspecify.annotations.Nullable;
 import dev.weft.model.Address;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a local cluster remembers of itself, in {@code local.json}. It holds no paths, so its folder can move.
@@ -17,7 +17,14 @@ record Roster(int machines, @Nullable Integer zones, int appVersion, List<Entry>
     static final int CONTROLLERS = 3;
 
     /** One process. Its pid is 0 until it has been started, and its zone is that of its latest start. */
-    record Entry(Role role, int number, String host, int port, long pid, long startTicks, @Nullable String zone) {
+    record Entry(
+            Role role,
+            int number,
+            String host,
+            int port,
+            long pid,
+            long startTicks,
+            @Nullable String zone) {
         String name() {
             return role + "-" + number;
         }
@@ -53,7 +60,9 @@ record Roster(int machines, @Nullable Integer zones, int appVersion, List<Entry>
     /** The zone that the process gets at its next start. */
     @Nullable
     String zoneFor(Entry entry) {
-        return zones == null || entry.role() == Role.CONSOLE ? null : "zone-" + ((machineNumber(entry) - 1) % zones + 1);
+        return zones == null || entry.role() == Role.CONSOLE
+                ? null
+                : "zone-" + ((machineNumber(entry) - 1) % zones + 1);
     }
 
     Roster withZones(int count) {

@@ -1,8 +1,8 @@
 package dev.weft.local;
 
-import dev.weft.placement.Location;
 import com.sun.management.OperatingSystemMXBean;
 import dev.weft.model.Address;
+import dev.weft.placement.Location;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -77,8 +77,7 @@ public final class Server {
     /** The arguments of {@code weft node}. */
     public static List<String> nodeArgs(
             Path dir, String name, Location location, Address listen, Path dataDir, List<Path> app) {
-        List<String> args = new ArrayList<>(
-                List.of("node", "--name=" + name, "--dir=" + dir, "--listen=" + listen));
+        List<String> args = new ArrayList<>(List.of("node", "--name=" + name, "--dir=" + dir, "--listen=" + listen));
         args.addAll(options(location));
         args.add("--data=" + dataDir);
         args.addAll(Installation.appOptions(app));
@@ -94,7 +93,8 @@ public final class Server {
 
     /** The arguments of {@code weft controller}. */
     public static List<String> controllerArgs(Path dir, Location location, Address listen, Path dataDir) {
-        List<String> args = new ArrayList<>(List.of("controller", "--dir=" + dir, "--listen=" + listen, "--data=" + dataDir));
+        List<String> args =
+                new ArrayList<>(List.of("controller", "--dir=" + dir, "--listen=" + listen, "--data=" + dataDir));
         args.addAll(options(location));
         return args;
     }

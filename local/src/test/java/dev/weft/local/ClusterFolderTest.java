@@ -16,7 +16,8 @@ class ClusterFolderTest {
     Path dir;
 
     private static Roster roster(long pid, long startTicks) {
-        return new Roster(0, null, 1, List.of(new Roster.Entry(Role.NODE, 1, Ports.HOST, 10_000, pid, startTicks, null)));
+        return new Roster(
+                0, null, 1, List.of(new Roster.Entry(Role.NODE, 1, Ports.HOST, 10_000, pid, startTicks, null)));
     }
 
     private static LocalProcess describe(Path folder, Roster roster) {

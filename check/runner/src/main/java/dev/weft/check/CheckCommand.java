@@ -58,7 +58,9 @@ public final class CheckCommand implements Callable<Integer> {
     @Option(names = "--nodes", description = "Nodes of the fresh cluster, on 3 or more pretend machines.")
     int nodes = 8;
 
-    @Option(names = "--zones", description = "Zones of the fresh cluster: none, or 3 or more. It then loses whole zones too.")
+    @Option(
+            names = "--zones",
+            description = "Zones of the fresh cluster: none, or 3 or more. It then loses whole zones too.")
     int zones;
 
     @Option(names = "--clients", description = "Client processes.")
@@ -195,8 +197,9 @@ public final class CheckCommand implements Callable<Integer> {
         for (String name : faults) {
             require(Kinds.NAMES.contains(name), "there is no fault \"" + name + "\"; choose from " + Kinds.NAMES);
         }
-        kinds.removeIf(kind ->
-                faults.isEmpty() ? !kind.isUsual() || (kind.needsRoot() && !root) || (kind.needsZones() && zones == 0) : !faults.contains(kind.toString()));
+        kinds.removeIf(kind -> faults.isEmpty()
+                ? !kind.isUsual() || (kind.needsRoot() && !root) || (kind.needsZones() && zones == 0)
+                : !faults.contains(kind.toString()));
         kinds.forEach(kind -> require(root || !kind.needsRoot(), "the fault " + kind + " needs --root"));
         kinds.forEach(kind -> require(zones > 0 || !kind.needsZones(), "the fault " + kind + " needs --zones"));
         return kinds;

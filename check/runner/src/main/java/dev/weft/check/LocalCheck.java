@@ -33,7 +33,9 @@ record LocalCheck(Workload workload, int nodes, int zones, boolean root, Set<Fau
         Optional<Lab> lab = root
                 ? Optional.of(new Lab(workload.folder().resolve("lab"), kinds.contains(FaultKind.CLOCK_JUMP)))
                 : Optional.empty();
-        ClusterSpec spec = ClusterSpec.of(nodes, List.of(Workload.app())).withMachines(Math.max(Math.max(3, zones), nodes / 2)).withZones(zones);
+        ClusterSpec spec = ClusterSpec.of(nodes, List.of(Workload.app()))
+                .withMachines(Math.max(Math.max(3, zones), nodes / 2))
+                .withZones(zones);
         if (lab.isPresent()) {
             spec = spec.withHosts(lab.get()::host).withLaunchHook(lab.get()::fit);
         }

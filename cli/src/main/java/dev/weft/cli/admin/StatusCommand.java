@@ -1,6 +1,5 @@
 package dev.weft.cli.admin;
 
-import org.jspecify.annotations.Nullable;
 import dev.weft.cli.common.Console;
 import dev.weft.cli.common.DirOption;
 import dev.weft.cli.common.Names;
@@ -17,6 +16,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -52,7 +52,15 @@ public final class StatusCommand implements Callable<Integer> {
             List<String> warnings) {}
 
     private record Row(
-            String name, String role, String machine, @Nullable String zone, String address, long pid, String state, int serves, int copies) {}
+            String name,
+            String role,
+            String machine,
+            @Nullable String zone,
+            String address,
+            long pid,
+            String state,
+            int serves,
+            int copies) {}
 
     @Override
     public Integer call() throws InterruptedException {
@@ -151,7 +159,13 @@ public final class StatusCommand implements Callable<Integer> {
         rows.add(List.of("NAME", "ROLE", "MACHINE", "ADDRESS", "STATE", "SERVES", "COPIES"));
         for (Row row : report.members()) {
             rows.add(List.of(
-                    row.name(), row.role(), Names.ofPlace(row.machine(), row.zone()), row.address(), row.state(), row.serves(), row.copies()));
+                    row.name(),
+                    row.role(),
+                    Names.ofPlace(row.machine(), row.zone()),
+                    row.address(),
+                    row.state(),
+                    row.serves(),
+                    row.copies()));
         }
         Console.printTable(rows);
         report.evictions().forEach(System.out::println);
@@ -161,9 +175,12 @@ public final class StatusCommand implements Callable<Integer> {
             System.out.println("It does without these " + String.join("; ", report.unfitNodes()) + ".");
         }
         if (!report.zones().isEmpty()) {
-            System.out.println(report.survivesZoneLoss()
-                    ? "It would survive the loss of any one of its " + report.zones().size() + " zones."
-                    : "It might not survive the loss of a zone: " + String.join("; ", report.whyZoneLossHurts()) + ".");
+            System.out.println(
+                    report.survivesZoneLoss()
+                            ? "It would survive the loss of any one of its "
+                                    + report.zones().size() + " zones."
+                            : "It might not survive the loss of a zone: " + String.join("; ", report.whyZoneLossHurts())
+                                    + ".");
         }
         // On a cluster that is not ready, the command would do more than dismiss the warning.
         String dismissal = status.ready() ? " `weft accept-data-loss --yes` dismisses this warning." : "";

@@ -1,7 +1,7 @@
 package dev.weft.cli.common;
 
-import org.jspecify.annotations.Nullable;
 import dev.weft.local.Role;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 
 /** Names of nodes, clients and machines end up in logs and file names, so they are plain. */

@@ -61,8 +61,8 @@ public final class ControllerCommand implements Callable<Integer> {
         String name = Names.ofController(index);
         String machineName = Objects.requireNonNullElse(machine, Hosts.defaultMachine(listen.host()));
         Path dataDir = Objects.requireNonNullElse(data, dir.path.resolve("data").resolve(name));
-        Controller controller =
-                Serving.start(name, () -> Controller.start(config, index, logPort.port, zone.locate(machineName), dataDir));
+        Controller controller = Serving.start(
+                name, () -> Controller.start(config, index, logPort.port, zone.locate(machineName), dataDir));
         Serving.atExit(controller::close);
         System.out.println(Server.startedLine(name, listen));
         throw new UserError("the cluster refuses " + name + ": " + controller.awaitRefusal());

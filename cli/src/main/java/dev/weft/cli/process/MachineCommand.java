@@ -145,8 +145,8 @@ public final class MachineCommand implements Callable<Integer> {
             if (found.equals(own)) {
                 Hosts.requireUsable(address, config);
                 String controller = Names.ofController(config.controllers().indexOf(address));
-                List<String> args =
-                        new ArrayList<>(Server.controllerArgs(dir.path, zone.locate(machine(here)), address, dataDir(controller)));
+                List<String> args = new ArrayList<>(
+                        Server.controllerArgs(dir.path, zone.locate(machine(here)), address, dataDir(controller)));
                 args.add("--log-port=" + logPort.port);
                 commands.put(controller, Installation.current().command(Role.CONTROLLER, List.of(), args));
             }

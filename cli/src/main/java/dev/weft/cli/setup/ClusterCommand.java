@@ -1,12 +1,12 @@
 package dev.weft.cli.setup;
 
-import dev.weft.cli.common.Names;
 import dev.weft.cli.admin.MigrationWatch;
 import dev.weft.cli.admin.RollCommand;
 import dev.weft.cli.admin.RollTurn;
 import dev.weft.cli.common.AppOption;
 import dev.weft.cli.common.Console;
 import dev.weft.cli.common.DirOption;
+import dev.weft.cli.common.Names;
 import dev.weft.local.ClusterSpec;
 import dev.weft.local.Lifetime;
 import dev.weft.local.LocalCluster;
@@ -72,10 +72,12 @@ public final class ClusterCommand {
             @Option(
                             names = "--zones",
                             paramLabel = "N",
-                            description = "Deals the machines out to N zones. On a running cluster that has none, it restarts each process in turn.")
+                            description =
+                                    "Deals the machines out to N zones. On a running cluster that has none, it restarts each process in turn.")
                     int zones)
             throws InterruptedException {
-        ClusterSpec spec = ClusterSpec.of(nodes, app.jars).withMachines(machines).withZones(zones);
+        ClusterSpec spec =
+                ClusterSpec.of(nodes, app.jars).withMachines(machines).withZones(zones);
         Console.say("starting " + Console.count(nodes, "node") + " and the controllers");
         boolean isResumed = LocalCluster.exists(dir.path);
         LocalCluster cluster = LocalCluster.up(dir.path, spec, Lifetime.DETACHED, Console::say);
@@ -117,7 +119,8 @@ public final class ClusterCommand {
         rows.add(List.of("NAME", "MACHINE", "ADDRESS", "PID", "STATE"));
         for (Entry entry : entries) {
             String state = entry.alive() ? "running" : "dead";
-            rows.add(List.of(entry.name(), Names.ofPlace(entry.machine(), entry.zone()), entry.address(), entry.pid(), state));
+            rows.add(List.of(
+                    entry.name(), Names.ofPlace(entry.machine(), entry.zone()), entry.address(), entry.pid(), state));
         }
         Console.printTable(rows);
         console.ifPresent(web -> System.out.println(web.name() + (web.alive() ? " serves " + web.url() : " is dead")));

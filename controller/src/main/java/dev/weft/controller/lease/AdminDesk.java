@@ -1,7 +1,5 @@
 package dev.weft.controller.lease;
 
-import dev.weft.placement.Zones;
-import dev.weft.placement.Location;
 import dev.weft.controller.quorum.PeerMessage.Beat;
 import dev.weft.controller.quorum.Peers;
 import dev.weft.controller.quorum.Ticks;
@@ -22,7 +20,9 @@ import dev.weft.model.ThreadId;
 import dev.weft.placement.Entry;
 import dev.weft.placement.Health;
 import dev.weft.placement.Layout;
+import dev.weft.placement.Location;
 import dev.weft.placement.Node;
+import dev.weft.placement.Zones;
 import dev.weft.wire.In;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -169,7 +169,14 @@ final class AdminDesk {
                     + (reachable ? " has not caught up" : " does not answer"));
         }
         Location location = beat == null ? new Location("", "") : beat.location();
- return new ControllerInfo(index, address, location.machine(), location.zone(), beat == null ? 0 : beat.pid(), reachable, caughtUp);
+        return new ControllerInfo(
+                index,
+                address,
+                location.machine(),
+                location.zone(),
+                beat == null ? 0 : beat.pid(),
+                reachable,
+                caughtUp);
     }
 
     private List<MemberInfo> members(ClusterState state, List<String> reasons) {

@@ -1,8 +1,5 @@
 package dev.weft.controller.lease;
 
-import java.util.concurrent.CompletableFuture;
-import dev.weft.placement.Location;
-import java.util.function.LongSupplier;
 import dev.weft.controller.quorum.Consensus;
 import dev.weft.controller.quorum.InstanceLifecycle;
 import dev.weft.controller.quorum.PeerMessage;
@@ -26,8 +23,11 @@ import dev.weft.membership.protocol.ToController;
 import dev.weft.membership.protocol.ViewDelta;
 import dev.weft.model.Address;
 import dev.weft.net.Network;
+import dev.weft.placement.Location;
 import dev.weft.wire.In;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +46,13 @@ public final class ControllerCore {
      * @param firstNodes how many nodes must have joined before the shards are first placed
      */
     public record Settings(
-            List<Address> controllers, int index, Location location, ProcessId process, int shards, int firstNodes, LongSupplier wallMillis) {}
+            List<Address> controllers,
+            int index,
+            Location location,
+            ProcessId process,
+            int shards,
+            int firstNodes,
+            LongSupplier wallMillis) {}
 
     private final Loop loop;
     private final Network network;

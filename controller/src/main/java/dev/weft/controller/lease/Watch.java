@@ -1,7 +1,5 @@
 package dev.weft.controller.lease;
 
-import java.util.Collections;
-import dev.weft.placement.Location;
 import dev.weft.controller.quorum.PeerMessage.SuspicionReport;
 import dev.weft.controller.quorum.Ticks;
 import dev.weft.controller.state.ClusterState;
@@ -9,6 +7,8 @@ import dev.weft.controller.state.Registration;
 import dev.weft.loop.Loop;
 import dev.weft.membership.Timing;
 import dev.weft.membership.protocol.Ticket;
+import dev.weft.placement.Location;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -215,7 +215,8 @@ final class Watch {
     /** Its machine, and its zone if it has one. */
     private static List<String> placesOf(ClusterState state, long incarnation) {
         Registration member = state.member(incarnation);
-        Location location = member == null ? new Location("", "") : member.profile().location();
+        Location location =
+                member == null ? new Location("", "") : member.profile().location();
         return location.zone().isEmpty()
                 ? List.of(location.machine())
                 : List.of(location.machine(), "zone " + location.zone());

@@ -49,7 +49,8 @@ final class ZoneWatch {
 
     /** The zone that has a majority of the controllers, or empty. One that has never been heard is in none. */
     String zoneOfMajority() {
-        List<String> zones = IntStream.range(0, peers.size()).mapToObj(this::zoneOf).toList();
+        List<String> zones =
+                IntStream.range(0, peers.size()).mapToObj(this::zoneOf).toList();
         return zones.stream()
                 .filter(zone -> Collections.frequency(zones, zone) >= peers.majority())
                 .findAny()
@@ -58,7 +59,9 @@ final class ZoneWatch {
 
     private String zoneOf(int index) {
         Beat beat = peers.lastBeat(index);
-        return index == peers.self() ? ownZone : beat == null ? "" : beat.location().zone();
+        return index == peers.self()
+                ? ownZone
+                : beat == null ? "" : beat.location().zone();
     }
 
     /** Why this controller may not run in that cluster, or null. */
@@ -86,7 +89,8 @@ final class ZoneWatch {
         List<String> unfit = new ArrayList<>();
         for (int index = 0; index < peers.size(); index++) {
             Beat beat = peers.lastBeat(index);
-            if (index != peers.self() && (beat == null || !peers.hears(index) || !beat.post().caughtUp())) {
+            if (index != peers.self()
+                    && (beat == null || !peers.hears(index) || !beat.post().caughtUp())) {
                 unfit.add("controller-" + (index + 1) + " is away");
             } else if (zoneOf(index).isEmpty()) {
                 unfit.add("controller-" + (index + 1) + " has no zone");

@@ -1,12 +1,12 @@
 package dev.weft.controller.quorum;
 
-import dev.weft.placement.Location;
 import dev.weft.controller.quorum.Consensus.Group;
 import dev.weft.controller.quorum.Consensus.Position;
 import dev.weft.controller.quorum.Consensus.RaftInstance;
 import dev.weft.controller.state.Command;
 import dev.weft.membership.protocol.Encodings;
 import dev.weft.membership.protocol.ToController;
+import dev.weft.placement.Location;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import dev.weft.wire.Writable;
@@ -46,7 +46,12 @@ public sealed interface PeerMessage extends Writable {
         @Override
         public void write(Out out) {
             Encodings.numbers(
-                    Encodings.tag(out, FIRST_TAG).varint(index).string(location.machine()).string(location.zone()).varint(pid), hears);
+                    Encodings.tag(out, FIRST_TAG)
+                            .varint(index)
+                            .string(location.machine())
+                            .string(location.zone())
+                            .varint(pid),
+                    hears);
             post.write(out);
             suspicionReport.write(out);
         }

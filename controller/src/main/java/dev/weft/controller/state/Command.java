@@ -41,7 +41,7 @@ public sealed interface Command extends Writable {
         };
     }
 
-    /** @param controllersZone the zone that has a majority of the controllers, or empty */
+    /** Lets a process join. The zone is the one that has a majority of the controllers, or empty. */
     record Admit(ToController.Join join, String controllersZone) implements Command {
         @Override
         public void write(Out out) {

@@ -1,6 +1,5 @@
 package dev.weft.controller.lease;
 
-import dev.weft.placement.Location;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.membership.Membership;
@@ -14,6 +13,7 @@ import dev.weft.membership.protocol.ToController;
 import dev.weft.model.Address;
 import dev.weft.model.ThreadId;
 import dev.weft.net.Network;
+import dev.weft.placement.Location;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -57,7 +57,8 @@ final class FakeCluster {
             controllers.get(index).kill();
         }
         World.Host host = world.new Host("c" + index, "c" + index);
-        var settings = new ControllerCore.Settings(addresses, index, new Location("c" + index, ""), host.id, 8 * firstNodes, firstNodes, () -> 0);
+        var settings = new ControllerCore.Settings(
+                addresses, index, new Location("c" + index, ""), host.id, 8 * firstNodes, firstNodes, () -> 0);
         controllers.set(index, host);
         cores.set(index, new ControllerCore(host, host, log.on(host, index), host, world.random, settings));
         host.execute(cores.get(index)::start);

@@ -23,8 +23,8 @@ class ClearStepTest {
         for (int node = 1; node <= 2; node++) {
             Profile profile =
                     new Profile("n" + node, "m", "", true, new Address("m", node), "app", new ProcessId("m", node, 1));
-            state.apply(List.of(
-                    new Command.Admit(new ToController.Join(new Ticket(node, 0), profile, 0, new byte[0], List.of()), "")));
+            state.apply(List.of(new Command.Admit(
+                    new ToController.Join(new Ticket(node, 0), profile, 0, new byte[0], List.of()), "")));
         }
     }
 

@@ -23,7 +23,8 @@ public final class DrainRules {
                 .map(Node::name)
                 .collect(Collectors.joining(", "));
         Domain domain = Zones.widest(after, layout.entries());
-        if (open < Planner.copiesWanted(after) || domain.count(after, Node::open) < Planner.leastSpread(after, domain)) {
+        if (open < Planner.copiesWanted(after)
+                || domain.count(after, Node::open) < Planner.leastSpread(after, domain)) {
             return "the copies would have to go to " + absent + ", which the cluster expects back; bring those back"
                     + " first, or drain them too if they are gone for good";
         }

@@ -49,7 +49,8 @@ public record Health(int served, int fullyCopied, List<String> troubles, List<St
             troubles.add(crowded + " shards have two copies " + (layout.isZoned() ? "in one zone" : "on one machine"));
         }
         if (layout.isZoned() && domain.count(nodes, Node::open) < 2) {
-            troubles.add("a save needs two zones, and fewer are up: bring one back, or drain the nodes of those that are gone for good");
+            troubles.add(
+                    "a save needs two zones, and fewer are up: bring one back, or drain the nodes of those that are gone for good");
         }
         List<String> unfit = new ArrayList<>();
         name(nodes, node -> !node.live() && !node.draining(), ABSENT, unfit);

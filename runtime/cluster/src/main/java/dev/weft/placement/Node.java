@@ -2,8 +2,6 @@ package dev.weft.placement;
 
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
-import java.util.List;
-import java.util.function.Predicate;
 
 /**
  * A node as the shard map knows it: by name, across restarts.
@@ -62,7 +60,8 @@ public record Node(
     }
 
     Node joined(Location location, long newIncarnation, long newSince) {
-        return new Node(id, name, location.machine(), location.zone(), newIncarnation, newSince, draining, Condition.SOUND, 0);
+        return new Node(
+                id, name, location.machine(), location.zone(), newIncarnation, newSince, draining, Condition.SOUND, 0);
     }
 
     Node gone() {

@@ -17,7 +17,8 @@ final class Ring {
 
     static void place(List<Node> nodes, Domain domain, Draft draft) {
         Entry[] entries = draft.entries();
-        List<Node> byName = nodes.stream().sorted(Comparator.comparing(Node::name)).toList();
+        List<Node> byName =
+                nodes.stream().sorted(Comparator.comparing(Node::name)).toList();
         List<Node> ring = arrange(byName, domain);
         int copies = Math.min(Planner.COPIES, ring.size());
         long domains = ring.stream().map(domain::of).distinct().count();
@@ -46,7 +47,8 @@ final class Ring {
     /** Spaces each domain's nodes evenly round the ring, and within a zone each machine's. */
     private static List<Node> arrange(List<Node> nodes, Domain domain) {
         Map<String, List<Node>> groups = new TreeMap<>();
-        nodes.forEach(node -> groups.computeIfAbsent(domain.of(node), _ -> new ArrayList<>()).add(node));
+        nodes.forEach(node ->
+                groups.computeIfAbsent(domain.of(node), _ -> new ArrayList<>()).add(node));
         if (domain == Domain.ZONE) {
             groups.replaceAll((_, zone) -> arrange(zone, Domain.MACHINE));
         }

@@ -63,9 +63,10 @@ public final class Zones {
                     && other.machine().equals(location.machine())
                     && !other.zone().isEmpty()
                     && !other.zone().equals(location.zone())) {
-                throw new IllegalArgumentException("machine " + location.machine() + " cannot be in zone " + location.zone()
-                        + ", since its node " + other.name() + " is in " + other.zone()
-                        + ": give all of a machine's nodes one --zone");
+                throw new IllegalArgumentException(
+                        "machine " + location.machine() + " cannot be in zone " + location.zone()
+                                + ", since its node " + other.name() + " is in " + other.zone()
+                                + ": give all of a machine's nodes one --zone");
             }
         }
         if (!controllersZone.isEmpty() && counted.size() >= LEAST - 1 && !counted.contains(location.zone())) {
@@ -74,8 +75,8 @@ public final class Zones {
     }
 
     public static String lacksZone(String process, List<String> counted) {
-        return process + " has no zone, but the cluster's machines are in " + String.join(", ", Health.abridged(counted))
-                + ": start it with --zone";
+        return process + " has no zone, but the cluster's machines are in "
+                + String.join(", ", Health.abridged(counted)) + ": start it with --zone";
     }
 
     public static String crowdsControllers(String zone) {
@@ -85,7 +86,9 @@ public final class Zones {
 
     /** Whether the cluster is zoned, and every log saves in two zones, also once its move is done. */
     public static boolean savesInTwo(Layout layout) {
-        return layout.isZoned() && layout.shards(entry -> isInFewerThan(2, _ -> true, entry, layout)).isEmpty();
+        return layout.isZoned()
+                && layout.shards(entry -> isInFewerThan(2, _ -> true, entry, layout))
+                        .isEmpty();
     }
 
     /** Why the loss of some zone would lose a write or stop a shard, as far as the map shows. */
@@ -101,9 +104,8 @@ public final class Zones {
                     .toList();
             weaknesses.add("nodes that have no zone yet: " + String.join(", ", Health.abridged(names)));
         } else {
-            IntList exposed = layout.shards(entry -> !entry.whole()
-                    || entry.closed()
-                    || isInFewerThan(LEAST, Node::sound, entry, layout));
+            IntList exposed = layout.shards(
+                    entry -> !entry.whole() || entry.closed() || isInFewerThan(LEAST, Node::sound, entry, layout));
             if (!exposed.isEmpty()) {
                 weaknesses.add(exposed.size() + " shards lack a copy in a third zone");
             }

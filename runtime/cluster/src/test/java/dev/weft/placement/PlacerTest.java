@@ -1,6 +1,5 @@
 package dev.weft.placement;
 
-import java.util.function.IntFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -38,7 +38,8 @@ class PlacerTest {
 
     private void join(int node) {
         incarnations.put(node, ++epoch);
-        placer.joined(epoch, "n" + node, new Location("m" + node % machines, zoneOf.apply(node % machines)), "", new byte[0]);
+        placer.joined(
+                epoch, "n" + node, new Location("m" + node % machines, zoneOf.apply(node % machines)), "", new byte[0]);
     }
 
     private void evict(int node) {
@@ -125,7 +126,8 @@ class PlacerTest {
 
     private void assertInZones(int zones) {
         Layout layout = placer.layout();
-        assertThat(layout.shards(entry -> layout.count(Domain.ZONE, entry.voters(), _ -> true) != zones).size())
+        assertThat(layout.shards(entry -> layout.count(Domain.ZONE, entry.voters(), _ -> true) != zones)
+                        .size())
                 .isZero();
     }
 
@@ -267,7 +269,10 @@ class PlacerTest {
         settle();
         assertThat(IntStream.range(0, 21))
                 .allMatch(shard -> placer.layout()
-                                .count(Domain.MACHINE, placer.layout().entry(shard).voters(), Node::sound)
+                                .count(
+                                        Domain.MACHINE,
+                                        placer.layout().entry(shard).voters(),
+                                        Node::sound)
                         == 2);
     }
 
@@ -351,7 +356,8 @@ class PlacerTest {
     void aNodeFromALargerClusterIsRefused() {
         Out bytes = new Out();
         new JoinHistory(0, List.of(new JoinHistory.Line(5, 1, 1, 0, 1, List.of("a")))).write(bytes);
-        assertThatThrownBy(() -> placer.joined(1, "a", new Location("m", ""), "", bytes.toBytes())).hasMessageContaining("shard count");
+        assertThatThrownBy(() -> placer.joined(1, "a", new Location("m", ""), "", bytes.toBytes()))
+                .hasMessageContaining("shard count");
         assertThat(placer.commit(1)).isEqualTo(Placer.Outcome.UNCHANGED);
     }
 

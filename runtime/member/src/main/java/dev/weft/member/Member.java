@@ -71,7 +71,13 @@ public final class Member implements AutoCloseable {
         this.store = store;
         AppCode app = options.app();
         Profile profile = new Profile(
-                options.name(), options.location().machine(), options.location().zone(), store != null, address, app.digest(), LinuxProcesses.self());
+                options.name(),
+                options.location().machine(),
+                options.location().zone(),
+                store != null,
+                address,
+                app.digest(),
+                LinuxProcesses.self());
         Path dataDir = options.dataDir();
         List<String> storedNames =
                 dataDir != null && app.loader() instanceof AppLoader own ? own.storedNames() : List.of();

@@ -1,8 +1,8 @@
 package dev.weft.member;
 
-import dev.weft.placement.Location;
 import dev.weft.config.ClusterConfig;
 import dev.weft.model.Address;
+import dev.weft.placement.Location;
 import dev.weft.weave.AppCode;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;

@@ -1,9 +1,9 @@
 package dev.weft.replication;
 
-import dev.weft.placement.Domain;
 import dev.weft.loop.log.LoopLog;
 import dev.weft.membership.View;
 import dev.weft.model.Stamp;
+import dev.weft.placement.Domain;
 import dev.weft.placement.Entry;
 import dev.weft.placement.Layout;
 import dev.weft.placement.Node;

@@ -1,6 +1,5 @@
 package dev.weft.replication;
 
-import java.util.function.UnaryOperator;
 import static dev.weft.replication.Timeline.MILLI;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 

@@ -1,12 +1,11 @@
 package dev.weft.replication;
 
-import java.util.function.UnaryOperator;
-import dev.weft.placement.Location;
 import dev.weft.membership.View;
 import dev.weft.model.Address;
 import dev.weft.model.ThreadId;
 import dev.weft.placement.Entry;
 import dev.weft.placement.Layout;
+import dev.weft.placement.Location;
 import dev.weft.placement.Node;
 import dev.weft.placement.Placer;
 import dev.weft.wire.In;
@@ -15,6 +14,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A real placer, with epochs, and a barrier and clearing that take a random time. */

@@ -1,6 +1,5 @@
 package dev.weft.replication;
 
-import java.util.function.UnaryOperator;
 import static dev.weft.replication.Timeline.MILLI;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -9,6 +8,7 @@ import dev.weft.store.disk.MemoryDisk;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;

@@ -129,7 +129,8 @@ public final class Bank {
                 .anyMatch(shards -> shards != null
                         && IntStream.range(0, cluster.shape.shards())
                                 .filter(shards::serves)
-                                .anyMatch(shard -> shards.refs(shard, TransactionKeys.FLAG.bytes()).stream().anyMatch(key -> !key.equals(TransactionKeys.FLAG))));
+                                .anyMatch(shard -> shards.refs(shard, TransactionKeys.FLAG.bytes()).stream()
+                                        .anyMatch(key -> !key.equals(TransactionKeys.FLAG))));
     }
 
     private void startAny() {

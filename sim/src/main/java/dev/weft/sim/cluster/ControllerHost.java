@@ -1,9 +1,9 @@
 package dev.weft.sim.cluster;
 
-import dev.weft.placement.Location;
 import dev.weft.controller.lease.ControllerCore;
 import dev.weft.controller.quorum.Consensus;
 import dev.weft.membership.protocol.ClusterStatus;
+import dev.weft.placement.Location;
 import dev.weft.sim.world.Host;
 import dev.weft.sim.world.Machine;
 import dev.weft.sim.world.SimProcess;

@@ -19,6 +19,12 @@ public record Shape(int machines, int nodes, int clients, int controllers, int s
     /** Three or four zones, which need not be of one size. */
     public static Shape zoned(Timeline timeline) {
         int machines = timeline.random.nextInt(5, 8);
-        return new Shape(machines, machines + timeline.random.nextInt(3), 2, 3, timeline.random.nextInt(6, 12), timeline.random.nextInt(3, 5));
+        return new Shape(
+                machines,
+                machines + timeline.random.nextInt(3),
+                2,
+                3,
+                timeline.random.nextInt(6, 12),
+                timeline.random.nextInt(3, 5));
     }
 }

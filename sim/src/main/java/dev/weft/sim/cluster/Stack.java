@@ -30,7 +30,14 @@ public final class Stack {
             Function<Stack, Application> applications) {
         this.process = process;
         Host host = process.host;
-        Profile profile = new Profile(host.name, host.machine.name, store == null ? "" : host.machine.zone, store != null, host.address, "sim", process.id);
+        Profile profile = new Profile(
+                host.name,
+                host.machine.name,
+                store == null ? "" : host.machine.zone,
+                store != null,
+                host.address,
+                "sim",
+                process.id);
         Layers layers = Layers.of(
                 process,
                 process.network,

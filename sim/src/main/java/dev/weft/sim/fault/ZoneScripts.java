@@ -67,12 +67,17 @@ public final class ZoneScripts {
         List<Machine> machines = cluster.machines.stream()
                 .filter(machine -> machine.zone.equals(zone))
                 .toList();
-        List<Host> hosts = machines.stream().flatMap(machine -> machine.hosts.stream()).toList();
+        List<Host> hosts =
+                machines.stream().flatMap(machine -> machine.hosts.stream()).toList();
         switch (timeline.random.nextInt(3)) {
             case 0 -> cutPower(machines, nanos);
             case 1 -> hosts.forEach(host -> faults.strike(Fault.PAUSE, List.of(host), nanos, () -> Faults.pause(host)));
             default ->
-                faults.strike(Fault.SPLIT, cluster.hosts, nanos, () -> cluster.wires.cut((from, to) -> hosts.contains(from) != hosts.contains(to)));
+                faults.strike(
+                        Fault.SPLIT,
+                        cluster.hosts,
+                        nanos,
+                        () -> cluster.wires.cut((from, to) -> hosts.contains(from) != hosts.contains(to)));
         }
         away = zone;
     }

@@ -4,31 +4,32 @@ import static dev.weft.tests.harness.Promises.retrying;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.Weft;
-import dev.weft.local.ClusterSpec;
-import dev.weft.local.os.Folders;
-import dev.weft.local.Lifetime;
 import dev.weft.local.LocalCluster;
 import dev.weft.local.LocalProcess;
+import dev.weft.local.os.Folders;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Command;
 import dev.weft.tests.harness.TestCluster;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 class ZonesTest {
+    private static final Path DIR = TestCluster.APP.resolveSibling("clusters").resolve("zones");
     private static final int BOXES = 100;
 
     @Test
     void aServingClusterGetsZonesAndThenSurvivesTheLossOfOneWithItsDisks() throws Exception {
-        ClusterSpec spec = ClusterSpec.of(4, List.of(TestCluster.APP));
-        try (TestCluster cluster = TestCluster.start("zones", spec);
-                Command writer = cluster.run(Writer.class)) {
-            LocalCluster local = cluster.local();
+        Folders.delete(DIR);
+        up(0);
+        try (LocalCluster local = LocalCluster.open(DIR);
+                Command writer = Command.start(local.client("writer", Writer.class.getName()))) {
             writer.awaitLine("writing");
-            LocalCluster.up(cluster.dir(), spec.withZones(3), Lifetime.OWNED, _ -> {});
-            assertThat(status(cluster)).contains("zone-1/machine-4", "would survive the loss of any one of its 3 zones");
-            assertThat(Command.weft("cluster", "status", "--json", "--dir", cluster.dir()).awaitSuccess())
+            up(3);
+            assertThat(Command.weft("status", "--wait", 60, "--dir", DIR).awaitSuccess())
+                    .contains("zone-1/machine-4", "would survive the loss of any one of its 3 zones");
+            assertThat(Command.weft("cluster", "status", "--json", "--dir", DIR).awaitSuccess())
                     .contains("\"zone\": \"zone-3\"");
 
             List<LocalProcess> lost = local.processes().stream()
@@ -42,14 +43,18 @@ class ZonesTest {
             }
             writer.send("check");
             writer.awaitSuccess();
-            Command status = Command.weft("status", "--dir", cluster.dir());
+            Command status = Command.weft("status", "--dir", DIR);
             assertThat(status.awaitExit()).isOne();
-            assertThat(status.output()).contains("32 are served", "32 shards lack a copy in a third zone", "controller-1 is away");
+            assertThat(status.output())
+                    .contains("32 are served", "32 shards lack a copy in a third zone", "controller-1 is away");
 
             LocalProcess node = lost.getLast();
-            Command noZone = Command.weft("node", "--dir", cluster.dir(), "--name", node.name(), "--listen", node.address(), "--app", TestCluster.APP);
-            Command crowding = Command.weft("controller", "--dir", cluster.dir(), "--listen", lost.getFirst().address(), "--zone", "zone-2");
-            try (noZone; crowding) {
+            Command noZone = Command.weft(
+                    "node", "--dir", DIR, "--name", node.name(), "--listen", node.address(), "--app", TestCluster.APP);
+            Command crowding = Command.weft(
+                    "controller", "--dir", DIR, "--listen", lost.getFirst().address(), "--zone", "zone-2");
+            try (noZone;
+                    crowding) {
                 assertThat(noZone.awaitExit()).isOne();
                 assertThat(noZone.output()).contains("node node-4 has no zone", "--zone");
                 assertThat(crowding.awaitExit()).isOne();
@@ -58,8 +63,9 @@ class ZonesTest {
         }
     }
 
-    private static String status(TestCluster cluster) throws InterruptedException {
-        return Command.weft("status", "--wait", 60, "--dir", cluster.dir()).awaitSuccess();
+    private static void up(int zones) throws InterruptedException {
+        Command.weft("cluster", "up", "--dir", DIR, "--nodes", 4, "--zones", zones, "--app", TestCluster.APP)
+                .awaitSuccess();
     }
 
     /** Adds one to each box in turn until it is told to check them. */
@@ -74,7 +80,8 @@ class ZonesTest {
                 for (int i = 0; i < BOXES; i++) {
                     Box box = Weft.get(Box.class, "box-" + i);
                     String id = UUID.randomUUID().toString();
-                    assertThat(retrying(() -> Weft.atomically(id, () -> box.add(1)))).isEqualTo(rounds);
+                    assertThat(retrying(() -> Weft.atomically(id, () -> box.add(1))))
+                            .isEqualTo(rounds);
                 }
             }
         }

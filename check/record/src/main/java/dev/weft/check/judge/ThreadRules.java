@@ -154,7 +154,11 @@ final class ThreadRules {
         }
         timeline.loneZoneLoss(op.from(), op.to()).ifPresent(loss -> {
             long unservedAt = op.failed() ? op.from() : took > HELD_UP ? op.to() : loss.start();
-            verdict.checkTime(Rule.ZONE, unservedAt - loss.start(), FAILURE_LIMIT + timeline.clockError(), () -> touches.describe(op));
+            verdict.checkTime(
+                    Rule.ZONE,
+                    unservedAt - loss.start(),
+                    FAILURE_LIMIT + timeline.clockError(),
+                    () -> touches.describe(op));
         });
     }
 

@@ -1,9 +1,9 @@
 package dev.weft.check.judge;
 
-import java.util.Optional;
 import dev.weft.check.record.Fault;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 

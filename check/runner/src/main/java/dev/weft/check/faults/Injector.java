@@ -52,11 +52,12 @@ final class Injector {
             case MACHINE, POWER_CUT -> logged(Effect.POWERED_OFF, () -> cutPower(() -> sleep(500, 6_000)));
             case ZONE_KILL -> logged(Effect.POWERED_OFF, () -> cutPower(this::outlastFailover));
             case ZONE_PAUSE -> whilePaused(this::outlastFailover);
-            case ZONE_SPLIT -> logged(Effect.CUT_OFF, () -> {
-                try (Undo _ = lab().network.drop(targets, stage.allBut(targets), true, 100)) {
-                    outlastFailover();
-                }
-            });
+            case ZONE_SPLIT ->
+                logged(Effect.CUT_OFF, () -> {
+                    try (Undo _ = lab().network.drop(targets, stage.allBut(targets), true, 100)) {
+                        outlastFailover();
+                    }
+                });
             case MAJORITY -> {
                 if (random.nextBoolean()) {
                     whileDead(Effect.KILLED, () -> sleep(500, 7_000));

@@ -1,6 +1,5 @@
 package dev.weft.check.faults;
 
-import java.util.function.Function;
 import dev.weft.check.run.Clients;
 import dev.weft.local.LocalCluster;
 import dev.weft.local.LocalProcess;
@@ -15,6 +14,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Every process of a local check by name, whether node, controller or client. */

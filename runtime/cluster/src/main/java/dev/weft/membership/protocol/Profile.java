@@ -1,8 +1,8 @@
 package dev.weft.membership.protocol;
 
-import dev.weft.placement.Location;
 import dev.weft.membership.process.ProcessId;
 import dev.weft.model.Address;
+import dev.weft.placement.Location;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import dev.weft.wire.Writable;
@@ -14,7 +14,8 @@ import dev.weft.wire.Writable;
  * @param zone empty if it has none, as no client has
  * @param digest identifies the application's code; empty for a client whose class path is not the nodes' jars
  */
-public record Profile(String name, String machine, String zone, boolean isNode, Address address, String digest, ProcessId process)
+public record Profile(
+        String name, String machine, String zone, boolean isNode, Address address, String digest, ProcessId process)
         implements Writable {
     // The controllers' logs up to format 4 have only the first of these bits.
     private static final int IS_NODE = 1;
@@ -25,7 +26,8 @@ public record Profile(String name, String machine, String zone, boolean isNode, 
         String machine = in.string();
         int bits = in.u8();
         String zone = (bits & HAS_ZONE) == 0 ? "" : in.string();
-        return new Profile(name, machine, zone, (bits & IS_NODE) != 0, Encodings.address(in), in.string(), ProcessId.read(in));
+        return new Profile(
+                name, machine, zone, (bits & IS_NODE) != 0, Encodings.address(in), in.string(), ProcessId.read(in));
     }
 
     @Override

@@ -1,6 +1,5 @@
 package dev.weft.thread.resident;
 
-import java.util.function.BiFunction;
 import dev.weft.membership.View;
 import dev.weft.model.Ref;
 import dev.weft.thread.base.Limits;
@@ -25,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**

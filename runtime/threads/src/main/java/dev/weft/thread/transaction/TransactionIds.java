@@ -1,12 +1,12 @@
 package dev.weft.thread.transaction;
 
-import dev.weft.thread.records.RecordSet;
 import dev.weft.Action;
 import dev.weft.model.Ref;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.change.TransactionKeys;
 import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
+import dev.weft.thread.records.RecordSet;
 import dev.weft.thread.resident.Growth;
 import dev.weft.thread.resident.Loans;
 import dev.weft.thread.save.Intents;

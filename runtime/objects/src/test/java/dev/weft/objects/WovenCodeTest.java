@@ -48,6 +48,7 @@ public class WovenCodeTest {
                         "Listening",
                         "Locking",
                         "Reading",
+                        "Racing",
                         "Saving",
                         "Refusing",
                         "Watching")

@@ -72,6 +72,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Where a virtual thread showed through](virtual-threads.md)
 - [A concurrent collector, and a heap that follows its live data](heap.md)
 - [Starting cold](cold-start.md)
+- [Compiling on few cores](compiling.md)
 - [Getting through a node's kill at peak load](surviving-a-kill.md)
 - [Runs on real machines](scale.md)
 

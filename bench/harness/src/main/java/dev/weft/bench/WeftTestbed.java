@@ -3,6 +3,7 @@ package dev.weft.bench;
 import dev.weft.config.ClusterConfig;
 import dev.weft.local.Installation;
 import dev.weft.local.LocalCluster;
+import dev.weft.local.Server;
 import dev.weft.local.os.Folders;
 import dev.weft.membership.client.Admin;
 import dev.weft.membership.protocol.ClusterStatus;
@@ -41,7 +42,8 @@ record WeftTestbed(Path dir, Optional<LocalCluster> own) implements Testbed {
     }
 
     private ProcessBuilder client(String name, String mainClass) {
-        return Installation.current().client(dir, app(), List.of(), name, mainClass, List.of());
+        List<String> options = own.isPresent() ? Server.crowdingOptions(nodes().size()) : List.of();
+        return Installation.current().client(dir, app(), options, name, mainClass, List.of());
     }
 
     @Override

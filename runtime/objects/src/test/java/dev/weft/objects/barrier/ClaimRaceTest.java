@@ -59,7 +59,8 @@ class ClaimRaceTest {
         }
         done = true;
         writer.join();
-        assertThat(Arrays.stream(boxes).filter(box -> box.unnoticed > box.saved).count()).isZero();
+        assertThat(Arrays.stream(boxes).filter(box -> box.unnoticed > box.saved).count())
+                .isZero();
         assertThat(boxes).anyMatch(box -> box.unnoticed > 0);
     }
 

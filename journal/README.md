@@ -69,6 +69,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Exceptions without a walk of the stack](paths.md)
 - [Single operations: what was slow, and why](operations.md)
 - [One carrier, and helpers only when the application needs them](scheduler.md)
+- [When the loop reads, writes and sleeps](rhythm.md)
 - [Where a virtual thread showed through](virtual-threads.md)
 - [A concurrent collector, and a heap that follows its live data](heap.md)
 - [Starting cold](cold-start.md)

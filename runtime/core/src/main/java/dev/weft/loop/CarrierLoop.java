@@ -7,7 +7,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +17,7 @@ import org.slf4j.LoggerFactory;
  * The real loop. Its work goes in batches:
  *
  * <ol>
- *   <li>poll the sockets, sleeping there if there is nothing to do, and after a long batch write the answers at once;
+ *   <li>poll the sockets, waiting there as its {@link Rhythm} says, and after a long batch write the answers at once;
  *   <li>run due timers and posted tasks, then the ready virtual threads, then the batch-end tasks, and repeat this step
  *       while threads are ready and the batch is young;
  *   <li>write each connection once;
@@ -30,10 +29,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class CarrierLoop implements Loop, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(CarrierLoop.class);
-    private static final long BATCH_NANOS = 1_000_000;
-
-    /** While threads queue for a lock, each wake-up of its holder is time for all of them. */
-    private static final long ALERT_NANOS = 10_000_000;
 
     /** Batches take this long only when cores are full, and then a second write costs little beside them. */
     private static final long LONG_BATCH_NANOS = 4_000_000;
@@ -61,7 +56,7 @@ public final class CarrierLoop implements Loop, AutoCloseable {
     private final Queue<Runnable> posted = new ConcurrentLinkedQueue<>();
     private final Queue<Runnable> outsiders = new ConcurrentLinkedQueue<>();
     private final @Nullable JdkWorkers jdkWorkers = JdkWorkers.ifWanted();
-    private final Pacer pacer = new Pacer(scheduler::noteCoreWait);
+    private final Rhythm rhythm = new Rhythm(poller, scheduler, this::isIdle);
     private final TimerQueue timers = new TimerQueue();
     private final ArrayDeque<Runnable> batchEnd = new ArrayDeque<>();
     private final ArrayDeque<Output> outputs = new ArrayDeque<>();
@@ -73,9 +68,6 @@ public final class CarrierLoop implements Loop, AutoCloseable {
     private volatile boolean maySleep;
 
     private volatile boolean closing;
-
-    /** Until when the holder of a contended lock is expected. It only steers. */
-    private long alertUntil = System.nanoTime();
 
     /** No timer is due before this. Written under the lock. */
     private volatile long timersDueNanos = System.nanoTime();
@@ -154,13 +146,13 @@ public final class CarrierLoop implements Loop, AutoCloseable {
     @Override
     public void expectUrgent() {
         long now = heldNanos();
-        alertUntil = now + ALERT_NANOS;
+        rhythm.expectUrgent(now);
         scheduler.cutBatch(now);
     }
 
     @Override
     public long paceNanos() {
-        return pacer.gapNanos();
+        return rhythm.gapNanos();
     }
 
     @Override
@@ -276,6 +268,7 @@ public final class CarrierLoop implements Loop, AutoCloseable {
     private void takeTurn() {
         poller.own();
         try {
+            rhythm.lookAgain();
             long sleepNanos = endRound();
             if (sleepNanos == BATCH_GOES_ON) {
                 return;
@@ -362,7 +355,7 @@ public final class CarrierLoop implements Loop, AutoCloseable {
     }
 
     private void beginBatch(long sleepNanos) {
-        poller.poll(pace(batchStartNanos, sleepNanos));
+        rhythm.awaitWork(batchStartNanos, sleepNanos);
         maySleep = false;
         lastBatch = closing;
         if (wasLong) {
@@ -370,34 +363,13 @@ public final class CarrierLoop implements Loop, AutoCloseable {
         }
         long now = nanoTime();
         batchStartNanos = now;
-        scheduler.beginBatch(now + BATCH_NANOS);
+        scheduler.beginBatch(now + rhythm.batchNanos());
         scheduler.backlog.batchBegins(now);
         if (now - timersDueNanos >= 0 || !posted.isEmpty()) {
             try (var _ = lock()) {
                 runDue(now);
             }
         }
-    }
-
-    /**
-     * Short of cores, lets messages gather, unless a contended lock would be held the longer for it. With cores to spare,
-     * stays awake for that lock's next message, since waking takes longer than a hop. Returns how long to sleep then.
-     */
-    private long pace(long batchStart, long sleepNanos) {
-        long gap = pacer.gapNanos(batchStart, scheduler.takeStretches(), scheduler.leaderOs());
-        boolean alert = batchStart - alertUntil < 0;
-        if (gap == 0) {
-            return alert && pacer.hasCoresToSpare() ? 0 : sleepNanos;
-        }
-        if (alert || scheduler.hasReady()) {
-            return sleepNanos;
-        }
-        long left = batchStart + gap - nanoTime();
-        if (left <= 0) {
-            return sleepNanos;
-        }
-        LockSupport.parkNanos(left);
-        return Math.max(0, sleepNanos - left);
     }
 
     private void runDue(long now) {

@@ -34,13 +34,16 @@ final class Pacer {
     private long windowStartNanos;
     private int batches;
     private int stretches;
-    private int unsampledStretches;
+
+    /** Stretches, and batches that had none. */
+    private int unsampledWork;
+
     private long sampledNanos;
     private int idleWindows;
     private long gapNanos;
     private double coreWait;
 
-    /** {@code onCoreWait} hears, while threads run, the leader's time spent waiting for a core over its time on one. */
+    /** {@code onCoreWait} hears, while the loop has work, the leader's time spent waiting for a core over its time on one. */
     Pacer(DoubleConsumer onCoreWait) {
         this.onCoreWait = onCoreWait;
     }
@@ -49,14 +52,14 @@ final class Pacer {
     long gapNanos(long now, int batchStretches, OsThread leader) {
         batches += Math.min(1, batchStretches);
         stretches += batchStretches;
+        unsampledWork += Math.max(1, batchStretches);
         if (now - windowStartNanos >= WINDOW_NANOS) {
             if (gapNanos >= SHORTEST_GAP_NANOS && stretches < batches * 3 / 2) {
                 idleWindows = IDLE_WINDOWS;
             }
             double waiting = 0;
-            unsampledStretches += stretches;
-            if (unsampledStretches >= BUSY_STRETCHES || (stretches > 0 && now - sampledNanos >= QUIET_SAMPLE_NANOS)) {
-                unsampledStretches = 0;
+            if (unsampledWork >= BUSY_STRETCHES || (stretches > 0 && now - sampledNanos >= QUIET_SAMPLE_NANOS)) {
+                unsampledWork = 0;
                 sampledNanos = now;
                 waiting = sample(leader);
             }

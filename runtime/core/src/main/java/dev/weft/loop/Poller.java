@@ -52,10 +52,10 @@ public final class Poller {
         return owner == Thread.currentThread();
     }
 
-    /** Serves the sockets that are ready. If none is, it sleeps for at most that long. */
-    void poll(long limitNanos) {
+    /** Serves the sockets that are ready, and returns about how many. If none is, it sleeps for at most that long. */
+    int poll(long limitNanos) {
         sleepNanos = limitNanos;
-        epoll.run(wait);
+        return epoll.run(wait);
     }
 
     void wake() {

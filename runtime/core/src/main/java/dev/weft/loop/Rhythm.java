@@ -1,0 +1,110 @@
+package dev.weft.loop;
+
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Decides when the leader reads its sockets, and how it waits for them. That trades CPU against latency.
+ *
+ * <ul>
+ *   <li>Short of cores, it lets messages gather between batches ({@link Pacer}). A batch then also takes what arrives while
+ *       it runs, which would otherwise wait out a whole gap.
+ *   <li>With cores to spare, it stays awake for a message that is about to come, since waking takes longer than a hop.
+ *   <li>Otherwise it sleeps until there is work.
+ * </ul>
+ */
+final class Rhythm {
+    private static final long BATCH_NANOS = 1_000_000;
+    private static final long LONGEST_BATCH_NANOS = 3_000_000;
+    private static final int GAPS_PER_BATCH = 3;
+
+    /** While threads queue for a lock, each wake-up of its holder is time for all of them. */
+    private static final long ALERT_NANOS = 10_000_000;
+
+    /** A look that comes sooner after the last would seldom find anything. */
+    private static final long LOOK_AGAIN_NANOS = 50_000;
+
+    private final Poller poller;
+    private final Scheduler scheduler;
+    private final BooleanSupplier isIdle;
+    private final Pacer pacer;
+    private final Dialogue dialogue = new Dialogue();
+
+    /** Until when the holder of a contended lock is expected. It only steers. */
+    private long alertUntil = System.nanoTime();
+
+    // How the present batch began.
+    private long waitedNanos;
+    private int sockets;
+
+    private long lookedNanos;
+
+    /** {@code isIdle} says that nothing but the sockets can have work for the loop. */
+    Rhythm(Poller poller, Scheduler scheduler, BooleanSupplier isIdle) {
+        this.poller = poller;
+        this.scheduler = scheduler;
+        this.isIdle = isIdle;
+        this.pacer = new Pacer(scheduler::noteCoreWait);
+    }
+
+    void expectUrgent(long now) {
+        alertUntil = now + ALERT_NANOS;
+    }
+
+    /** How far apart batches are kept, or 0. */
+    long gapNanos() {
+        return pacer.gapNanos();
+    }
+
+    /** How long a batch may last. To cut a paced one short would bring back the writes that pacing saves. */
+    long batchNanos() {
+        return Math.clamp(GAPS_PER_BATCH * gapNanos(), BATCH_NANOS, LONGEST_BATCH_NANOS);
+    }
+
+    /** Follows the batch that began at that time. Serves the sockets, and waits for work for at most {@code limitNanos}. */
+    void awaitWork(long batchStart, long limitNanos) {
+        int stretches = scheduler.takeStretches();
+        dialogue.batchEnded(waitedNanos, sockets, stretches);
+        long gap = pacer.gapNanos(batchStart, stretches, scheduler.leaderOs());
+        long now = System.nanoTime();
+        if (gap == 0) {
+            sockets = pollAwake(now, limitNanos);
+        } else {
+            sockets = 0;
+            // A contended lock would be held the longer for a gap.
+            if (batchStart - alertUntil >= 0 && !scheduler.hasReady()) {
+                LockSupport.parkNanos(batchStart + gap - now);
+            }
+        }
+        if (sockets == 0) {
+            sockets = poller.poll(limitNanos - (System.nanoTime() - now));
+        }
+        lookedNanos = System.nanoTime();
+        waitedNanos = lookedNanos - now;
+    }
+
+    /** Returns how many sockets it has served, once that is any, or other work has come, or nothing more is expected. */
+    private int pollAwake(long start, long limitNanos) {
+        long expectedNanos = Math.max(alertUntil - start, dialogue.expectedNanos());
+        if (expectedNanos <= 0 || scheduler.pool.cores == 1 || !pacer.hasCoresToSpare()) {
+            return 0;
+        }
+        long until = start + Math.min(limitNanos, expectedNanos);
+        int served = 0;
+        while (served == 0 && isIdle.getAsBoolean() && System.nanoTime() - until < 0) {
+            served = poller.poll(0);
+        }
+        return served;
+    }
+
+    /** Comes before each round's end. Serves the sockets once more if a paced batch has run out of threads. */
+    void lookAgain() {
+        if (gapNanos() > 0 && !scheduler.hasReady()) {
+            long now = System.nanoTime();
+            if (now - lookedNanos > LOOK_AGAIN_NANOS && !scheduler.isBatchOver(now)) {
+                poller.poll(0);
+                lookedNanos = now;
+            }
+        }
+    }
+}

@@ -79,11 +79,13 @@ final class Timeline {
         return during(from, to).anyMatch(fault -> processes.stream().anyMatch(fault::hits));
     }
 
-    /** The loss of a zone that lasted all that time, if no other fault was at work from its start until then. */
+    /** The loss of a zone that lasted all that time, if the cluster was ready before it and no other fault has come since. */
     Optional<Fault> loneZoneLoss(long from, long to) {
         return during(from, to)
                 .filter(fault -> fault.isOfAZone() && fault.start() <= from && to <= fault.end())
-                .filter(fault -> during(fault.start(), to).allMatch(fault::equals))
+                .filter(fault -> during(fault.start(), to)
+                        .allMatch(other ->
+                                other.equals(fault) || (other.start() < fault.start() && !runsInto(other, fault))))
                 .findAny();
     }
 

@@ -173,8 +173,13 @@ final class Cancels {
             int number = i;
             heads.add(session.help(() -> {
                 Relay relay = session.keys.relay(number);
-                Thread.currentThread().interrupt();
-                new Linger(Posture.values()[number % Posture.values().length], relay).via(List.of(relay), List.of());
+                Posture posture = Posture.values()[number % Posture.values().length];
+                if (posture == Posture.QUEUE) {
+                    Weft.currentThread().cancel();
+                } else {
+                    Thread.currentThread().interrupt();
+                }
+                new Linger(posture, relay).via(List.of(relay), List.of());
             }));
         }
         // A client that is restarted during a fault does without.

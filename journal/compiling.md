@@ -23,3 +23,32 @@ Times are the kernel's, for each thread. All runs are single ones, on an Intel g
 
 The bold row is now what a crowded member gets, in a local cluster too. It is no default, since it slows an application's own computing.
 Loop optimisations stay for the same reason. Profiles buy too little to give up unloading classes, [which they would need](cold-start.md#replayed-profiles-crash-the-jvm).
+
+## The price of guessing nothing
+
+`plan` loads the nodes evenly, so it resolves about 2%. 7,000 plans a second on 6 cores, with no kill. Inlining is given as depth, size of a hot method, and size of compiled code.
+
+| trap limits | inlining | compiler, s | carrier, µs a plan |
+| --- | --- | --- | --- |
+| 1 | 9, 150, 1000: the defaults | 14.0 | 450 |
+| 1 | 6, 60, 1000 | 7.8 | 475 |
+| 1 | 9, 100, 400 | 8.5 | 497 |
+| 1 | 4, 60, 400 | 6.5 | 494 |
+| 0 | 9, 150, 1000 | 11.9 | 531 |
+| **0** | **4, 60, 400** | 6.1 | 530 |
+
+So a crowded member's code is 18% slower, and with limits of 0 more inlining buys nothing. Those limits also switch off every intrinsic that could trap. Above all, each lambda that
+captures and each constructor's method handle then allocates through a native call, which was 3% of a node. So the call path should use neither.
+
+We sought a way to keep the intrinsics and still lose no code to a kill. The counts are of one node's compiled methods that a kill threw away.
+
+| option | thrown away | else |
+| --- | --- | --- |
+| limits of 1 | 65, 108, 167 | |
+| **limits of 0** | 9, 10 | most at a lambda or class that had never been used |
+| limits of 1, and no profile of branches (`-XX:-C1ProfileBranches`) | 41, 83 | the interpreter still profiles some, and the code is slower than with 0 |
+| limits of 1, and `-XX:-UseInterpreter`, which stops guesses about branches | 38 | slower still, and the quick compiler takes 16 s more |
+| limits of 1, and the training run's profiles | 35, 56, 81 | |
+
+Limits of 0 were chosen because on few cores nothing is spare just after a kill, when the other choices fall back to profiling code and wait for the compiler.
+Tier-4 thresholds four times higher saved a fifth of the compiler's time, but keep a slow node cold for longer. Switching off escape analysis or splitting of ifs saved nothing.

@@ -57,8 +57,16 @@ public final class Server {
 
     /** Options for a member of a local cluster with that many nodes. */
     public static List<String> crowdingOptions(int nodes) {
-        double coresEach = (double) Runtime.getRuntime().availableProcessors() / (nodes + OTHER_PROCESSES);
+        return crowdingOptions(nodes, Runtime.getRuntime().availableProcessors());
+    }
+
+    static List<String> crowdingOptions(int nodes, int cores) {
+        double coresEach = (double) cores / (nodes + OTHER_PROCESSES);
         List<String> options = new ArrayList<>();
+        // With the controllers and clients beside them, the nodes have less than a core each.
+        if (nodes >= cores) {
+            options.add("-Dweft.crowded=true");
+        }
         // A loop, a compiler and the collector's two threads would share it.
         if (coresEach < 2) {
             options.add("-Dweft.lowerCollector=true");

@@ -16,6 +16,12 @@ class ServerTest {
     }
 
     @Test
+    void aLocalClusterIsCrowdedOnceItsNodesAloneWouldTakeEveryCore() {
+        assertThat(Server.crowdingOptions(8, 8)).contains("-Dweft.crowded=true");
+        assertThat(Server.crowdingOptions(8, 9)).doesNotContain("-Dweft.crowded=true");
+    }
+
+    @Test
     void moreNodesThanFitAreRefused() {
         assertThatThrownBy(() -> Server.heapOption(10, GB))
                 .isInstanceOf(UserError.class)

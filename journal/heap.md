@@ -103,6 +103,22 @@ tables' cells went too. It saved about 1.2 GB, partly because the benchmark's st
 
 An earlier run, with the small limit, grew from 8.0 to 9.0 GB in ten minutes. Whether that was a leak is not known.
 
+## Garbage that passed for live data
+
+A node at `peak` on few cores grew to 1.6 GB, though a dump showed 87 MB live: 40 of replication's tails, 30 of parked frames and 15 of the JVM's own.
+A cycle on full cores lasts seconds, all that is allocated meanwhile is left over, and `HeapKeeper` took that for live data and let it double. It now subtracts what was allocated.
+
+Memory is also dearer than was thought. In these guests the first touch of 2 MB takes 5.4 ms, and a later one 0.25, so each gigabyte costs the carriers 2.7 s.
+The growth in a rest is therefore 256 MB again. It is 768 MB only for a process that would otherwise collect more often than every 2.5 s.
+
+A cycle costs about 0.5 µs for each live object, whatever their size. These gained nothing, each on single nodes of one cluster:
+
+| tried | result |
+| --- | --- |
+| Generations, now that frames are heap objects | the collector took 52 µs a plan against 33 |
+| The serial collector or G1, with 10 or 16 MB young | half of it survives each time: pauses of 30 to 130 ms, and 120 to 146 µs a plan. The serial one saved the carrier a tenth |
+| Copying only regions that are 70% garbage; those that are 5% | 49 to 55 µs, against 51 to 65 |
+
 ## An idle JVM
 
 400 idle nodes took 5.1 cores, for 80,000 wake-ups a second.

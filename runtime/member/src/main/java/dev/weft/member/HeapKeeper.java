@@ -1,5 +1,6 @@
 package dev.weft.member;
 
+import com.sun.management.ThreadMXBean;
 import dev.weft.thread.jvm.HeapUse;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
@@ -22,8 +23,13 @@ public final class HeapKeeper {
 
     private static final long LONGEST_REST_NANOS = 12_000_000_000L;
 
-    /** In a rest the heap may grow by this much, however little is live. Where there is memory, it is cheaper than cores. */
-    private static final long REST_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() / 8, 192 << 20, 768 << 20);
+    /** In a rest the heap may grow by this much, however little is live. */
+    private static final long REST_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() / 8, 192 << 20, 256 << 20);
+
+    /** This early in a rest it may grow further, where there is memory, so that a process that allocates fast is not always collecting. */
+    private static final long EARLY_REST_NANOS = 2_500_000_000L;
+
+    private static final long EARLY_REST_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() / 8, 192 << 20, 768 << 20);
 
     /** Starting up makes more garbage than an idle process will ever hold, so for this long it collects sooner. */
     private static final long START_NANOS = 5_000_000_000L;
@@ -44,7 +50,10 @@ public final class HeapKeeper {
         long live = 0;
         for (long end = System.nanoTime() + START_NANOS; System.nanoTime() - end < 0; ) {
             LockSupport.parkNanos(START_LOOK_NANOS);
-            live = used() - live > Math.max(START_GROWTH_BYTES, live / 4) ? collect() : live;
+            if (used() - live > Math.max(START_GROWTH_BYTES, live / 4)) {
+                System.gc();
+                live = used();
+            }
         }
         for (long restNanos = 0; ; ) {
             awaitGrowth(live, restNanos);
@@ -57,7 +66,7 @@ public final class HeapKeeper {
     /** It looks again when half of the room that is left should be gone, so an idle process seldom wakes. */
     private static void awaitGrowth(long liveBytes, long restNanos) {
         // Nodes under one load would fill up together, and take all of a machine's cores at once.
-        double spread = ThreadLocalRandom.current().nextDouble(0.6, 1);
+        double spread = ThreadLocalRandom.current().nextDouble(0.75, 1);
         long start = System.nanoTime();
         long live = liveBytes;
         long before = used();
@@ -65,8 +74,8 @@ public final class HeapKeeper {
             LockSupport.parkNanos(lookNanos);
             long used = used();
             live = Math.min(live, used);
-            boolean resting = System.nanoTime() - start < spread * restNanos;
-            double room = live + spread * Math.max(live, resting ? REST_BYTES : LEAST_GROWTH_BYTES) - used;
+            double room =
+                    live + spread * Math.max(live, growth((System.nanoTime() - start) / spread, restNanos)) - used;
             if (room <= 0) {
                 return;
             }
@@ -76,10 +85,20 @@ public final class HeapKeeper {
         }
     }
 
-    /** Returns what is left. */
+    /** What the heap may have grown by, this long into a rest. */
+    private static long growth(double nanos, long restNanos) {
+        if (nanos >= restNanos) {
+            return LEAST_GROWTH_BYTES;
+        }
+        return nanos < EARLY_REST_NANOS ? EARLY_REST_BYTES : REST_BYTES;
+    }
+
+    /** Returns what was live. All that is allocated during a cycle is left too, and on busy cores that can be most of it. */
     private static long collect() {
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long before = threads.getTotalThreadAllocatedBytes();
         System.gc();
-        return used();
+        return Math.max(0, used() - (threads.getTotalThreadAllocatedBytes() - before));
     }
 
     /** Without the time until the collector noticed each request. */

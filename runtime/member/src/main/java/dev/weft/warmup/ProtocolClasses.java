@@ -16,7 +16,8 @@ import java.util.regex.Pattern;
  */
 final class ProtocolClasses {
     private static final Pattern NAMES = Pattern.compile(
-            "dev/weft/(thread|replication|store|placement|membership|link|model|objects/barrier)/[^-]*\\.class");
+            "dev/weft/(thread|replication|store|placement|membership|link|model|objects/barrier)/[^-]*\\.class"
+                    + "|dev/weft/values/identity/ObjectHeaders\\.class");
 
     private ProtocolClasses() {}
 

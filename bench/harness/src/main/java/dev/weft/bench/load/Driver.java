@@ -14,7 +14,8 @@ public final class Driver {
     public static void serve(Planner plain) throws IOException, InterruptedException {
         Channel channel = new Channel(System.in, System.out);
         Setup setup = channel.receive(Setup.class).orElseThrow();
-        Planner planner = setup.atomic() ? plain.atomic() : plain;
+        Planner unlimited = setup.atomic() ? plain.atomic() : plain;
+        Planner planner = setup.deadlines() ? unlimited.withDeadlines() : unlimited;
         Trips trips = new Trips(setup, new SplittableRandom());
         Tally tally = new Tally(setup.region());
         DispatcherLink dispatcher =

@@ -15,6 +15,11 @@ public interface Planner {
         return this;
     }
 
+    /** A planner that gives each plan a deadline, which no plan reaches. */
+    default Planner withDeadlines() {
+        throw new UnsupportedOperationException("no deadlines");
+    }
+
     /** The object's counter. Makes the object if it does not exist. */
     long visits(Region region, int object);
 

@@ -8,6 +8,7 @@ import java.util.List;
  * @param driver its number, from 0
  * @param dispatcherCommand starts its dispatcher, in {@code peak}
  * @param atomic whether each plan is one transaction
+ * @param deadlines whether each plan has a deadline
  */
 public record Setup(
-        Profile profile, Region region, int driver, int drivers, List<String> dispatcherCommand, boolean atomic) {}
+        Profile profile, Region region, int driver, int drivers, List<String> dispatcherCommand, boolean atomic, boolean deadlines) {}

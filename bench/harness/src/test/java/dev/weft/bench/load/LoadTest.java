@@ -41,7 +41,7 @@ class LoadTest {
     @Test
     void failedPlansAreStartedAgainUntilTheyEnd() throws Exception {
         FlakyPlanner planner = new FlakyPlanner();
-        Setup setup = new Setup(Profile.PLAN, REGION, 0, 1, List.of(), false);
+        Setup setup = new Setup(Profile.PLAN, REGION, 0, 1, List.of(), false, false);
         Tally tally = new Tally(REGION);
         long now = System.nanoTime();
         Step step = new Step(2_000, now, now + 500_000_000, new long[] {now});

@@ -11,19 +11,25 @@ import dev.weft.kestrel.Quote;
 import dev.weft.kestrel.Shipment;
 import dev.weft.kestrel.Stop;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 
 /** The client that starts plans. */
 public final class KestrelPlanner implements Planner {
-    private final boolean isAtomic;
+    private static final Duration LIMIT = Duration.ofMinutes(10);
 
-    private KestrelPlanner(boolean isAtomic) {
+    private final boolean isAtomic;
+    private final boolean hasDeadlines;
+
+    private KestrelPlanner(boolean isAtomic, boolean hasDeadlines) {
         this.isAtomic = isAtomic;
+        this.hasDeadlines = hasDeadlines;
     }
 
     public static void main(String[] args) throws IOException, InterruptedException {
-        Driver.serve(new KestrelPlanner(false));
+        Driver.serve(new KestrelPlanner(false, false));
     }
 
     @Override
@@ -35,12 +41,25 @@ public final class KestrelPlanner implements Planner {
     public int plan(Trip trip) throws InterruptedException {
         Plan plan = new Plan(
                 trip.id(), trip.shipment(), trip.facilities(), trip.holdsFacilities(), trip.callsBack(), trip.quote());
+        try {
+            return hasDeadlines ? Weft.within(LIMIT, () -> run(plan)) : run(plan);
+        } catch (TimeoutException e) {
+            throw new IllegalStateException("plan " + trip.id() + " took over " + LIMIT, e);
+        }
+    }
+
+    private int run(Plan plan) throws InterruptedException {
         return isAtomic ? Weft.atomically(plan::run) : plan.run();
     }
 
     @Override
     public Planner atomic() {
-        return new KestrelPlanner(true);
+        return new KestrelPlanner(true, hasDeadlines);
+    }
+
+    @Override
+    public Planner withDeadlines() {
+        return new KestrelPlanner(isAtomic, true);
     }
 
     @Override

@@ -18,7 +18,11 @@ final class Client implements AutoCloseable {
     }
 
     Client(LocalCluster cluster) throws IOException {
-        this(cluster.client("timer", MAIN));
+        this(cluster, "timer");
+    }
+
+    Client(LocalCluster cluster, String name) throws IOException {
+        this(cluster.client(name, MAIN));
     }
 
     String ask(String order) throws IOException {
@@ -28,6 +32,10 @@ final class Client implements AutoCloseable {
             throw new UserError("the client failed at `" + order + "`");
         }
         return answer;
+    }
+
+    void kill() {
+        process.destroyForcibly();
     }
 
     @Override

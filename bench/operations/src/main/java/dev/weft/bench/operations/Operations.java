@@ -33,6 +33,7 @@ public final class Operations {
         all.put("cold", Operations::cold);
         all.put("calls", () -> Lab.on(Lab.spec(3), Operations::calls));
         all.put("changes", () -> Lab.on(Lab.spec(3), Operations::changes));
+        all.put("cancels", () -> Lab.on(Lab.spec(4), Operations::cancels));
         all.put("dijkstra", () -> Lab.on(Lab.spec(1), Operations::dijkstra));
         all.put("solvers", Solvers::run);
         all.put("static-graph", Operations::staticGraph);
@@ -95,6 +96,28 @@ public final class Operations {
             Lab.print("wait/notify hand-off", client.ask("hand-off"));
             Lab.print("notifyAll, 10,000 waiters", client.ask("notify-all 10000"));
             Lab.print("start and join", client.ask("start-join"));
+        }
+    }
+
+    private static void cancels(LocalCluster cluster) throws IOException {
+        try (Client client = new Client(cluster)) {
+            Lab.print("cancel of a queued thread", client.ask("cancel-queued"));
+            Lab.print("its deadline, late by", client.ask("deadline-queued"));
+            for (int round = 0; round < 3; round++) {
+                try (Client parent = new Client(cluster, "parent-" + round)) {
+                    parent.ask("leave-children " + round);
+                    long start = System.nanoTime();
+                    parent.kill();
+                    client.ask("await-orphans " + round);
+                    Lab.print("a killed parent's 20 children", Lab.secondsSince(start));
+                }
+            }
+            Lab.print("first 3 of 20 quotes", client.ask("fan-out 3"));
+            String node = client.ask("carrier-node");
+            cluster.pause(node);
+            Lab.print("  with a node frozen", client.ask("fan-out 3"));
+            Lab.print("  all 20, within 300 ms", client.ask("fan-out 20"));
+            cluster.resume(node);
         }
     }
 

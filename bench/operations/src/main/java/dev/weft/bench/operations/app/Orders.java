@@ -34,6 +34,12 @@ public final class Orders {
                 case "notify-all" -> Waits.notifyAll(number);
                 case "start-join" -> Weft.start(Waits::startAndJoin).join();
                 case "first-interrupt" -> Waits.firstInterrupt();
+                case "cancel-queued" -> Cancels.ofQueued();
+                case "deadline-queued" -> Cancels.byDeadline();
+                case "carrier-node" -> Cancels.nodeOfACarrier();
+                case "fan-out" -> Cancels.fanOut(number);
+                case "leave-children" -> Cancels.leaveChildren(number);
+                case "await-orphans" -> Cancels.awaitOrphans(number);
                 case "grow" -> changes.grow(words[2].equals("map"), number);
                 case "change" -> changes.change();
                 case "swap" -> changes.swap();

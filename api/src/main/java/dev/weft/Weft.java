@@ -10,6 +10,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds shared objects and starts logical threads. Everything else is plain Java. */
@@ -62,6 +65,17 @@ public final class Weft {
     /** The keys of all objects of exactly this class, sorted. Objects made or deleted meanwhile may be listed. */
     public static List<String> keys(Class<?> type) {
         return Backends.current().keys(type);
+    }
+
+    /**
+     * What the view makes of each object of exactly this class that passes the filter, in no order. Both run on the nodes, on a private copy of the
+     * object's saved state, after its load hook. They cannot use another shared object. It takes no monitor, and is no snapshot: it gives each object
+     * that exists throughout, none twice, with at least the writes that were acknowledged before it began. The results are fetched as they are taken.
+     */
+    public static <T, R extends @Nullable Object> Stream<R> scan(
+            Class<T> type, Predicate<? super T> filter, Function<? super T, R> view) {
+        return Backends.current()
+                .scan(type, Objects.requireNonNull(filter, "filter"), Objects.requireNonNull(view, "view"));
     }
 
     /** Starts a new logical thread in this process. Under overload it waits. */

@@ -80,6 +80,14 @@ class InProcessTest {
     }
 
     @Test
+    void aScanSeesPlainObjects() {
+        Weft.get(Counter.class, "a");
+        Weft.get(Counter.class, "b");
+        assertThat(Weft.scan(Counter.class, counter -> !Weft.keyOf(counter).equals("a"), Weft::keyOf))
+                .containsExactly("b");
+    }
+
+    @Test
     void deadlinesAndChildrenWorkOnPlainThreads() throws Exception {
         Duration minute = Duration.ofMinutes(1);
         Callable<Integer> sleeper = () -> {

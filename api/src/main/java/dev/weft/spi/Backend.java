@@ -6,6 +6,9 @@ import dev.weft.Timers;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What {@link dev.weft.Weft} delegates to. The runtime implements it; applications never do. */
@@ -19,6 +22,9 @@ public interface Backend {
     boolean delete(Class<?> type, String key);
 
     List<String> keys(Class<?> type);
+
+    <T, R extends @Nullable Object> Stream<R> scan(
+            Class<T> type, Predicate<? super T> filter, Function<? super T, R> view);
 
     <V> LogicalThread<V> start(@Nullable String name, Callable<V> task);
 

@@ -22,6 +22,9 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The backend for one plain JVM: objects are ordinary objects, and nothing is woven, copied or saved. */
@@ -269,6 +272,19 @@ final class InProcess implements Backend, TestSession {
                 .map(entry -> entry.getKey().key())
                 .sorted()
                 .toList();
+    }
+
+    /** Nothing is copied here, so the code sees the objects themselves, as a call without the monitor does. */
+    @Override
+    public <T, R extends @Nullable Object> Stream<R> scan(
+            Class<T> type, Predicate<? super T> filter, Function<? super T, R> view) {
+        var _ = SharedClasses.constructor(type);
+        return slots.values().stream()
+                .filter(slot -> slot.name.type() == type && slot.exists)
+                .flatMap(slot -> Stream.ofNullable(slot.object))
+                .map(type::cast)
+                .filter(filter)
+                .map(view);
     }
 
     @Override

@@ -7,6 +7,8 @@ import dev.weft.cli.admin.AcceptDataLossCommand;
 import dev.weft.cli.admin.BackupCommand;
 import dev.weft.cli.admin.CheckAppCommand;
 import dev.weft.cli.admin.DrainCommand;
+import dev.weft.cli.admin.ExportCommand;
+import dev.weft.cli.admin.GetCommand;
 import dev.weft.cli.admin.MigrateCommand;
 import dev.weft.cli.admin.RestoreCommand;
 import dev.weft.cli.admin.StatusCommand;
@@ -75,6 +77,8 @@ public final class Main {
             InterventionCommand.Interrupt.class,
             InterventionCommand.Cancel.class,
             InterventionCommand.Kill.class,
+            GetCommand.class,
+            ExportCommand.class,
             ConsoleCommand.class,
             DrainCommand.class,
             CheckAppCommand.class,

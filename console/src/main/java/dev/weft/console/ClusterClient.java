@@ -11,7 +11,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The console as a client of the cluster. It joins when it is first needed, so a console that only watches is no member.
+ * The console as a client of the cluster. It joins when it is first needed, so a console that only watches threads is no member.
  *
  * <p>A refusal ends a {@link Member} for good, but its cause may pass, as when the nodes are rolled to the console's
  * jars. So a thread of this class tries again with a new one. It cannot wait for a call to prompt that, since a load

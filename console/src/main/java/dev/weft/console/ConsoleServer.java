@@ -28,6 +28,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,7 @@ public final class ConsoleServer implements AutoCloseable {
             "feed",
             "format",
             "lists",
+            "objects",
             "overview",
             "paging",
             "slow",
@@ -56,14 +58,16 @@ public final class ConsoleServer implements AutoCloseable {
      * How to serve.
      *
      * @param identity null for the cluster's own certificate, and then no TLS on loopback
-     * @param member how to join as a client, to run calls; null without the application's jar
+     * @param member how to join as a client, to run calls and to show objects
+     * @param runsCalls whether the member has the application's jar
      */
     public record Options(
             ClusterConfig config,
             HttpTokens tokens,
             Address listen,
             @Nullable TlsFiles identity,
-            @Nullable MemberOptions member) {}
+            MemberOptions member,
+            boolean runsCalls) {}
 
     /** A certificate chain and its PKCS #8 key, in PEM. */
     public record TlsFiles(Path certificate, Path key) {}
@@ -73,6 +77,7 @@ public final class ConsoleServer implements AutoCloseable {
     private final boolean secure;
     private final Surveyor surveyor;
     private final @Nullable Gateway gateway;
+    private final ClusterClient client;
     private final @Nullable CertificateFiles certificate;
     private final @Nullable Thread reloader;
 
@@ -88,11 +93,13 @@ public final class ConsoleServer implements AutoCloseable {
         Supplier<SslContext> tls =
                 certificate != null ? certificate::context : secure ? clusterTls(options.config) : null;
         surveyor = new Surveyor(options.config);
-        gateway = options.member == null ? null : new Gateway(options.member);
+        gateway = options.runsCalls ? new Gateway(options.member) : null;
+        client = gateway != null ? gateway.client : new ClusterClient(options.member, () -> {});
         Router router = new Router(options.tokens);
         routeOpen(router);
-        routeInspection(router);
         routeCalls(router);
+        routeInspection(router);
+        new ObjectPages(client).route(router);
         try {
             server = new HttpListener(address, tls, HttpLimits.USUAL, router);
         } catch (IOException e) {
@@ -121,9 +128,7 @@ public final class ConsoleServer implements AutoCloseable {
         if (reloader != null) {
             reloader.interrupt();
         }
-        if (gateway != null) {
-            gateway.close();
-        }
+        client.close();
         surveyor.close();
     }
 
@@ -229,6 +234,7 @@ public final class ConsoleServer implements AutoCloseable {
     }
 
     private void routeCalls(Router router) {
+        router.route(Access.DISPATCHER, "POST", "/v1/run", request -> gateway().run(request.body(), context(request)));
         router.route(Access.DISPATCHER, "POST", "/v1/calls", this::start, "wait");
         router.route(
                 Access.DISPATCHER,
@@ -249,8 +255,11 @@ public final class ConsoleServer implements AutoCloseable {
         if (key == null) {
             throw new HttpError(400, "send an Idempotency-Key header, such as a UUID; a retry must send the same one");
         }
-        return gateway()
-                .start(key, request.body(), request.headers("traceparent", "tracestate", "baggage"), wait(request));
+        return gateway().start(key, request.body(), context(request), wait(request));
+    }
+
+    private static Map<String, String> context(Request request) {
+        return request.headers("traceparent", "tracestate", "baggage");
     }
 
     private static Duration wait(Request request) {

@@ -5,6 +5,7 @@ import dev.weft.RefusedError;
 import dev.weft.ThreadFailedError;
 import dev.weft.Weft;
 import dev.weft.claims.Claim;
+import dev.weft.member.Member;
 import dev.weft.member.MemberOptions;
 import dev.weft.spi.ContextCarrier;
 import dev.weft.thread.SavedStates;
@@ -32,11 +33,12 @@ import org.slf4j.LoggerFactory;
  * won. It then settles the claim with the outcome. All that a gateway knows is in claims, so a retry may reach any
  * gateway. A thread dies with its gateway; whoever next reads its claim settles that as failed, and it is not run again.
  */
-final class Gateway implements AutoCloseable {
+final class Gateway {
     private static final Logger LOG = LoggerFactory.getLogger(Gateway.class);
     private static final Duration THREAD_LIMIT = Duration.ofSeconds(10);
     private static final Duration KEPT_FOR = Duration.ofHours(24);
     private static final Duration SWEEP_EVERY = Duration.ofHours(1);
+    private static final Duration LONGEST_RUN = Duration.ofSeconds(60);
     private static final int TURNS = 4_096;
     private static final int MAX_RUNNING = 50_000;
 
@@ -48,7 +50,7 @@ final class Gateway implements AutoCloseable {
     private final List<Lock> turns =
             Stream.<Lock>generate(ReentrantLock::new).limit(TURNS).toList();
 
-    private final ClusterClient client;
+    final ClusterClient client;
 
     /** A claimed key. The outcome is null until it is settled. */
     private record Entry(
@@ -116,14 +118,36 @@ final class Gateway implements AutoCloseable {
         return client.trouble();
     }
 
-    @Override
-    public void close() {
-        client.close();
+    /** Runs a call with no key, and waits for its end. Nothing is stored, so nobody can ask for it again. */
+    Response run(byte[] body, Map<String, String> context) throws InterruptedException {
+        Member member = client.require();
+        Invocation asked = Invocation.parse(body, options.app().loader()).limitedTo(LONGEST_RUN);
+        Room.Place place = admit(asked);
+        try {
+            Invocation call = asked.withArguments(body);
+            ContextCarrier.Scope caller = member.attach(context);
+            LogicalThread<String> thread;
+            try {
+                thread = Weft.start(call.name(), () -> outcomeOf(call));
+            } finally {
+                caller.close();
+            }
+            return Response.text(200, "application/json", awaitOutcome(thread) + "\n");
+        } finally {
+            place.giveUpIfUnused();
+        }
     }
 
-    private Entry startClaiming(String key, Claim claim, String digest, byte[] body, Map<String, String> context)
-            throws InterruptedException {
-        Invocation asked = Invocation.parse(body, options.app().loader());
+    private static String awaitOutcome(LogicalThread<String> thread) throws InterruptedException {
+        try {
+            return thread.join();
+        } catch (ExecutionException e) {
+            return Outcomes.failed(
+                    String.valueOf(Objects.requireNonNull(e.getCause()).getMessage()));
+        }
+    }
+
+    private Room.Place admit(Invocation asked) {
         if (asked.lacksItsObject()) {
             throw new HttpError(404, "there is no " + asked.objectName() + "; check the key");
         }
@@ -131,6 +155,13 @@ final class Gateway implements AutoCloseable {
         if (place == null) {
             throw new HttpError(429, "this console runs as many calls as it has room for; try again later");
         }
+        return place;
+    }
+
+    private Entry startClaiming(String key, Claim claim, String digest, byte[] body, Map<String, String> context)
+            throws InterruptedException {
+        Invocation asked = Invocation.parse(body, options.app().loader());
+        Room.Place place = admit(asked);
         CompletableFuture<Entry> claimed = new CompletableFuture<>();
         try {
             Invocation call = asked.withArguments(body);
@@ -139,7 +170,7 @@ final class Gateway implements AutoCloseable {
                 Weft.start(call.name() + " (" + key + ")", () -> {
                     place.use(() -> {
                         try {
-                            run(claim, digest, call, claimed);
+                            claimAndRun(claim, digest, call, claimed);
                         } catch (RuntimeException | Error e) {
                             claimed.completeExceptionally(e);
                             throw e;
@@ -156,7 +187,7 @@ final class Gateway implements AutoCloseable {
         }
     }
 
-    private static void run(Claim claim, String digest, Invocation call, CompletableFuture<Entry> claimed) {
+    private static void claimAndRun(Claim claim, String digest, Invocation call, CompletableFuture<Entry> claimed) {
         String self = Weft.currentThread().id();
         Entry entry = Objects.requireNonNull(Entry.of(Weft.uncancellable(() -> claim.claim(digest, self))));
         claimed.complete(entry);

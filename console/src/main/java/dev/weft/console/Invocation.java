@@ -64,6 +64,15 @@ record Invocation(
         return withTree(body, request -> check(request, application));
     }
 
+    /** With that deadline, unless it has a sooner one. A later one is refused. */
+    Invocation limitedTo(Duration longest) {
+        if (timeout != null && timeout.compareTo(longest) > 0) {
+            throw new HttpError(
+                    400, "timeoutMs is at most " + longest.toMillis() + " here; start a longer call with /v1/calls");
+        }
+        return new Invocation(type, key, mustExist, method, timeout == null ? longest : timeout, weight, arguments);
+    }
+
     /** Runs their constructors. */
     Invocation withArguments(byte[] body) {
         return new Invocation(type, key, mustExist, method, timeout, weight, arguments(type, method, body));

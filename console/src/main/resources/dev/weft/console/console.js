@@ -3,6 +3,7 @@
 import {forgetToken, isSignedIn, keepToken, tokenEvents} from './api.js';
 import {$, make, redraw} from './dom.js';
 import {deadlocks, locks, threads} from './lists.js';
+import {forgetObjects} from './objects.js';
 import {drawHealth, overview} from './overview.js';
 import {slow} from './slow.js';
 import {choose, drawThread, stack} from './thread.js';
@@ -37,6 +38,7 @@ function tick() {
 function signOut(...reasons) {
   forgetToken();
   choose(undefined);
+  forgetObjects();
   feeds.forEach(feed => feed.clear());
   drawHealth();
   showTrouble(reasons);

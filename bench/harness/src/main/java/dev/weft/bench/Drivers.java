@@ -37,7 +37,8 @@ final class Drivers implements AutoCloseable {
             Channel channel = new Channel(process.getInputStream(), process.getOutputStream());
             drivers.add(new Running("driver-" + suffix, process, channel));
             List<String> dispatcher = profile == Profile.PEAK ? testbed.dispatcher("dispatcher-" + suffix) : List.of();
-            channel.send(new Setup(profile, region, number, part.count() * count, dispatcher, options.atomic, options.deadlines));
+            channel.send(new Setup(
+                    profile, region, number, part.count() * count, dispatcher, options.atomic, options.deadlines));
         }
         drivers.forEach(driver -> receive(driver, Boolean.class));
     }

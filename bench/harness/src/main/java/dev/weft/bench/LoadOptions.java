@@ -46,7 +46,9 @@ public final class LoadOptions {
     @Option(names = "--atomic", description = "Runs each plan as one transaction. Not for peak, whose plans wait.")
     boolean atomic;
 
-    @Option(names = "--deadlines", description = "Runs each plan under a deadline of ten minutes, to show what that costs.")
+    @Option(
+            names = "--deadlines",
+            description = "Runs each plan under a deadline of ten minutes, to show what that costs.")
     boolean deadlines;
 
     /** Throws a {@link UserError} for a load that cannot be run. */

@@ -1,5 +1,6 @@
 package dev.weft.cli.admin;
 
+import dev.weft.RefusedError;
 import dev.weft.ThreadFailedError;
 import dev.weft.cli.common.Console;
 import dev.weft.cli.common.Hosts;
@@ -9,10 +10,12 @@ import dev.weft.local.UserError;
 import dev.weft.member.Member;
 import dev.weft.member.MemberOptions;
 import dev.weft.model.Address;
+import dev.weft.thread.ObjectViews;
 import dev.weft.thread.SavedStates;
 import dev.weft.thread.ThreadRuntime;
 import dev.weft.weave.AppCode;
 import java.time.Duration;
+import java.util.function.Function;
 
 /** A command as a client of the cluster, with no application of its own. */
 final class Tool implements AutoCloseable {
@@ -58,6 +61,19 @@ final class Tool implements AutoCloseable {
         return new SavedStates(threads());
     }
 
+    <T> T viewing(Function<ObjectViews, T> look) throws InterruptedException {
+        return looking(() -> look.apply(new ObjectViews(threads())));
+    }
+
+    /** As {@link #retrying}, for a use of {@link ObjectViews}. */
+    static <T> T looking(Attempt<T, RuntimeException> look) throws InterruptedException {
+        try {
+            return retrying(look);
+        } catch (IllegalArgumentException | RefusedError e) {
+            throw new UserError(Console.plain(String.valueOf(e.getMessage())), e);
+        }
+    }
+
     static <T, E extends Exception> T retrying(Attempt<T, E> attempt) throws E, InterruptedException {
         for (int tries = 1; ; tries++) {
             try {
@@ -66,7 +82,7 @@ final class Tool implements AutoCloseable {
                 if (tries == TRIES) {
                     throw new UserError(e.getMessage() + "; try again once `weft status` says that it is ready", e);
                 }
-                Console.say(e.getMessage() + "; starting again");
+                Console.say(e.getMessage() + "; trying again");
                 Thread.sleep(RETRY_PAUSE);
             }
         }

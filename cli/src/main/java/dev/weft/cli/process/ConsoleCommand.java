@@ -63,7 +63,8 @@ public final class ConsoleCommand implements Callable<Integer> {
                 ClusterConfig.loadHttpTokens(dir.path),
                 listen,
                 certificate == null || key == null ? null : new ConsoleServer.TlsFiles(certificate, key),
-                jars.isEmpty() ? null : member(config));
+                member(config),
+                !jars.isEmpty());
         ConsoleServer server = Serving.start("the console", () -> new ConsoleServer(options));
         Serving.atExit(server::close);
         System.out.println(Server.startedLine("The console", server.address()) + "; open " + server.url());
@@ -78,6 +79,8 @@ public final class ConsoleCommand implements Callable<Integer> {
                 Names.ofConsole(ProcessHandle.current().pid()),
                 Hosts.defaultMachine(host),
                 new Address(host, 0),
-                UserError.ifRefused(() -> AppCode.load(jars)));
+                jars.isEmpty()
+                        ? new AppCode(ConsoleCommand.class.getClassLoader(), "")
+                        : UserError.ifRefused(() -> AppCode.load(jars)));
     }
 }

@@ -15,6 +15,7 @@ import dev.weft.thread.state.Frame;
 import dev.weft.values.Values;
 import dev.weft.values.codec.DeferredOrders;
 import dev.weft.values.reflect.JdkLocks;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 
@@ -111,6 +112,11 @@ final class Bodies implements Lifecycle {
     @Override
     public boolean hasClass(String storedName) {
         return catalog.has(storedName);
+    }
+
+    @Override
+    public Map<String, String> storedNames() {
+        return space.knownClasses.storedNames();
     }
 
     @Override

@@ -14,6 +14,7 @@ import dev.weft.spi.TimerOwner;
 import dev.weft.thread.api.Threads;
 import dev.weft.thread.jvm.ClassInits;
 import dev.weft.thread.state.Outcome;
+import dev.weft.thread.state.TaskGroup;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
 import java.time.Duration;
@@ -23,6 +24,8 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The public API, in a member of a cluster. */
@@ -51,20 +54,20 @@ final class ClusterBackend implements Backend {
 
     @Override
     public boolean exists(Class<?> type, String key) {
-        ClassInits.requireNone();
+        requireFreeToAct();
         return threads.exists(Ref.of(SharedType.of(type).prefix, key));
     }
 
     @Override
     public boolean delete(Class<?> type, String key) {
-        ClassInits.requireNone();
+        requireFreeToAct();
         return threads.delete(Ref.of(SharedType.of(type).prefix, key));
     }
 
     @Override
     public List<String> keys(Class<?> type) {
         refuseInTransaction("Weft.keys", "no monitor keeps its answer true. List the keys before it");
-        ClassInits.requireNone();
+        requireFreeToAct();
         return threads.refs(SharedType.of(type).storedName).stream()
                 .map(Ref::key)
                 .sorted()
@@ -72,8 +75,18 @@ final class ClusterBackend implements Backend {
     }
 
     @Override
+    public <T, R extends @Nullable Object> Stream<R> scan(
+            Class<T> type, Predicate<? super T> filter, Function<? super T, R> view) {
+        return space.scans.scan(type, filter, view, () -> {
+            refuseInTransaction("Weft.scan", "no monitor keeps its answer true. Scan before it");
+            TaskGroup.refuseTaskOfTransaction();
+            requireFreeToAct();
+        });
+    }
+
+    @Override
     public <V> LogicalThread<V> start(@Nullable String name, Callable<V> task) {
-        ClassInits.requireNone();
+        requireFreeToAct();
         refuseInTransaction("Weft.start", "a thread cannot be undone. Start it afterwards, or set a timer");
         Outcome outcome = threads.start(name, withContext(name, task), encoder);
         return new ThreadHandle<>(space, outcome.thread(), outcome);
@@ -81,7 +94,7 @@ final class ClusterBackend implements Backend {
 
     @Override
     public <V> LogicalThread<V> fork(Callable<V> task) {
-        ClassInits.requireNone();
+        requireFreeToAct();
         refuseInTransaction(
                 "Weft.fork, and so Weft.firstOf,", "a thread cannot be undone. Fork before it or afterwards");
         Outcome outcome = threads.fork(withContext(null, task), encoder);
@@ -90,7 +103,7 @@ final class ClusterBackend implements Backend {
 
     @Override
     public Signals signals() {
-        ClassInits.requireNone();
+        requireFreeToAct();
         return threads.signals();
     }
 
@@ -118,6 +131,11 @@ final class ClusterBackend implements Backend {
         return true;
     }
 
+    private static void requireFreeToAct() {
+        ClassInits.requireNone();
+        Scans.refuse("uses", "a method of Weft other than get, keyOf and nodeName");
+    }
+
     private void refuseInTransaction(String method, String causeAndFix) {
         if (threads.transaction() != null) {
             throw new RefusedError(method + " is refused in a transaction, since " + causeAndFix + ".");
@@ -127,7 +145,7 @@ final class ClusterBackend implements Backend {
     @Override
     public <V extends @Nullable Object, X extends Exception> V atomically(@Nullable String id, Action<V, X> body)
             throws X {
-        ClassInits.requireNone();
+        requireFreeToAct();
         return id == null ? threads.atomically(body) : once(id, body);
     }
 

@@ -16,6 +16,7 @@ import dev.weft.spi.TimerOwner.Fired;
 import dev.weft.spi.TimerTable.WakeUp;
 import dev.weft.thread.api.Invoking;
 import dev.weft.thread.api.ThreadContext;
+import dev.weft.thread.api.Viewer;
 import dev.weft.thread.jvm.ClassInits;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.state.Frame;
@@ -71,6 +72,11 @@ final class Invoker implements Invoking {
                 leave(frame, identity, monitors);
             }
         }
+    }
+
+    @Override
+    public Viewer viewer(String type, byte[] request) {
+        return space.scans.viewer(type, request);
     }
 
     /** Null unless the body has lent values. Then it gives the monitors that the thread has taken on other members. */

@@ -68,6 +68,13 @@ public final class KnownClasses {
         this.gone = gone;
     }
 
+    /** The name of each class that the node has, with the one under which its objects are stored. */
+    Map<String, String> storedNames() {
+        return listed.keySet().stream()
+                .filter(name -> isStoredName(name, loader))
+                .collect(Collectors.toMap(name -> FormerNames.current(loader, name), name -> name));
+    }
+
     /** For a node, whose application has shared classes with these stored names. */
     public static KnownClasses open(Path folder, ClassLoader loader, List<String> storedNames) {
         Path file = folder.resolve(FILE);

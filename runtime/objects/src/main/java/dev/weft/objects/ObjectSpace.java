@@ -22,6 +22,7 @@ public final class ObjectSpace implements AutoCloseable {
     final Messages messages;
     private final Dispatch calls;
     final TimerCalls timers;
+    final Scans scans;
     private final Application application;
     final KnownClasses knownClasses;
 
@@ -54,6 +55,7 @@ public final class ObjectSpace implements AutoCloseable {
         this.messages = new Messages(values);
         this.calls = new Dispatch(threads, messages);
         this.timers = new TimerCalls(threads, messages);
+        this.scans = new Scans(threads, catalog, values, messages);
         this.application = new Application(
                 new Invoker(this, catalog, values, messages),
                 new Bodies(this, catalog, values),

@@ -69,6 +69,7 @@ final class Peeks {
             throw new CutOff();
         }
         StateUpgrades.calling(operation);
+        Scans.refuse("calls", operation);
     }
 
     /** See {@code SharedReferences.withoutCalls}. */

@@ -10,6 +10,7 @@ public final class SharedBlocks {
     private SharedBlocks() {}
 
     public static void enter(Threads threads, Ref ref) {
+        Scans.refuse("locks", ref);
         threads.enter(ref);
         if (LockWatch.any()) {
             LockWatch.lockingShared(LateStores.nameOf(ref));

@@ -28,6 +28,13 @@ final class StateUpgrades implements StateUpgrader {
         /** Kept, since a load goes on after an initialiser has thrown. */
         @Nullable
         RefusedError refusedCall;
+
+        /** Ends the sentence that refuses a call. */
+        final String causeAndFix;
+
+        Attempt(String causeAndFix) {
+            this.causeAndFix = causeAndFix;
+        }
     }
 
     private final ClassLoader loader;
@@ -52,14 +59,23 @@ final class StateUpgrades implements StateUpgrader {
         if (ATTEMPT.isBound()) {
             Attempt attempt = ATTEMPT.get();
             if (KeyUse.current() == KeyUse.NONE) {
-                attempt.refusedCall = new RefusedError("loading it calls " + operation + ", which a migration does not"
-                        + " do. Call a method that changes the object, which saves it in the new format.");
+                attempt.refusedCall =
+                        new RefusedError("loading it calls " + operation + ", which " + attempt.causeAndFix);
                 throw attempt.refusedCall;
             }
         }
     }
 
-    /** Whether this thread is saving a state anew. */
+    /** Runs the load of another scratch copy under the same rules. */
+    static void loadWithProbesOnly(String causeAndFix, Runnable load) {
+        Attempt attempt = new Attempt(causeAndFix);
+        ScopedValue.where(ATTEMPT, attempt).run(load);
+        if (attempt.refusedCall != null) {
+            throw attempt.refusedCall;
+        }
+    }
+
+    /** Whether this thread is saving a state anew, or loading under the same rules. */
     static boolean isUnderWay() {
         return ATTEMPT.isBound();
     }
@@ -81,7 +97,8 @@ final class StateUpgrades implements StateUpgrader {
 
     @Override
     public byte[] upgrade(Ref ref, byte[] state, boolean mayDropFields) {
-        Attempt attempt = new Attempt();
+        Attempt attempt = new Attempt(
+                "a migration does not do. Call a method that changes the object, which saves it in the new format.");
         try {
             byte[] upgraded = ScopedValue.where(ATTEMPT, attempt).call(() -> resave(ref, state, mayDropFields));
             if (attempt.refusedCall == null) {

@@ -45,6 +45,10 @@ final class TimerCalls {
 
     /** See {@link dev.weft.spi.Backend#ownerOf}. */
     TimerOwner ownerOf(Timers timers) {
+        Object copy = Scans.currentCopy();
+        if (copy != null) {
+            return new OwnerOfCopy(copy, timers);
+        }
         Frame frame = threads.frame();
         if (frame == null || !frame.hasBody()) {
             throw TimerOwner.notOwned();
@@ -156,6 +160,26 @@ final class TimerCalls {
         }
         Timers timers = callbacks.timersOf(body);
         return timers == null ? Fired.NOTHING : new Owner(frame, timers).fire(body, wakeUps, failedBefore);
+    }
+
+    /** The load hook of a scan's copy may set timers. They never fire. */
+    private final class OwnerOfCopy extends TimerOwner {
+        OwnerOfCopy(Object copy, Timers timers) {
+            super(copy.getClass(), timers);
+        }
+
+        @Override
+        protected long nowMillis() {
+            return threads.timerMillis();
+        }
+
+        @Override
+        protected void keep(WakeUp wakeUp) {}
+
+        @Override
+        protected void change(Runnable store) {
+            store.run();
+        }
     }
 
     private final class Owner extends TimerOwner {

@@ -21,6 +21,7 @@ import dev.weft.values.Values;
 import dev.weft.values.registry.CapturedCopies;
 import dev.weft.weave.AppCode;
 import java.lang.reflect.Proxy;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -271,6 +272,11 @@ public final class ForgetfulThreads implements Threads {
 
     @Override
     public boolean delete(Ref ref) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Iterator<byte[]> scan(String type, byte[] request) {
         throw new UnsupportedOperationException();
     }
 

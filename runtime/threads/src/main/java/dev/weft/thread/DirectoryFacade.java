@@ -6,6 +6,7 @@ import dev.weft.thread.call.DirectoryOps;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.state.ThreadSegment;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 
 /** How {@link ThreadRuntime} implements {@link Directory}. */
@@ -24,7 +25,7 @@ interface DirectoryFacade extends Directory, Facade {
     default List<Ref> refs(String type) {
         ThreadSegment segment = process().segment();
         List<Ref> refs = new ArrayList<>();
-        for (int shard = 0; shard == 0 || shard < shardCount(); ) {
+        for (int shard = 0; shard == 0 || shard < process().shardCount(); ) {
             Reply reply = CallParts.of(segment)
                     .calls()
                     .perform(segment, DirectoryOps.LIST, Ref.of(type, Integer.toString(shard)), Reply.EMPTY);
@@ -36,9 +37,8 @@ interface DirectoryFacade extends Directory, Facade {
         return refs;
     }
 
-    private int shardCount() {
-        try (var _ = process().loop().lock()) {
-            return process().membership().view().shards().count();
-        }
+    @Override
+    default Iterator<byte[]> scan(String type, byte[] request) {
+        return new Scan(process(), type, request);
     }
 }

@@ -25,6 +25,13 @@ record ProcessParts(
         return segment == null ? null : segment.frame();
     }
 
+    /** It is 0 until the cluster has first been ready. */
+    int shardCount() {
+        try (var _ = loop.lock()) {
+            return membership.view().shards().count();
+        }
+    }
+
     /** Takes the calling thread to the owner, and has it perform the operation there. */
     Reply perform(Op op, Ref ref, byte[] payload) {
         ThreadSegment segment = segment();

@@ -27,6 +27,7 @@ import dev.weft.thread.call.LargeTransfers;
 import dev.weft.thread.call.MonitorOps;
 import dev.weft.thread.call.Operations;
 import dev.weft.thread.call.Owners;
+import dev.weft.thread.call.ScanOps;
 import dev.weft.thread.call.SynchronizedBlocks;
 import dev.weft.thread.call.TaskCalls;
 import dev.weft.thread.call.TaskFrames;
@@ -224,6 +225,7 @@ final class Wiring implements Upcalls {
         new InvocationOps(invocations).register(operations);
         new TransactionOps(entries, ids, decisions).register(operations);
         new MonitorOps(entries, monitors).register(operations);
+        new ScanOps(local, app, saveTracker, decisions, migration).register(operations);
         new DirectoryOps(local, residents, entries, deletions).register(operations);
         new BackupOps(local, app, exports, writer, tokens, wakeUpOps, decisions).register(operations);
 

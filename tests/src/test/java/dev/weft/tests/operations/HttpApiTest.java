@@ -8,6 +8,7 @@ import dev.weft.LogicalThread;
 import dev.weft.Shared;
 import dev.weft.Weft;
 import dev.weft.claims.SharedClaim;
+import dev.weft.config.ClusterConfig;
 import dev.weft.local.ClusterSpec;
 import dev.weft.local.LocalProcess;
 import dev.weft.tests.harness.Command;
@@ -171,6 +172,52 @@ class HttpApiTest {
     static void stop() {
         web.close();
         cluster.close();
+    }
+
+    @Test
+    void aRunNeedsNoKeyAndGivesItsOutcome() throws Exception {
+        Web dispatcher =
+                web.withToken(ClusterConfig.loadHttpTokens(cluster.dir()).dispatcher());
+
+        assertThat(dispatcher.post("v1/run", body("load", "")).text())
+                .isEqualToIgnoringNewLines("{\"state\":\"succeeded\",\"result\":1}");
+        assertThat(dispatcher.post("v1/run", body("overload", "")).field("state"))
+                .isEqualTo("threw");
+        String rest = body("awaitOpen", "").strip().substring(1);
+        assertThat(dispatcher.post("v1/run", "{\"timeoutMs\": 50, " + rest).field("state"))
+                .isEqualTo("cancelled");
+        assertThat(dispatcher.post("v1/run", "{\"timeoutMs\": 60001, " + rest).status())
+                .isEqualTo(400);
+    }
+
+    @Test
+    void onlyOperatorsSeeSavedStatesAndLookingMakesNoObject() throws Exception {
+        String object = "operations.Yard[" + key + "]";
+        String path = "v1/object?class=operations.Yard&key=" + key;
+        String line = "{\"class\":\"" + Yard.class.getName() + "\",\"key\":\"" + key
+                + "\",\"state\":{\"loads\":1,\"open\":false,\"dismissed\":false}}";
+        assertThat(Command.weft("get", object, "--dir", cluster.dir()).awaitExit())
+                .isEqualTo(1);
+        assertThat(web.get(path).status()).isEqualTo(404);
+
+        web.post("v1/run", body("load", ""));
+        assertThat(Command.weft("get", object, "--json", "--dir", cluster.dir()).awaitSuccess())
+                .isEqualToIgnoringNewLines(line);
+        assertThat(Command.weft("export", Yard.class.getName(), "--dir", cluster.dir())
+                        .awaitSuccess())
+                .containsOnlyOnce(line);
+        try (Web withoutApp = Web.startWith(cluster)) {
+            assertThat(withoutApp.get(path).text()).isEqualToIgnoringNewLines(line);
+        }
+        assertThat(web.get("v1/objects?class=Yard").field("error")).contains("give its full name");
+        assertThat(web.get("v1/objects?class=Yrad").field("error"))
+                .contains("no shared class Yrad", Yard.class.getName());
+
+        Web dispatcher =
+                web.withToken(ClusterConfig.loadHttpTokens(cluster.dir()).dispatcher());
+        for (String guarded : List.of(path, "v1/objects?class=operations.Yard", "v1/classes")) {
+            assertThat(dispatcher.get(guarded).status()).isEqualTo(403);
+        }
     }
 
     @Test

@@ -10,6 +10,7 @@ import dev.weft.tests.harness.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.spi.ToolProvider;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -22,6 +23,7 @@ import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.interactions.Actions;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Uses the console's page as an operator would. The tests that harm the cluster come last, so that it needs no mending. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -160,6 +162,27 @@ class WebPageTest {
             assertThat(page.awaitText("thread", "pick behind")).doesNotContain("Yard.swap", "cancelled");
             page.button("threads", first).click();
             page.awaitText("outcome", first + " has been cancelled");
+        }
+    }
+
+    @Test
+    void aSavedStateIsShownAsTextUntilTheOperatorSignsOut() throws Exception {
+        try (Scene _ = play("chain", MARKUP, "waiting", 1)) {
+            web.post(
+                    "v1/run",
+                    JsonMapper.shared()
+                            .writeValueAsString(
+                                    Map.of("class", Yard.class.getName(), "key", MARKUP, "method", "load")));
+            page.type("class", "Yard");
+            page.type("key", MARKUP + Keys.ENTER);
+
+            assertThat(page.awaitText("objects", "\"loads\": 1")).contains(MARKUP);
+            assertThat(page.browser().findElements(By.tagName("img"))).isEmpty();
+            page.type("key", "" + Keys.DELETE + Keys.ENTER);
+            Await.until(() -> page.texts("#objects summary").size(), count -> count > 1);
+
+            page.element("logout").click();
+            assertThat(page.texts("#objects summary")).isEmpty();
         }
     }
 

@@ -11,4 +11,10 @@ import java.util.List;
  * @param deadlines whether each plan has a deadline
  */
 public record Setup(
-        Profile profile, Region region, int driver, int drivers, List<String> dispatcherCommand, boolean atomic, boolean deadlines) {}
+        Profile profile,
+        Region region,
+        int driver,
+        int drivers,
+        List<String> dispatcherCommand,
+        boolean atomic,
+        boolean deadlines) {}

@@ -14,7 +14,8 @@ class TripsTest {
     private static final Region REGION = new Region(3, 14_000);
 
     private static List<Trip> draw(Profile profile, int driver, int drivers, int count) {
-        Trips trips = new Trips(new Setup(profile, REGION, driver, drivers, List.of(), false, false), new SplittableRandom(1));
+        Trips trips = new Trips(
+                new Setup(profile, REGION, driver, drivers, List.of(), false, false), new SplittableRandom(1));
         return Stream.generate(trips::next).limit(count).toList();
     }
 

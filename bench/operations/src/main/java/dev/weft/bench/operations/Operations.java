@@ -34,6 +34,7 @@ public final class Operations {
         all.put("calls", () -> Lab.on(Lab.spec(3), Operations::calls));
         all.put("changes", () -> Lab.on(Lab.spec(3), Operations::changes));
         all.put("cancels", () -> Lab.on(Lab.spec(4), Operations::cancels));
+        all.put("data", () -> Lab.on(Lab.spec(3), Data::run));
         all.put("dijkstra", () -> Lab.on(Lab.spec(1), Operations::dijkstra));
         all.put("solvers", Solvers::run);
         all.put("static-graph", Operations::staticGraph);

@@ -85,7 +85,7 @@ public final class Identity {
 
     private int lookups;
 
-    /** The thread that is loading this body, if it may run its methods meanwhile. It does so as on a plain object. */
+    /** The thread that is loading this body, if it may run its methods meanwhile. It does so as on a plain object. In a scratch copy, so does every thread. */
     private @Nullable Thread loader;
 
     /** The state that the body was last written as or read from, and its objects in that. For the object's saver. */
@@ -279,7 +279,7 @@ public final class Identity {
     }
 
     private @Nullable Frame findFrame() {
-        if (loader != null && loader == Thread.currentThread()) {
+        if (loader != null && (loader == Thread.currentThread() || isScratch)) {
             return FieldMarks.PLAIN;
         }
         Frame frame = body == null ? null : CurrentThreads.frame();

@@ -1,6 +1,7 @@
 package dev.weft.thread.api;
 
 import dev.weft.model.Ref;
+import java.util.Iterator;
 import java.util.List;
 
 /** Finds, lists and deletes shared objects. A part of {@link Threads}. */
@@ -10,4 +11,7 @@ public interface Directory {
     boolean delete(Ref ref);
 
     List<Ref> refs(String type);
+
+    /** What the nodes' {@link Invoking#viewer} makes of each object that is stored under this class name. It fetches nothing until it is asked. */
+    Iterator<byte[]> scan(String type, byte[] request);
 }

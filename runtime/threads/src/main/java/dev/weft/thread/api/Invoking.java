@@ -34,6 +34,11 @@ public interface Invoking {
         return false;
     }
 
+    /** For one page of a scan of the objects that are stored under this class name. An empty request asks for the lines that {@code ObjectViews} gives. */
+    default Viewer viewer(String type, byte[] request) {
+        return (_, state) -> state;
+    }
+
     default ThreadContext context() {
         return ThreadContext.NONE;
     }

@@ -4,6 +4,7 @@ import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.base.Retention;
 import dev.weft.thread.state.Frame;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** Makes and loads bodies, and lets go of them. A part of the {@link Application}. */
@@ -43,6 +44,11 @@ public interface Lifecycle {
     /** Whether a shared class stores its objects under this name. */
     default boolean hasClass(String storedName) {
         return true;
+    }
+
+    /** The names of this node's shared classes, each with the name under which its objects are stored. */
+    default Map<String, String> storedNames() {
+        return Map.of();
     }
 
     Retention retention(Object body);

@@ -89,9 +89,13 @@ public final class Migration {
 
     /** Throws RefusedError if this node's application may not read that state of the object. Needs no lock. */
     public void requireOpenable(ResidentObject resident, byte[] state) {
-        String digest = refusing.isEmpty() ? null : refusing.get(resident.shard);
+        requireOpenable(resident.shard, resident.ref, state);
+    }
+
+    public void requireOpenable(int shard, Ref ref, byte[] state) {
+        String digest = refusing.isEmpty() ? null : refusing.get(shard);
         if (digest != null && state[0] < upgrader.format()) {
-            throw new RefusedError(resident.ref + " cannot be opened yet, because " + refusal(digest) + ".");
+            throw new RefusedError(ref + " cannot be opened yet, because " + refusal(digest) + ".");
         }
     }
 

@@ -28,7 +28,7 @@ import java.util.function.IntConsumer;
  * Writes, reads and deletes {@link Decision}s. Each operation has a method for the thread that asks, and one for the shard's primary, which
  * runs under the lock.
  *
- * <p>A decision follows all its intents, so it never survives without them. Only a commit writes one. Nobody asks for it until the
+ * <p>A decision follows all its intents, so it never survives without them. Only a commit writes one. Nobody settles an intent by it until the
  * transaction's thread is dead on every member, so one that is missing then will never come. It is deleted once every intent has been
  * replaced, and those records are saved.
  */
@@ -85,7 +85,7 @@ public final class Decisions {
                 new Out().varint(changed.size()).bytes(TransactionKeys.decisionState(changed)));
     }
 
-    boolean hasCommitted(ThreadSegment asker, Decision decision) {
+    public boolean hasCommitted(ThreadSegment asker, Decision decision) {
         return perform(asker, ASK, decision, new Out()).yes();
     }
 

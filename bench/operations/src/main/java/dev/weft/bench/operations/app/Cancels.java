@@ -33,7 +33,7 @@ final class Cancels {
                 }));
             }
         }
-        return withWorst(times);
+        return times.withWorst();
     }
 
     private static boolean isCancelledAt(Carrier held) {
@@ -51,12 +51,13 @@ final class Cancels {
         Times times = new Times();
         synchronized (held) {
             for (int i = 0; i < ROUNDS; i++) {
-                long nanos = Times.once(() -> Orders.check(Weft.start(() -> timesOutAt(held)).join(), "a late entry"));
+                long nanos = Times.once(
+                        () -> Orders.check(Weft.start(() -> timesOutAt(held)).join(), "a late entry"));
                 Orders.check(nanos >= QUEUEING.toNanos(), "a deadline before its time");
                 times.add(nanos - QUEUEING.toNanos());
             }
         }
-        return withWorst(times);
+        return times.withWorst();
     }
 
     private static boolean timesOutAt(Carrier held) {
@@ -80,9 +81,10 @@ final class Cancels {
         Times times = new Times();
         int[] got = {0};
         for (int i = 0; i < 3; i++) {
-            times.add(Times.once(() -> got[0] = Weft.firstOf(wanted, FAN_OUT_LIMIT, questions).size()));
+            times.add(Times.once(() ->
+                    got[0] = Weft.firstOf(wanted, FAN_OUT_LIMIT, questions).size()));
         }
-        return withWorst(times) + ", with " + got[0] + " quotes";
+        return times.withWorst() + ", with " + got[0] + " quotes";
     }
 
     /** Returns once all the children wait. Their parent lives for as long as this process. */
@@ -107,9 +109,5 @@ final class Cancels {
 
     private static Carrier carrier(int number) {
         return Weft.get(Carrier.class, "carrier-" + number);
-    }
-
-    private static String withWorst(Times times) {
-        return "p50 " + Times.format((double) times.quantile(0.5)) + ", worst " + Times.format((double) times.quantile(1));
     }
 }

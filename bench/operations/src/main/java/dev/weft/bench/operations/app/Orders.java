@@ -40,6 +40,9 @@ public final class Orders {
                 case "fan-out" -> Cancels.fanOut(number);
                 case "leave-children" -> Cancels.leaveChildren(number);
                 case "await-orphans" -> Cancels.awaitOrphans(number);
+                case "parcels" -> Scans.fill(number);
+                case "late-parcels" -> Scans.late(number);
+                case "beside-scans" -> Scans.beside(number);
                 case "grow" -> changes.grow(words[2].equals("map"), number);
                 case "change" -> changes.change();
                 case "swap" -> changes.swap();

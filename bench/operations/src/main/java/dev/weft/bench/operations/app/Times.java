@@ -62,6 +62,10 @@ final class Times {
                 : String.format(Locale.ROOT, "%.1f ms", nanos / 1e6);
     }
 
+    String withWorst() {
+        return "p50 " + format((double) quantile(0.5)) + ", worst " + format((double) quantile(1));
+    }
+
     @Override
     public String toString() {
         return "p50 " + format((double) quantile(0.5)) + ", p99 " + format((double) quantile(0.99));

@@ -1,0 +1,192 @@
+package dev.weft.tests.operations;
+
+import static dev.weft.tests.harness.Promises.EVENTUALLY;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weft.LogicalThread;
+import dev.weft.OnLoad;
+import dev.weft.OnTimer;
+import dev.weft.RefusedError;
+import dev.weft.Shared;
+import dev.weft.Timers;
+import dev.weft.Weft;
+import dev.weft.tests.harness.Box;
+import dev.weft.tests.harness.Faults;
+import dev.weft.tests.harness.OnCluster;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CountDownLatch;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+@OnCluster(nodes = 4)
+class ScanTest {
+    @Shared
+    static class Order {
+        private final List<Integer> items = new ArrayList<>();
+        private final Set<Depot> depots = new HashSet<>();
+        private final Timers timers = new Timers();
+        private transient int total;
+
+        @OnLoad
+        synchronized void addUp() {
+            total = items.stream().mapToInt(item -> item).sum();
+            timers.set("review", Duration.ofDays(1));
+        }
+
+        @OnTimer
+        void review(String name) {}
+
+        synchronized int add(int item) {
+            items.add(item);
+            total += item;
+            return total;
+        }
+
+        synchronized void serveFrom(Depot depot) {
+            depots.add(depot);
+        }
+
+        synchronized int total() {
+            return total;
+        }
+    }
+
+    @Shared
+    static class RushOrder extends Order {}
+
+    /** As a key, it must be asked for its hash. */
+    @Shared
+    static class Depot {
+        private int zone = 7;
+
+        @Override
+        public int hashCode() {
+            return zone;
+        }
+
+        @Override
+        public boolean equals(Object other) {
+            return this == other;
+        }
+    }
+
+    @Shared
+    static class Pallet {
+        private int number;
+
+        synchronized int label(int next) {
+            number = next;
+            return number;
+        }
+    }
+
+    private final String prefix = UUID.randomUUID() + "/";
+
+    private Order order(String name) {
+        return Weft.get(Order.class, prefix + name);
+    }
+
+    private <R> List<R> scan(Function<Order, R> view) {
+        String start = prefix;
+        return Weft.scan(Order.class, order -> Weft.keyOf(order).startsWith(start), view)
+                .toList();
+    }
+
+    @Test
+    void itShowsPrivateCopiesOfExactlyThatClassAfterTheirHook() throws Exception {
+        order("a").add(1);
+        order("a").serveFrom(Weft.get(Depot.class, prefix));
+        order("b").add(2);
+        order("gone").add(3);
+        Weft.delete(Order.class, prefix + "gone");
+        Weft.get(RushOrder.class, prefix + "rush").add(4);
+
+        assertThat(scan(order -> order.add(10))).containsExactlyInAnyOrder(11, 12);
+        assertThat(scan(Order::total)).containsExactlyInAnyOrder(1, 2);
+        assertThat(scan(order -> order.depots.size())).containsExactlyInAnyOrder(1, 0);
+        assertThat(scan(_ -> null)).containsExactly(null, null);
+        assertThat(scan(Function.identity())).extracting(Order::total).containsExactlyInAnyOrder(1, 2);
+        assertThat(Box.fresh()
+                        .call(() -> Weft.scan(RushOrder.class, Predicate.not(_ -> false), Order::total)
+                                .toList()))
+                .containsExactly(4);
+    }
+
+    @Test
+    void itTakesNoMonitorAndSeesNoOpenTransaction() throws Exception {
+        order("a").add(1);
+        CountDownLatch written = new CountDownLatch(1);
+        CountDownLatch scanned = new CountDownLatch(1);
+        LogicalThread<Integer> writer = Weft.start(() -> Weft.atomically(() -> {
+            int sum = order("a").add(10) + order("new").add(20);
+            written.countDown();
+            scanned.await();
+            return sum;
+        }));
+        written.await();
+        assertThat(scan(Order::total)).containsExactly(1);
+
+        scanned.countDown();
+        writer.join(EVENTUALLY);
+        assertThat(scan(Order::total)).containsExactlyInAnyOrder(11, 20);
+    }
+
+    @Test
+    void itsCodeMayThrowAndMayUseNoOtherObject() {
+        order("a").add(1);
+        Order other = order("unmade");
+        List<Function<Order, Object>> uses =
+                List.of(_ -> other.total(), _ -> Weft.exists(Order.class, "any"), _ -> Weft.start(other::total), _ -> {
+                    synchronized (other) {
+                        return 0;
+                    }
+                });
+        for (Function<Order, Object> use : uses) {
+            assertThatThrownBy(() -> scan(use)).isInstanceOf(RefusedError.class).hasMessageContaining("only a copy");
+        }
+        assertThat(Weft.exists(Order.class, prefix + "unmade")).isFalse();
+        assertThatThrownBy(() -> scan(order -> 1 / (order.total() - 1))).isInstanceOf(ArithmeticException.class);
+        assertThatThrownBy(() -> Weft.atomically(() -> scan(Order::total))).isInstanceOf(RefusedError.class);
+    }
+
+    /** Each result fills a good part of a page, so the scan stands in the middle of many shards when they move. */
+    @Test
+    void itGivesEachObjectOnceWhileShardsMove() throws Exception {
+        List<Integer> numbers = IntStream.range(0, 1_500).boxed().toList();
+        for (LogicalThread<Integer> maker : numbers.stream()
+                .map(number ->
+                        Weft.start(() -> Weft.get(Pallet.class, "" + number).label(number)))
+                .toList()) {
+            maker.join();
+        }
+        String node = Box.fresh().node();
+        Faults.kill(node);
+        Faults.awaitReady();
+
+        Iterator<int[]> scan = Weft.scan(Pallet.class, _ -> true, pallet -> {
+                    int[] large = new int[30_000];
+                    Arrays.fill(large, Integer.MAX_VALUE);
+                    large[0] = pallet.number;
+                    return large;
+                })
+                .iterator();
+        List<Integer> seen = new ArrayList<>();
+        Stream.generate(scan::next).limit(100).forEach(large -> seen.add(large[0]));
+        Faults.start(node);
+        Faults.awaitBalance();
+        scan.forEachRemaining(large -> seen.add(large[0]));
+
+        assertThat(seen).containsExactlyInAnyOrderElementsOf(numbers);
+    }
+}

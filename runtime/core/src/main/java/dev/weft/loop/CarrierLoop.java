@@ -129,6 +129,12 @@ public final class CarrierLoop implements Loop, AutoCloseable {
     }
 
     @Override
+    public void scheduleFirst(Runnable task) {
+        scheduler.keepRoundShort();
+        schedule(0, task);
+    }
+
+    @Override
     public void atBatchEnd(Runnable task) {
         batchEnd.add(task);
         wake();

@@ -31,6 +31,14 @@ public interface Loop {
     Timer schedule(long delayNanos, Runnable task);
 
     /**
+     * Runs the task as soon as the sockets have been served, under the lock, which the caller holds. Ready threads get little time
+     * until then. It is for the next slice of work that other members wait for.
+     */
+    default void scheduleFirst(Runnable task) {
+        schedule(1_000_000, task);
+    }
+
+    /**
      * Runs the task once, under the lock, when the current batch of work ends and before the loop sleeps. This is where
      * writes are coalesced. Tasks added by such a task run in the same round. The caller holds the lock.
      */

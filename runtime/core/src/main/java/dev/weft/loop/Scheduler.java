@@ -42,6 +42,9 @@ final class Scheduler {
     /** Up to this, threads get as long as the turn took. Otherwise arrivals alone could fill a starved carrier's time. */
     private static final long MOST_OWED_NANOS = 50_000_000;
 
+    /** While the loop's own work goes first, threads get this part of the time that its turn took. */
+    private static final int TURN_PER_READY = 8;
+
     /** So that urgent threads cannot starve the rest. */
     private static final int MOST_URGENT_IN_A_ROW = 4;
 
@@ -91,6 +94,9 @@ final class Scheduler {
     private long owedUntil;
 
     private volatile long batchDeadline;
+
+    /** The loop has work that goes ahead of the ready threads. */
+    private volatile boolean loopGoesFirst;
 
     /** Updated without care for races: it only steers. */
     private long meanStretchNanos;
@@ -197,6 +203,11 @@ final class Scheduler {
         if (backlog.isDrained() && urgent.isEmpty()) {
             batchDeadline = now;
         }
+    }
+
+    /** The threads that follow the present turn soon give way to the next. */
+    void keepRoundShort() {
+        loopGoesFirst = true;
     }
 
     boolean isBatchOver(long now) {
@@ -377,6 +388,7 @@ final class Scheduler {
      * the whole batch. One thread a turn would then be served, and the turns would stay dear for lack of anything to merge.
      */
     private long runTurn() {
+        loopGoesFirst = false;
         if (!hasReady()) {
             loopTurn.run(); // it may sleep
             return 0;
@@ -384,6 +396,9 @@ final class Scheduler {
         long start = System.nanoTime();
         loopTurn.run();
         long took = System.nanoTime() - start;
+        if (loopGoesFirst) {
+            return Math.min(took / TURN_PER_READY, AMPLE_OWED_NANOS);
+        }
         return took < SLOW_TURN_NANOS
                 ? 0
                 : Math.min(OWED_PER_TURN * took, Math.clamp(took, AMPLE_OWED_NANOS, MOST_OWED_NANOS));

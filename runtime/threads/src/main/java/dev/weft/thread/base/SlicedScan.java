@@ -25,15 +25,26 @@ public final class SlicedScan<T> {
     private final Loop loop;
     private final Consumer<T> visit;
     private final Runnable then;
+    private final boolean goesFirst;
     private final ArrayDeque<T> left = new ArrayDeque<>();
     private boolean underWay;
     private long startNanos;
 
     /** @param then runs at the end of each pass */
     public SlicedScan(Loop loop, Consumer<T> visit, Runnable then) {
+        this(loop, visit, then, false);
+    }
+
+    private SlicedScan(Loop loop, Consumer<T> visit, Runnable then, boolean goesFirst) {
+        this.goesFirst = goesFirst;
         this.loop = loop;
         this.visit = visit;
         this.then = then;
+    }
+
+    /** For work that a failover waits for. Its slices go ahead of the ready threads, which on full cores would take most of the time. */
+    public static <T> SlicedScan<T> goingFirst(Loop loop, Consumer<T> visit, Runnable then) {
+        return new SlicedScan<>(loop, visit, then, true);
     }
 
     public boolean isUnderWay() {
@@ -76,7 +87,11 @@ public final class SlicedScan<T> {
         long limitNanos = (1 + (now - startNanos) / TIME_GROWTH_NANOS) * SLICE_NANOS;
         for (long done = 0; !left.isEmpty(); done++) {
             if (done == scale * SIZE || loop.nanoTime() - now > limitNanos) {
-                loop.schedule(Limits.MILLI, this::slice);
+                if (goesFirst) {
+                    loop.scheduleFirst(this::slice);
+                } else {
+                    loop.schedule(Limits.MILLI, this::slice);
+                }
                 return;
             }
             visit.accept(left.remove());

@@ -4,6 +4,7 @@ import dev.weft.loop.log.LoopLog;
 import dev.weft.membership.View;
 import dev.weft.model.ThreadId;
 import dev.weft.placement.ShardMap;
+import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.fencing.DeadThread.State;
 import java.util.ArrayList;
@@ -12,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -32,10 +34,13 @@ import org.slf4j.Logger;
 final class BarrierReport {
     private static final Logger LOG = LoopLog.of(BarrierReport.class);
 
+    /** Each list becomes a view, which every member must read whole. So the next waits this long for each thread in the last. */
+    private static final long PAUSE_NANOS_PER_LISTED = Limits.MILLI / 10;
+
     private final LocalMember local;
     private final Supplier<Collection<Long>> unclaimedLoans;
 
-    private final Set<DeadThread> unwinding = new LinkedHashSet<>();
+    private final SequencedSet<DeadThread> unwinding = new LinkedHashSet<>();
     private final Set<DeadThread> stuck = new LinkedHashSet<>();
     private final Set<DeadThread> closingShards = new LinkedHashSet<>();
 
@@ -47,6 +52,10 @@ final class BarrierReport {
 
     /** Shards that are locked for unknown monitors. It only grows until no such thread is left. */
     private final Set<Long> lostShards = new TreeSet<>();
+
+    private long searchedEpoch;
+    private long sentEpoch;
+    private boolean isPaused;
 
     /** @param unclaimedLoans the shards of which this member has objects that their primaries may not know of */
     BarrierReport(LocalMember local, Supplier<Collection<Long>> unclaimedLoans) {
@@ -107,6 +116,11 @@ final class BarrierReport {
         return !inherited.isEmpty();
     }
 
+    /** The one that began first comes first. */
+    SequencedSet<DeadThread> unwinding() {
+        return unwinding;
+    }
+
     Collection<DeadThread> stuck() {
         return stuck;
     }
@@ -114,16 +128,16 @@ final class BarrierReport {
     /**
      * The membership sends a report only if it says something new.
      *
-     * @param searchedEpoch every thread here that the fences up to this epoch kill has been declared dead
+     * @param searched every thread here that the fences up to this epoch kill has been declared dead
      */
-    void send(long searchedEpoch) {
-        if (local.expelled() != null) {
+    void send(long searched) {
+        searchedEpoch = searched;
+        // The one that began first has the lowest.
+        long epoch = unwinding.isEmpty() ? searched : Math.min(searched, unwinding.getFirst().lastReportableEpoch);
+        if (local.expelled() != null || (isPaused && epoch == sentEpoch)) {
             return;
         }
-        long epoch = searchedEpoch;
-        for (DeadThread thread : unwinding) {
-            epoch = Math.min(epoch, thread.lastReportableEpoch);
-        }
+        sentEpoch = epoch;
         List<View.Stuck> listed = new ArrayList<>(inherited.values());
         Stream.concat(stuck.stream(), wanted.stream()).distinct().forEach(thread -> listed.add(thread.listing()));
         updateLostShards(stuck.stream().anyMatch(DeadThread::hasUnknownMonitors));
@@ -133,6 +147,17 @@ final class BarrierReport {
             listed.add(View.Stuck.shards(local.self, closed, lostShards));
         }
         local.membership.report(epoch, listed);
+        pause(listed.size() * PAUSE_NANOS_PER_LISTED);
+    }
+
+    private void pause(long nanos) {
+        if (nanos >= Limits.TICK_NANOS / 10 && !isPaused) {
+            isPaused = true;
+            local.loop.schedule(nanos, () -> {
+                isPaused = false;
+                send(searchedEpoch);
+            });
+        }
     }
 
     /**

@@ -63,6 +63,9 @@ final class DeadThread {
     /** One of those that it awaits is lost; see {@link FailedHandlerOrder}. */
     boolean awaitsTurn;
 
+    /** Whether {@link DeadThreads} polls it. */
+    boolean isWatched;
+
     /** Some member has listed it as stuck. */
     boolean isListed;
 

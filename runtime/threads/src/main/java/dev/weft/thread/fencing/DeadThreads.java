@@ -14,7 +14,6 @@ import dev.weft.thread.state.ThreadSegments;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
@@ -24,9 +23,9 @@ import org.slf4j.Logger;
 /**
  * Takes each {@link DeadThread} through its states, and clears up after it once it is fenced.
  *
- * <p>No thread unwinds for longer than {@link #LONGEST_UNWINDING_NANOS} before it is listed as stuck. So a member whose
- * loop runs well enough to keep its lease also reports to the barrier. That time decides only what is listed, never
- * what is freed.
+ * <p>No thread unwinds for longer than {@link #LONGEST_UNWINDING_NANOS} before it is listed as stuck, unless it is in a
+ * {@link Crowd} that moves. So a member whose loop runs well enough to keep its lease also reports to the barrier. That time
+ * decides only what is listed, never what is freed.
  */
 final class DeadThreads {
     private static final Logger LOG = LoopLog.of(DeadThreads.class);
@@ -45,9 +44,6 @@ final class DeadThreads {
     /** Cold code on a busy core is slower than that, so the pause is also this many times as long as the last check. */
     private static final int PAUSE_PER_CHECK = 12;
 
-    /** Threads that die together unwind in turn, so each takes longer to count as stuck. */
-    private static final long STUCK_NANOS_PER_DEAD = Limits.MILLI / 2;
-
     private static final long LONGEST_UNWINDING_NANOS = 2_000 * Limits.MILLI;
 
     private static final int LOGGED_THREADS = 5;
@@ -65,6 +61,7 @@ final class DeadThreads {
     private final Set<DeadThread> watched = new LinkedHashSet<>();
 
     private final SlicedScan<DeadThread> pass;
+    private final Crowd crowd;
 
     private Loop.@Nullable Timer timer;
     private boolean checkIsNear;
@@ -89,7 +86,8 @@ final class DeadThreads {
         this.origin = origin;
         this.report = report;
         this.searchedEpoch = searchedEpoch;
-        pass = new SlicedScan<>(local.loop, this::review, this::passEnded);
+        pass = SlicedScan.goingFirst(local.loop, this::review, this::passEnded);
+        crowd = new Crowd(local.loop.nanoTime());
     }
 
     /** Null unless the segment is dead and not yet fenced. */
@@ -151,7 +149,10 @@ final class DeadThreads {
     }
 
     void reviewSoon(DeadThread thread) {
-        watched.add(thread);
+        if (!thread.isWatched) {
+            thread.isWatched = true;
+            watched.add(thread);
+        }
         if (pass.isUnderWay()) {
             pass.add(thread);
         }
@@ -161,8 +162,8 @@ final class DeadThreads {
     }
 
     void reviewAllSoon() {
-        for (DeadThread thread : List.copyOf(unfenced.values())) {
-            if (!watched.contains(thread)) {
+        for (DeadThread thread : unfenced.values()) {
+            if (!thread.isWatched) {
                 reviewSoon(thread);
             }
         }
@@ -212,11 +213,11 @@ final class DeadThreads {
     }
 
     private void review(DeadThread thread) {
-        if (!watched.contains(thread)) {
+        if (!thread.isWatched) {
             return; // it joined the pass twice
         }
         ThreadSegment segment = thread.segment;
-        boolean graceIsOver = local.loop.nanoTime() - thread.death.atNanos > Limits.GRACE_NANOS;
+        boolean graceIsOver = local.loop.heldNanos() - thread.death.atNanos > Limits.GRACE_NANOS;
         boolean inside = segment.isInside();
 
         // A started thread that goes on outside all shared calls stays watched, so that its polls can end it.
@@ -236,6 +237,7 @@ final class DeadThreads {
             clearUp(thread);
         }
         if (!runs && thread.state() != State.UNWINDING) {
+            thread.isWatched = false;
             watched.remove(thread);
         }
     }
@@ -274,21 +276,32 @@ final class DeadThreads {
             return;
         }
         if (!runsHere && (local.expelled() != null || !thread.lostMonitors.awaitsAnswers())) {
+            if (state == State.UNWINDING) {
+                long oldest = report.unwinding().getFirst().unwindingSinceNanos;
+                crowd.stopped(local.loop.heldNanos(), thread.unwindingSinceNanos - oldest);
+            }
             report.move(thread, State.STOPPED);
         } else if (state == State.UNWINDING && (thread.awaitsTurn || (!runsHere && thread.isListed))) {
             report.move(thread, State.STUCK); // turns begin after the barrier, so that must not wait for it
-        } else if (state == State.UNWINDING
-                && local.loop.nanoTime() - thread.unwindingSinceNanos > stuckNanos(thread, runsHere)) {
+        } else if (state == State.UNWINDING && isOverdue(thread, runsHere)) {
             report.move(thread, State.STUCK);
             anyNewlyStuck = true;
         }
     }
 
+    private boolean isOverdue(DeadThread thread, boolean runsHere) {
+        long now = local.loop.heldNanos();
+        if (thread.lastReportableEpoch < local.view().fenceEpoch()
+                && local.membership.noticedEpoch() <= thread.lastReportableEpoch) {
+            crowd.heldUp(now, report.unwinding().size());
+        }
+        return now - thread.unwindingSinceNanos > stuckNanos(thread, runsHere) && !crowd.isMoving(now);
+    }
+
     /** One that is blocked in the runtime, or on another member, may only await its turn. */
-    private long stuckNanos(DeadThread thread, boolean runsHere) {
-        long nanos = Limits.STUCK_NANOS + unfenced.size() * STUCK_NANOS_PER_DEAD;
+    private static long stuckNanos(DeadThread thread, boolean runsHere) {
         return runsHere && (!thread.segment.isBlocked() || thread.awaitsMonitor)
-                ? Math.min(nanos, LONGEST_UNWINDING_NANOS)
+                ? Limits.STUCK_NANOS
                 : LONGEST_UNWINDING_NANOS;
     }
 

@@ -33,7 +33,7 @@ final class EvictionScan {
         this.local = local;
         this.segments = segments;
         this.fencing = fencing;
-        search = new SlicedScan<>(local.loop, this::examine, this::searchEnded);
+        search = SlicedScan.goingFirst(local.loop, this::examine, this::searchEnded);
     }
 
     /** Every thread here that the fences up to this epoch kill has been declared dead. */

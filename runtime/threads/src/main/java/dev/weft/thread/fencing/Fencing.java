@@ -77,7 +77,7 @@ public final class Fencing implements TerminationEcho.Cluster {
         reclaims = new Reclaims(local, rollbacks.monitors, handlerOrder);
         report = new BarrierReport(local, loans::unclaimed);
         dead = new DeadThreads(local, segments, rollbacks, origin, report, evictionScan::searchedEpoch);
-        notices = new SlicedScan<>(local.loop, Runnable::run, () -> {});
+        notices = SlicedScan.goingFirst(local.loop, Runnable::run, () -> {});
     }
 
     public void register(Inbox inbox) {
@@ -237,15 +237,26 @@ public final class Fencing implements TerminationEcho.Cluster {
             }
         });
         boolean anyGone = evictionScan.viewChanged(view);
-        boolean listsChanged = readStuck(view);
-        if (listsChanged) {
+        List<View.Stuck> listedBefore = stuck;
+        if (readStuck(view)) {
             shareLists();
             report();
+            reviewListed(listedBefore);
+            reviewListed(stuck);
         }
-        if (listsChanged || anyGone || view.stableEpoch() != stableEpoch) {
+        if (anyGone || view.stableEpoch() != stableEpoch) {
             dead.reviewAllSoon();
         }
         stableEpoch = view.stableEpoch();
+    }
+
+    private void reviewListed(List<View.Stuck> lists) {
+        for (View.Stuck listed : lists) {
+            DeadThread thread = dead.get(segments.get(listed.thread()));
+            if (thread != null && !thread.isWatched) {
+                dead.reviewSoon(thread);
+            }
+        }
     }
 
     /** Returns whether the list has changed. */

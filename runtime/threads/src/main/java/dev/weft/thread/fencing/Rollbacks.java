@@ -24,7 +24,8 @@ import java.util.function.Consumer;
  * {@link Fencing} says when.
  *
  * <p>Restoring runs application code, such as hashCode, so it takes a thread of the runtime's own, an undoer. The
- * undoer takes over the dead thread's hold, so nobody gets the monitor before the state is back.
+ * undoer takes over the dead thread's hold, so nobody gets the monitor before the state is back. An object that only the dead
+ * thread was using needs none of that: it leaves the heap, and its next call loads the last save.
  */
 public final class Rollbacks {
     /** Fields that a dead thread may have changed without the monitor. */
@@ -123,6 +124,9 @@ public final class Rollbacks {
         boolean hasUnmarkedWork = resident.tasks() != null || resident.holdIsExposed();
         if (resident.kept() != null && needsUndoing(resident, Frame.ALL_FIELDS)) {
             settlements.abandoned(segment, resident);
+        } else if (!hasUnmarkedWork && resident.heldTouched() != 0 && residents.mayBeLoadedInPlaceOfUndoing(resident)) {
+            resident.dropBody();
+            passOn(segment, resident);
         } else if (needsUndoing(resident, hasUnmarkedWork ? Frame.ALL_FIELDS : resident.heldTouched())) {
             ThreadSegment undoer = startUndoer(
                     resident, saver -> restorer.rollBack(saver, resident, resident::heldTouched), holder -> {

@@ -3,6 +3,7 @@ package dev.weft.thread.interrupt;
 import dev.weft.link.Links;
 import dev.weft.loop.Loop;
 import dev.weft.thread.base.Limits;
+import dev.weft.thread.base.SlicedScan;
 import dev.weft.thread.interrupt.InterruptMessages.Report;
 import dev.weft.thread.interrupt.InterruptMessages.Retract;
 import dev.weft.thread.message.Messenger;
@@ -154,13 +155,15 @@ public final class HeadReports {
      * Nodes have come or gone, so some threads have another tracker. A head that is elsewhere reports after its return.
      */
     void nodesChanged(Collection<ThreadSegment> segments) {
-        for (ThreadSegment segment : segments) {
-            long tracker = segment.trail().tracker();
-            if (tracker != 0 && tracker != trackers.of(segment.id)) {
-                retract(segment);
-                if (isUnreported(segment)) {
-                    checkAfter(segment, REST_NANOS);
-                }
+        new SlicedScan<>(loop, this::checkTracker, () -> {}).run(segments);
+    }
+
+    private void checkTracker(ThreadSegment segment) {
+        long tracker = segment.trail().tracker();
+        if (tracker != 0 && tracker != trackers.of(segment.id)) {
+            retract(segment);
+            if (isUnreported(segment)) {
+                checkAfter(segment, REST_NANOS);
             }
         }
     }

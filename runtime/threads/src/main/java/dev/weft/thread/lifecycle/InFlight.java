@@ -29,6 +29,11 @@ final class InFlight implements Admission.Load {
         Counted last = new Counted(0, 0, false);
         boolean awaited;
         long askedNanos;
+
+        /** How many threads had failed when the last question was asked, and when the one was that has been answered. */
+        long failedAtAsking;
+
+        long failedAtAnswered;
     }
 
     private final LocalMember local;
@@ -37,6 +42,11 @@ final class InFlight implements Admission.Load {
     private int live;
     private int idle;
     private int overloaded;
+    private long failed;
+
+    /** Every member's count leaves out this many of the threads that have failed. Any later one may still be among the idle. */
+    private long failedBeforeCounts;
+
     private int nodes;
     private long startedSinceAsking;
     private long askedNanos;
@@ -57,14 +67,17 @@ final class InFlight implements Admission.Load {
         startedSinceAsking++;
     }
 
-    void ended() {
+    /** A fault fails idle threads by the thousand, and their retries must not pass for them. */
+    void ended(boolean hasFailed) {
         live--;
+        failed += hasFailed ? 1 : 0;
     }
 
     /** A census of many threads is seldom taken, so an eighth more are assumed to have become idle since. */
     @Override
     public int inFlight() {
-        return live < FEW_THREADS ? live : live - idle - Math.max(0, idle) / 8;
+        int stillIdle = idle - (int) Math.min(failed - failedBeforeCounts, Math.max(0, idle));
+        return live < FEW_THREADS ? live : live - stillIdle - Math.max(0, stillIdle) / 8;
     }
 
     @Override
@@ -106,6 +119,7 @@ final class InFlight implements Admission.Load {
         if (!count.awaited) {
             count.awaited = true;
             count.askedNanos = now;
+            count.failedAtAsking = failed;
             local.send(member, Links.Lane.URGENT, new AskCount());
         } else if (now - count.askedNanos > SILENT_NANOS) {
             onSilence.accept(now);
@@ -119,6 +133,13 @@ final class InFlight implements Admission.Load {
             add(answer, 1);
             count.last = answer;
             count.awaited = false;
+            count.failedAtAnswered = count.failedAtAsking;
+            if (failedBeforeCounts != failed) {
+                failedBeforeCounts = counts.values().stream()
+                        .mapToLong(each -> each.failedAtAnswered)
+                        .min()
+                        .orElseThrow();
+            }
         }
     }
 

@@ -201,7 +201,7 @@ public final class Origin {
 
     private void finish(ThreadSegment segment, @Nullable Object value, @Nullable Throwable thrown) {
         try (var _ = local.loop.lock()) {
-            inFlight.ended();
+            inFlight.ended(segment.isDead());
             Lifetime lifetime = Objects.requireNonNull(segment.lifetime());
             lifetime.exit();
             segment.detachThread();

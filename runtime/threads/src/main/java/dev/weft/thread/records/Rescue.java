@@ -3,6 +3,7 @@ package dev.weft.thread.records;
 import dev.weft.model.Records;
 import dev.weft.placement.ShardMap;
 import dev.weft.thread.base.LocalMember;
+import dev.weft.thread.base.SlicedScan;
 import dev.weft.wire.Out;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntImmutableList;
@@ -21,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * clear a shard once no node owes it anything.
  *
  * <p>It looks only at a node fence, and when a log is read or ends. A record that arrives at another time is still owed by its
- * sender, whose eviction would be another fence.
+ * sender, whose eviction would be another fence. So a look can take its time over the sets that it began with, and nothing is
+ * reported until it is over.
  */
 final class Rescue {
     private record Id(int shard, long stamp, long round) {}
@@ -67,6 +69,14 @@ final class Rescue {
 
     private final List<byte[]> newSavedSets = new ArrayList<>();
 
+    /** A busy node remembers thousands of sets, and interrupts must not wait for all of them to be read. */
+    private final SlicedScan<Runnable> look;
+
+    /** By shard: what the present look has found. */
+    private final Map<Integer, Parcel> parcels = new TreeMap<>();
+
+    private final Records reader = new Records();
+
     private long nodeFence = -1;
     private @Nullable Report reported;
     private boolean isDue;
@@ -77,6 +87,7 @@ final class Rescue {
         this.remembered = remembered;
         this.walk = walk;
         this.requests = requests;
+        look = SlicedScan.goingFirst(local.loop, Runnable::run, this::lookEnded);
     }
 
     void foundInLog(List<byte[]> guests) {
@@ -95,44 +106,54 @@ final class Rescue {
         }
     }
 
-    /** It looks and reports in one step, so that the report is true of one moment. */
     private void review() {
         isDue = false;
         if (local.expelled() != null) {
             return;
         }
+        List<Runnable> steps = new ArrayList<>();
         if (nodeFence == local.view().nodeFence()) {
-            owe(newSets, newSavedSets);
+            addSteps(newSets, newSavedSets, steps);
         } else {
             nodeFence = local.view().nodeFence();
             debts.clear();
-            owe(remembered.sets(), remembered.savedSets());
+            parcels.clear();
+            look.clear();
+            addSteps(remembered.sets(), remembered.savedSets(), steps);
         }
         newSets.clear();
         newSavedSets.clear();
-        pay();
-        report();
+        look.run(steps);
     }
 
-    private void owe(List<byte[]> sets, List<byte[]> savedSets) {
-        Map<Integer, Parcel> parcels = new TreeMap<>();
-        Records records = new Records();
-        savedSets.forEach(set -> addOwed(records.over(set), parcels));
-        for (byte[] set : sets) {
-            // A record's open ancestors are among those that it came with.
-            for (Parcel parcel : addOwed(records.over(set), parcels)) {
-                for (records.over(set); records.next(); ) {
-                    if (!isPassed(records)) {
-                        var _ = parcel.add(records);
-                    }
+    /** A report is true of one moment, so there is none while a change is yet to be looked at. */
+    private void lookEnded() {
+        parcels.forEach((shard, parcel) -> debts.add(new Debt(shard, parcel.set.toBytes())));
+        parcels.clear();
+        if (!isDue && local.expelled() == null) {
+            pay();
+            report();
+        }
+    }
+
+    private void addSteps(List<byte[]> sets, List<byte[]> savedSets, List<Runnable> steps) {
+        savedSets.forEach(set -> steps.add(() -> addOwed(reader.over(set))));
+        sets.forEach(set -> steps.add(() -> addOwedWithAncestors(set)));
+    }
+
+    /** A record's open ancestors are among those that it came with. */
+    private void addOwedWithAncestors(byte[] set) {
+        for (Parcel parcel : addOwed(reader.over(set))) {
+            for (reader.over(set); reader.next(); ) {
+                if (!isPassed(reader)) {
+                    var _ = parcel.add(reader);
                 }
             }
         }
-        parcels.forEach((shard, parcel) -> debts.add(new Debt(shard, parcel.set.toBytes())));
     }
 
     /** Puts each record of a closed shard in that shard's parcel, and returns the parcels that have grown. */
-    private List<Parcel> addOwed(Records records, Map<Integer, Parcel> parcels) {
+    private List<Parcel> addOwed(Records records) {
         ShardMap map = local.view().shards();
         List<Parcel> grown = new ArrayList<>();
         while (records.next()) {

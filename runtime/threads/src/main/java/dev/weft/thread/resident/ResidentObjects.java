@@ -93,7 +93,11 @@ public final class ResidentObjects {
     }
 
     public @Nullable ResidentObject get(int shard, Ref ref) {
-        return shard < counts.length && counts[shard] > 0 ? table.get(ref) : null;
+        return hasAnyOf(shard) ? table.get(ref) : null;
+    }
+
+    public boolean hasAnyOf(int shard) {
+        return shard < counts.length && counts[shard] > 0;
     }
 
     public int count() {
@@ -197,11 +201,25 @@ public final class ResidentObjects {
         }
     }
 
+    /** Whether nothing may refer to the body, and a load would bring all of it back at little cost. */
+    private static boolean isAsGoodAsItsSave(ResidentObject resident) {
+        return resident.retention() == Retention.NOT_AT_ALL && !resident.isExposed() && !resident.isCostlyToLoad();
+    }
+
+    /** Whether the object's hold is its only use and an ordinary one, so that the body could leave the heap once that is undone. */
+    public boolean mayBeLoadedInPlaceOfUndoing(ResidentObject resident) {
+        return resident.users() == 1
+                && isAsGoodAsItsSave(resident)
+                && resident.state() != null
+                && resident.kept() == null
+                && resident.sharedHold() == null
+                && !resident.hasTakeBacks()
+                && !resident.isDeletedInHold();
+    }
+
     private void keepOrDrop(ResidentObject resident, int bytes) {
-        if (resident.retention() == Retention.NOT_AT_ALL
+        if (isAsGoodAsItsSave(resident)
                 && bytes < COSTLY_BYTES
-                && !resident.isExposed()
-                && !resident.isCostlyToLoad()
                 && !recent.isHot(resident.ref, local.loop.heldNanos())) {
             drop(resident);
             return;

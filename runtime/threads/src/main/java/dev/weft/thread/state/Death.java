@@ -51,7 +51,11 @@ public final class Death {
     /** Later segments may still take the thread for alive, so no caller here may have its error yet. */
     private boolean untold;
 
-    private Death(String reason, long atNanos) {
+    /** The frames here are unwound, and so hold no private lock, and none has a handler. Nothing shows when they leave. */
+    private final boolean isSilent;
+
+    private Death(String reason, long atNanos, boolean isSilent) {
+        this.isSilent = isSilent;
         this.reason = reason;
         this.atNanos = atNanos;
         graceSinceNanos = atNanos;
@@ -59,7 +63,7 @@ public final class Death {
 
     /** Only for the protocol behind {@link ThreadSegment#kill}. A death is for ever. */
     public static Death mark(ThreadSegment segment, String reason) {
-        Death death = new Death(reason, segment.loop().nanoTime());
+        Death death = new Death(reason, segment.loop().nanoTime(), segment.lacksThread() && !mayBeSeen(segment));
         segment.death = death;
         segment.keepThread(); // unwound frames need one to fail on
         return death;
@@ -193,7 +197,7 @@ public final class Death {
     }
 
     public void setUntold(boolean keptBack) {
-        untold = keptBack;
+        untold = keptBack && !isSilent;
     }
 
     public boolean wasThrown() {

@@ -3,6 +3,7 @@ package dev.weft.thread.records;
 import static dev.weft.thread.records.RecordSet.NONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weft.thread.base.SlicedScan;
 import dev.weft.thread.records.ToyNode.Report;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
@@ -32,6 +33,21 @@ class RescueTest {
         assertThat(holder.reports).containsExactly(new Report(cluster.nodeFence(), IntList.of(0), IntList.of(2, 0)));
         heir.saveLog(0);
         assertThat(holder.reports).last().isEqualTo(new Report(cluster.nodeFence(), IntList.of(), IntList.of(2, 0)));
+    }
+
+    @Test
+    void nothingIsReportedUntilAllThatIsRememberedHasBeenLookedThrough() {
+        int records = 3 * SlicedScan.SIZE;
+        for (int i = 0; i < records; i++) {
+            home.carry(home.write(0, "r" + i, NONE), holder);
+        }
+        holder.reports.clear();
+        failOverAndRead();
+        assertThat(holder.reports).isEmpty();
+
+        cluster.loop.runFor(10);
+        assertThat(holder.reports).containsExactly(new Report(cluster.nodeFence(), IntList.of(0), IntList.of(2, 0)));
+        assertThat(heir.guests(0)).hasSize(records);
     }
 
     @Test

@@ -171,7 +171,7 @@ final class LoneNode implements AutoCloseable {
             case "round" -> Round.of(epoch, 0);
             case "horizon" -> Horizon.NONE;
             case "isExpulsionNoticed" -> false;
-            case "renewalOverdueNanos" -> 0L;
+            case "renewalOverdueNanos" -> -500 * Limits.MILLI; // it has just renewed
             case "agreedMillis" -> arguments[0];
             case "toClusterTime" -> FOR_EVER;
             case "nanosUntil" -> arguments[0].equals(FOR_EVER) ? TimeUnit.HOURS.toNanos(1) : 0L;

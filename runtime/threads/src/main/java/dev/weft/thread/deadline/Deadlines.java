@@ -204,7 +204,7 @@ public final class Deadlines {
     long vouchFor(ThreadSegment segment) {
         long now = local.loop.heldNanos();
         // An origin that loses its membership gives up all its calls.
-        long used = Math.max(heldUpNanos(segment, now), local.membership.renewalOverdueNanos(now));
+        long used = Math.max(heldUpNanos(segment, now), cutOffNanos(local, now));
         // A new call gains no time for a monitor that the thread holds on a silent member.
         for (int i = 0; i < segment.callChain().size() && !peers.isEmpty(); i++) {
             used = Math.max(used, peers.silentNanos(segment.callChain().member(i), peers.clockAt(now)));
@@ -221,6 +221,14 @@ public final class Deadlines {
             return until;
         }
         return now + segment.voucherNanosLeft(now);
+    }
+
+    /**
+     * How much of its calls' 4 s this member has used by not being heard. It may have been cut off just after its last renewal, half a
+     * second before the next was due. With the slack that would leave no time for giving the error.
+     */
+    static long cutOffNanos(LocalMember local, long now) {
+        return local.membership.renewalOverdueNanos(now) + 2 * Limits.TICK_NANOS;
     }
 
     static long voucherNanos(long usedNanos) {

@@ -154,7 +154,7 @@ final class Rests {
     private void send(Holder holder, boolean isAnswer, long askedNanos) {
         long now = local.loop.nanoTime();
         long silence = Math.max(DOUBT_NANOS, peers.clockAt(now) - allHeardAt);
-        long nanos = Deadlines.voucherNanos(Math.max(silence, local.membership.renewalOverdueNanos(now)));
+        long nanos = Deadlines.voucherNanos(Math.max(silence, Deadlines.cutOffNanos(local, now)));
         long until = local.membership.toClusterTime(now + nanos);
         promised.extend(now + nanos, until);
         long millis = isAnswer ? nanos / Limits.MILLI : 0;

@@ -163,6 +163,9 @@ final class OtherThreads {
             records = segment.deps();
             interrupt = interrupts.make(thread, unsaved);
             answer = interrupts.send(interrupt);
+            if (!answer.isDone()) {
+                ThreadParts.of(segment).sets().save(records, (RecordSets.Rushed) segment::wake);
+            }
             var _ = answer.whenComplete((_, _) -> segment.wake());
         }
         CompletableFuture<Void> repeated = answer;

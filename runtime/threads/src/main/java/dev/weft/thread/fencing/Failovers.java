@@ -27,7 +27,8 @@ public final class Failovers {
     public void viewChanged(ShardMap before, ShardMap now) {
         if (before.count() == 0
                 || IntStream.range(0, now.count())
-                        .allMatch(shard -> before.generation(shard) == now.generation(shard) || !residents.hasAnyOf(shard))) {
+                        .allMatch(shard ->
+                                before.generation(shard) == now.generation(shard) || !residents.hasAnyOf(shard))) {
             return;
         }
         for (ResidentObject resident : residents.all()) {

@@ -22,6 +22,11 @@ final class Keeper {
     /** A set that lacks more than this in one log is mostly another log's backlog, which is cheaper to wait for than to copy. */
     private static final int COPY_BOUND = 4 * RecordSets.LARGE_BOUND;
 
+    /** An interrupt has 200 ms, so a save that it waits for tries this many other logs, this far apart. */
+    private static final int RUSHED_TRIES = 3;
+
+    private static final long RUSHED_NANOS = 40 * Limits.MILLI;
+
     private static final int NO_SHARD = -1;
 
     /** One wait for a set. It is told whether a log has saved the set. */
@@ -111,6 +116,20 @@ final class Keeper {
         saves.add(save);
         tickSoon();
         tryALog(save);
+        if (whenOver instanceof RecordSets.Rushed) {
+            rush(save, 1);
+        }
+    }
+
+    private void rush(Save save, int turn) {
+        local.loop.schedule(RUSHED_NANOS, () -> {
+            if (local.expelled() == null
+                    && save.whenOver != null
+                    && tryAnotherNode(save, turn)
+                    && turn < RUSHED_TRIES) {
+                rush(save, turn + 1);
+            }
+        });
     }
 
     private void pursue(Save save) {
@@ -134,7 +153,7 @@ final class Keeper {
         TermLog nearest = walk.nearestLog(save.set);
         TermLog log = readyLog(nearest);
         boolean abroad = save.slowTries == 0 ? logs.all().isEmpty() : log == null || save.slowTries % 2 == 0;
-        if (abroad && tryAnotherNode(save)) {
+        if (abroad && tryAnotherNode(save, save.slowTries)) {
             return;
         }
         if (log == null && !logs.all().isEmpty()) {
@@ -172,7 +191,7 @@ final class Keeper {
     }
 
     /** False if no other node has a log. */
-    private boolean tryAnotherNode(Save save) {
+    private boolean tryAnotherNode(Save save, int turn) {
         if (!collectOrAwaitHome(save, null)) {
             return true;
         }
@@ -180,7 +199,7 @@ final class Keeper {
             local.loop.execute(() -> pursue(save));
             return true;
         }
-        int shard = shardElsewhere(walk.records().getFirst().shard + save.slowTries);
+        int shard = shardElsewhere(walk.records().getFirst().shard + turn);
         if (shard == NO_SHARD) {
             return false;
         }

@@ -53,6 +53,9 @@ public interface RecordSets {
     /** Tries logs until one has saved the set, which is then empty, or for {@link #PATIENCE_NANOS}. The callback runs either way. */
     void save(RecordSet set, Runnable whenOver);
 
+    /** The callback of a {@link #save} that an interrupt waits for. Other nodes' logs are tried soon enough for that to be in time. */
+    interface Rushed extends Runnable {}
+
     /**
      * Has the shard's own log save up to that stamp soon. It gives false if the stamp's term is over here before that, and may do so
      * after {@link #PATIENCE_NANOS}.

@@ -132,7 +132,7 @@ public final class ConsoleServer implements AutoCloseable {
         surveyor.close();
     }
 
-    private static Supplier<SslContext> clusterTls(ClusterConfig config) throws IOException {
+    static Supplier<SslContext> clusterTls(ClusterConfig config) throws IOException {
         Credentials own = config.credentials();
         SslContext context = SslContextBuilder.forServer(own.privateKey(), own.certificate())
                 .sslProvider(SslProvider.JDK)
@@ -179,7 +179,8 @@ public final class ConsoleServer implements AutoCloseable {
     }
 
     private void routeInspection(Router router) {
-        router.route("GET", "/metrics", _ -> Prometheus.scrape(surveyor));
+        router.route("GET", "/metrics", _ -> Prometheus.scrape(surveyor, true));
+        router.route("GET", "/metrics/cluster", _ -> Prometheus.scrape(surveyor, false));
         router.route("GET", "/v1/overview", _ -> Response.json(Overview.of(surveyor.begin(), troubles())));
         router.route("GET", "/v1/deadlocks", _ -> Response.json(Deadlocks.of(surveyor.begin())));
         router.route("GET", "/v1/locks", this::locks, "object", "limit");

@@ -1,5 +1,6 @@
 package dev.weft.console;
 
+import java.util.function.Predicate;
 import dev.weft.inspect.Histogram;
 import dev.weft.inspect.MethodTotals;
 import dev.weft.inspect.Metric;
@@ -33,7 +34,7 @@ import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
-/** One scrape of the whole cluster. Each member has its own series, so that a silent one dents no sum's history. */
+/** One scrape of the cluster, or of one machine's nodes. Each member has its own series, so that a silent one dents no sum's history. */
 final class Prometheus {
     private static final double[] BOUNDS = IntStream.range(0, Histogram.BUCKETS)
             .mapToDouble(Histogram::upperBoundSeconds)
@@ -44,18 +45,29 @@ final class Prometheus {
 
     private Prometheus() {}
 
-    static Response scrape(Surveyor surveyor) throws IOException, InterruptedException {
+    /** Without the nodes, it leaves out what the machines can give by themselves. */
+    static Response scrape(Surveyor surveyor, boolean withNodes) throws IOException, InterruptedException {
         Prometheus scrape = new Prometheus();
         try {
             Survey survey = surveyor.begin();
             scrape.addCluster(survey.status().ready(), Overview.reachableControllers(survey.status()));
             scrape.addShards(survey.status());
-            scrape.addMembers(survey);
+            scrape.addMembers(survey, profile -> withNodes || !profile.isNode(), _ -> withNodes);
         } catch (AdminException _) {
             scrape.addCluster(false, 0);
         }
+        return scrape.toResponse();
+    }
+
+    static Response scrapeNodes(Surveyor surveyor, List<String> nodes) throws IOException, InterruptedException {
+        Prometheus scrape = new Prometheus();
+        scrape.addMembers(surveyor.begin(), profile -> profile.isNode() && nodes.contains(profile.name()), nodes::contains);
+        return scrape.toResponse();
+    }
+
+    private Response toResponse() throws IOException {
         ByteArrayOutputStream text = new ByteArrayOutputStream();
-        PrometheusTextFormatWriter.create().write(text, new MetricSnapshots(scrape.families));
+        PrometheusTextFormatWriter.create().write(text, new MetricSnapshots(families));
         return new Response(200, Map.of("Content-Type", PrometheusTextFormatWriter.CONTENT_TYPE), text.toByteArray());
     }
 
@@ -71,6 +83,9 @@ final class Prometheus {
         gauge("weft_shards", "Shards in the cluster.", status.shards());
         gauge("weft_shards_served", "Shards that have a primary.", status.shardsServed());
         gauge("weft_shards_fully_copied", "Shards that have all their copies.", status.shardsFullyCopied());
+        if (!status.zones().isEmpty()) {
+            gauge("weft_survives_zone_loss", "1 if the loss of any one zone would lose no write and stop no object.", status.whyZoneLossHurts().isEmpty() ? 1 : 0);
+        }
         gauge(
                 "weft_threads_stuck",
                 "Dead threads that keep their locks, in library code.",
@@ -81,13 +96,15 @@ final class Prometheus {
                 status.fenceEpoch());
     }
 
-    private void addMembers(Survey survey) throws InterruptedException {
+    private void addMembers(Survey survey, Predicate<Profile> hasMember, Predicate<String> hasAbsentNode) throws InterruptedException {
+        List<MemberInfo> listed = survey.status().members().stream().filter(member -> hasMember.test(member.profile())).toList();
+        List<Long> asked = listed.stream().map(MemberInfo::incarnation).toList();
         Map<Long, Vitals> answers = new HashMap<>();
-        survey.askAll(new Query.Measure(), Vitals::read).forEach(answer -> answers.put(answer.member(), answer.row()));
+        survey.ask(asked, new Query.Measure(), Vitals::read).forEach(answer -> answers.put(answer.member(), answer.row()));
         GaugeSnapshot.Builder up =
                 GaugeSnapshot.builder().name("weft_member_up").help("1 if the member answered.");
         Map<Long, Labels> labelsOf = new HashMap<>();
-        for (MemberInfo member : survey.status().members()) {
+        for (MemberInfo member : listed) {
             Labels labels = labels(member);
             labelsOf.put(member.incarnation(), labels);
             Vitals vitals = answers.get(member.incarnation());
@@ -97,7 +114,9 @@ final class Prometheus {
             }
         }
         for (ClusterStatus.AbsentNode node : survey.status().absentNodes()) {
-            up.dataPoint(new GaugeDataPointSnapshot(0, nodeLabels(node.name()), null));
+            if (hasAbsentNode.test(node.name())) {
+ up.dataPoint(new GaugeDataPointSnapshot(0, nodeLabels(node.name()), null));
+ }
         }
         families.add(up.build());
         for (Metric metric : Metric.values()) {
@@ -107,7 +126,7 @@ final class Prometheus {
         histogram("weft_thread_seconds", "Started threads, from start to end.", Vitals::threads);
         histogram("weft_lock_wait_seconds", "Stays in a monitor's queue.", Vitals::lockWaits);
         MethodMetrics methods = new MethodMetrics();
-        for (Survey.From<MethodTotals> answer : survey.askAll(new Query.Methods(), MethodTotals::read)) {
+        for (Survey.From<MethodTotals> answer : survey.ask(asked, new Query.Methods(), MethodTotals::read)) {
             methods.add(Objects.requireNonNull(labelsOf.get(answer.member())), answer.row());
         }
         families.addAll(methods.families());

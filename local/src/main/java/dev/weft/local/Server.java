@@ -30,7 +30,7 @@ public final class Server {
         return name + STARTED + address;
     }
 
-    static boolean saysStarted(String output) {
+    public static boolean saysStarted(String output) {
         return output.contains(STARTED);
     }
 

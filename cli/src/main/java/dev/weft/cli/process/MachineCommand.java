@@ -1,5 +1,10 @@
 package dev.weft.cli.process;
 
+import dev.weft.placement.Location;
+import dev.weft.console.MachineMonitor;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
+import java.io.IOException;
 import dev.weft.cli.common.AppOption;
 import dev.weft.cli.common.Console;
 import dev.weft.cli.common.DirOption;
@@ -76,11 +81,34 @@ public final class MachineCommand implements Callable<Integer> {
     @Nullable
     Path data;
 
+    @Option(
+            names = "--machine",
+            paramLabel = "NAME",
+            converter = Names.class,
+            description = "In a container, the computer that it runs on. An object's copies go to different ones. Default: --name.")
+    @Nullable
+    String computer;
+
+    @Option(
+            names = "--drain-on-stop",
+            paramLabel = "SECONDS",
+            description = "On SIGTERM, first drains the nodes for up to this long. The next start takes them back. Default: no drain.")
+    int drainSeconds;
+
+    @Option(
+            names = "--monitor-port",
+            paramLabel = "PORT",
+            description = "Serves /healthz, /readyz, /readyz/NODE and these nodes' /metrics there. Default: none.")
+    int monitorPort;
+
     @Mixin
     LogPortOption logPort = new LogPortOption();
 
     @Mixin
     ZoneOption zone = new ZoneOption();
+
+    /** By index. One is added once its name resolves. */
+    private final Set<Integer> ownControllers = ConcurrentHashMap.newKeySet();
 
     @Override
     public Integer call() throws InterruptedException {
@@ -91,25 +119,48 @@ public final class MachineCommand implements Callable<Integer> {
         if (logPort.port >= port && logPort.port < port + nodes) {
             throw new UserError("port " + logPort.port + " is a node's; give another with --log-port");
         }
+        if (drainSeconds < 0) {
+            throw new UserError("--drain-on-stop takes a number of seconds, not " + drainSeconds);
+        }
+        if (monitorPort < 0 || monitorPort > 65_535) {
+            throw new UserError("--monitor-port must be 1 to 65535, not " + monitorPort);
+        }
+        if (monitorPort != 0 && (monitorPort == logPort.port || (monitorPort >= port && monitorPort < port + nodes))) {
+            throw new UserError("port " + monitorPort + " is a node's or the log's; give another with --monitor-port");
+        }
         // Refuses a missing or broken jar once, and not at each restart of each node.
         app.load();
         ClusterConfig config = dir.config();
         String here = host != null ? host : Hosts.facing(config);
         List<Address> unplaced = new ArrayList<>(config.controllers());
         Map<String, ProcessBuilder> commands = controllerCommands(config, here, unplaced);
-        commands.putAll(nodeCommands(config, here));
+        Map<String, ProcessBuilder> ofNodes = nodeCommands(config, here);
+        List<String> nodeNames = List.copyOf(ofNodes.keySet());
+        commands.putAll(ofNodes);
         if (commands.isEmpty() && unplaced.isEmpty()) {
             throw new UserError(
                     "no controller has this machine's address and --nodes is 0, so there is nothing to run");
         }
         StartCache.makeIfMissing(Console::say);
-        Supervisor supervisor = new Supervisor(System.out::println);
+        if (monitorPort != 0) {
+            var _ = Serving.start("the monitor", () -> new MachineMonitor(config, ClusterConfig.loadHttpTokens(dir.path), new Address(here, monitorPort), nodeNames, ownControllers::contains));
+        }
+        StartSignal signal = new StartSignal(commands.keySet());
+        Supervisor supervisor = new Supervisor(line -> {
+            System.out.println(line);
+            signal.printed(line);
+        });
+        StopDrain drain = new StopDrain(dir.path, config, dataDir(machine(here) + ".drained"), nodeNames);
         Serving.atExit(() -> {
+            if (drainSeconds > 0 && nodes > 0) {
+                drain.drain(Duration.ofSeconds(drainSeconds));
+            }
             supervisor.close();
             // An orderly stop is a success, whichever signal asked for it.
             Runtime.getRuntime().halt(0);
         });
         commands.forEach(supervisor::add);
+        Thread.ofPlatform().name("take-back").daemon().start(() -> takeBack(drain));
         unplaced.forEach(address -> Console.say("cannot find the host of the controller " + address
                 + " now; it will be started here if it turns out to be this machine"));
         while (!unplaced.isEmpty()) {
@@ -118,6 +169,14 @@ public final class MachineCommand implements Callable<Integer> {
         }
         Serving.untilStopped();
         return 0;
+    }
+
+    private static void takeBack(StopDrain drain) {
+        try {
+            drain.takeBack();
+        } catch (IOException | InterruptedException e) {
+            Console.say("cannot take back the nodes that the last stop drained (" + e + "); use `weft drain --cancel`");
+        }
     }
 
     /** Nodes that have less than a core each would lose it to the optimising compiler for minutes after each start. */
@@ -144,9 +203,10 @@ public final class MachineCommand implements Callable<Integer> {
             unplaced.remove(address);
             if (found.equals(own)) {
                 Hosts.requireUsable(address, config);
+                ownControllers.add(config.controllers().indexOf(address));
                 String controller = Names.ofController(config.controllers().indexOf(address));
                 List<String> args = new ArrayList<>(
-                        Server.controllerArgs(dir.path, zone.locate(machine(here)), address, dataDir(controller)));
+                        Server.controllerArgs(dir.path, location(here), address, dataDir(controller)));
                 args.add("--log-port=" + logPort.port);
                 commands.put(controller, Installation.current().command(Role.CONTROLLER, List.of(), args));
             }
@@ -156,6 +216,10 @@ public final class MachineCommand implements Callable<Integer> {
 
     private String machine(String here) {
         return name != null ? name : Hosts.defaultMachine(here);
+    }
+
+    private Location location(String here) {
+        return zone.locate(computer != null ? computer : machine(here));
     }
 
     private Path dataDir(String process) {
@@ -172,7 +236,7 @@ public final class MachineCommand implements Callable<Integer> {
                 throw new UserError(address + " is a controller's; give the nodes other ports with --port");
             }
             String node = machine + "-" + (index + 1);
-            List<String> args = Server.nodeArgs(dir.path, node, zone.locate(machine), address, dataDir(node), app.jars);
+            List<String> args = Server.nodeArgs(dir.path, node, location(here), address, dataDir(node), app.jars);
             commands.put(node, Installation.current().command(Role.NODE, nodeOptions(), args));
         }
         return commands;

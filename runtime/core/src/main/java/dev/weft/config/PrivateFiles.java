@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 /** Makes the files of keys, saved state and logs. They are for their owner alone, whatever the umask. */
 public final class PrivateFiles {
     private static final Set<PosixFilePermission> OWNER = PosixFilePermissions.fromString("rwx------");
+    private static final Set<PosixFilePermission> SECRET = PosixFilePermissions.fromString("rwxr-----");
 
     /** Makes a file private from its creation. */
     public static final FileAttribute<?> FILE =
@@ -93,7 +94,7 @@ public final class PrivateFiles {
         syncName(folder);
     }
 
-    /** Throws {@link ConfigException} if other users have any right to the file, or it is missing. */
+    /** Throws {@link ConfigException} if the file is missing or open to other users. Its group may read it, as with a container's secrets. */
     public static void require(Path file) {
         Set<PosixFilePermission> permissions;
         try {
@@ -101,7 +102,7 @@ public final class PrivateFiles {
         } catch (IOException e) {
             throw new ConfigException("cannot read " + file + " (" + e + "); check its path and its owner", e);
         }
-        if (!OWNER.containsAll(permissions)) {
+        if (!SECRET.containsAll(permissions)) {
             throw new ConfigException(file + " is open to other users (" + PosixFilePermissions.toString(permissions)
                     + "), and it is a secret; run: chmod 600 " + file);
         }

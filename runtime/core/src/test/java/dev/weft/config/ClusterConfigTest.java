@@ -79,6 +79,14 @@ class ClusterConfigTest {
     }
 
     @Test
+    void aKeysGroupMayReadItButNotWriteIt() throws IOException {
+        Files.setPosixFilePermissions(dir.resolve("member.key"), PosixFilePermissions.fromString("r--r-----"));
+        assertThat(ClusterConfig.load(dir)).isEqualTo(CONFIG);
+        Files.setPosixFilePermissions(dir.resolve("member.key"), PosixFilePermissions.fromString("r--rw----"));
+        assertRefused("chmod 600 " + dir.resolve("member.key"));
+    }
+
+    @Test
     void refusesAKeyThatOthersCanRead() throws IOException {
         Files.setPosixFilePermissions(dir.resolve("member.key"), PosixFilePermissions.fromString("rw-r--r--"));
         assertRefused("chmod 600 " + dir.resolve("member.key"));

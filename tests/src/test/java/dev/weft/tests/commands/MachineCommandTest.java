@@ -1,5 +1,10 @@
 package dev.weft.tests.commands;
 
+import dev.weft.tests.harness.Promises;
+import java.net.http.HttpResponse;
+import java.net.http.HttpRequest;
+import java.net.http.HttpClient;
+import java.net.URI;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.local.Installation;
@@ -33,6 +38,8 @@ class MachineCommandTest {
 
     /** The same on every machine, as behind a firewall. */
     private final int logPort = ports.reserveAny();
+
+    private final int monitorPort = ports.reserveAny();
 
     @AfterEach
     void stopAll() {
@@ -73,8 +80,27 @@ class MachineCommandTest {
                 "m" + number,
                 "--log-port",
                 logPort,
+                "--monitor-port",
+                monitorPort,
+                "--drain-on-stop",
+                120,
                 "--port",
                 ports.reserveAny()));
+    }
+
+    private HttpResponse<String> get(int machine, String path) throws IOException, InterruptedException {
+        HttpRequest request = HttpRequest.newBuilder(URI.create("http://127.0.0." + machine + ":" + monitorPort + path))
+                .header("Authorization", "Bearer " + Files.readString(dir.resolve("http.token")).strip())
+                .build();
+        try (HttpClient client = HttpClient.newHttpClient()) {
+            return client.send(request, HttpResponse.BodyHandlers.ofString());
+        }
+    }
+
+    private void awaitAnswer(int machine, String path, int status) throws IOException, InterruptedException {
+        for (long start = System.nanoTime(); get(machine, path).statusCode() != status; Thread.sleep(100)) {
+            assertThat(Promises.since(start)).isLessThan(Command.PATIENCE);
+        }
     }
 
     private String note(String text) throws InterruptedException {
@@ -97,10 +123,14 @@ class MachineCommandTest {
         names(2, 3);
         IntStream.rangeClosed(1, 3).forEach(this::startMachine);
         machines.getFirst().awaitLine("cannot find the host of the controller ctl-1");
+        assertThat(get(1, "/healthz").statusCode()).isEqualTo(200);
+        assertThat(get(1, "/readyz").statusCode()).isEqualTo(503);
         names(1, 2, 3);
         assertThat(statusOnceReady()).contains("m1-1", "m2-1", "m3-1", "leading");
         new Socket(InetAddress.ofLiteral("127.0.0.2"), logPort).close();
         assertThat(note("a")).isEqualTo("note=a");
+        awaitAnswer(1, "/readyz", 200);
+        assertThat(get(1, "/metrics").body()).contains("weft_member_up{member=\"m1-1\"").doesNotContain("m2-1");
 
         Command second = machines.get(1);
         String started = second.awaitLine("m2-1 started as pid ");
@@ -112,6 +142,7 @@ class MachineCommandTest {
 
         weft("drain", "m1-1", "--dir", dir).awaitSuccess();
         assertThat(statusOnceReady()).containsPattern("m1-1 .* drained +0 +0");
+        awaitAnswer(1, "/readyz/m1-1", 503);
         Command first = machines.getFirst();
         List<ProcessHandle> children = first.process().children().toList();
         first.process().toHandle().destroy();
@@ -119,10 +150,19 @@ class MachineCommandTest {
         assertThat(children).hasSize(2).noneMatch(ProcessHandle::isAlive);
         assertThat(note("b")).isEqualTo("note=ab");
 
+        assertThat(dir.resolve("data/m1.drained")).as("an operator's drain is not taken back").doesNotExist();
+
         // The stopped machine has lost its name, and nobody needs it to start.
         names(2, 3);
         startMachine(5);
         machines.getLast().awaitLine("Joined");
         assertThat(note("c")).isEqualTo("note=abc");
+
+        Command last = machines.getLast();
+        last.process().toHandle().destroy();
+        assertThat(last.awaitSuccess()).contains("m5-1 holds nothing now");
+        startMachine(5);
+        machines.getLast().awaitLine("m5-1 may hold objects again");
+        awaitAnswer(5, "/readyz/m5-1", 200);
     }
 }

@@ -49,6 +49,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Guests in the logs](guests.md)
 - [Clearing a shard without slowing its failover](clearing.md)
 - [Transactions](transactions.md)
+- [Zones](zones.md)
 - [Cancels and deadlines](cancels.md)
 
 ## The cluster

@@ -53,12 +53,14 @@ public final class MachineMonitor implements AutoCloseable {
         } catch (IOException e) {
             surveyor.close();
             throw new IOException(
-                    "cannot listen on " + listen + " (" + e.getMessage() + "); give a free port with --monitor-port", e);
+                    "cannot listen on " + listen + " (" + e.getMessage() + "); give a free port with --monitor-port",
+                    e);
         }
     }
 
     private static Response answer(@Nullable String whyNot) {
-        return Response.text(whyNot == null ? 200 : 503, "text/plain", Objects.requireNonNullElse(whyNot, "ready") + "\n");
+        return Response.text(
+                whyNot == null ? 200 : 503, "text/plain", Objects.requireNonNullElse(whyNot, "ready") + "\n");
     }
 
     /**

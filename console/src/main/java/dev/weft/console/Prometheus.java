@@ -1,6 +1,5 @@
 package dev.weft.console;
 
-import java.util.function.Predicate;
 import dev.weft.inspect.Histogram;
 import dev.weft.inspect.MethodTotals;
 import dev.weft.inspect.Metric;
@@ -32,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** One scrape of the cluster, or of one machine's nodes. Each member has its own series, so that a silent one dents no sum's history. */
@@ -61,7 +61,8 @@ final class Prometheus {
 
     static Response scrapeNodes(Surveyor surveyor, List<String> nodes) throws IOException, InterruptedException {
         Prometheus scrape = new Prometheus();
-        scrape.addMembers(surveyor.begin(), profile -> profile.isNode() && nodes.contains(profile.name()), nodes::contains);
+        scrape.addMembers(
+                surveyor.begin(), profile -> profile.isNode() && nodes.contains(profile.name()), nodes::contains);
         return scrape.toResponse();
     }
 
@@ -84,7 +85,10 @@ final class Prometheus {
         gauge("weft_shards_served", "Shards that have a primary.", status.shardsServed());
         gauge("weft_shards_fully_copied", "Shards that have all their copies.", status.shardsFullyCopied());
         if (!status.zones().isEmpty()) {
-            gauge("weft_survives_zone_loss", "1 if the loss of any one zone would lose no write and stop no object.", status.whyZoneLossHurts().isEmpty() ? 1 : 0);
+            gauge(
+                    "weft_survives_zone_loss",
+                    "1 if the loss of any one zone would lose no write and stop no object.",
+                    status.whyZoneLossHurts().isEmpty() ? 1 : 0);
         }
         gauge(
                 "weft_threads_stuck",
@@ -96,11 +100,15 @@ final class Prometheus {
                 status.fenceEpoch());
     }
 
-    private void addMembers(Survey survey, Predicate<Profile> hasMember, Predicate<String> hasAbsentNode) throws InterruptedException {
-        List<MemberInfo> listed = survey.status().members().stream().filter(member -> hasMember.test(member.profile())).toList();
+    private void addMembers(Survey survey, Predicate<Profile> hasMember, Predicate<String> hasAbsentNode)
+            throws InterruptedException {
+        List<MemberInfo> listed = survey.status().members().stream()
+                .filter(member -> hasMember.test(member.profile()))
+                .toList();
         List<Long> asked = listed.stream().map(MemberInfo::incarnation).toList();
         Map<Long, Vitals> answers = new HashMap<>();
-        survey.ask(asked, new Query.Measure(), Vitals::read).forEach(answer -> answers.put(answer.member(), answer.row()));
+        survey.ask(asked, new Query.Measure(), Vitals::read)
+                .forEach(answer -> answers.put(answer.member(), answer.row()));
         GaugeSnapshot.Builder up =
                 GaugeSnapshot.builder().name("weft_member_up").help("1 if the member answered.");
         Map<Long, Labels> labelsOf = new HashMap<>();
@@ -115,8 +123,8 @@ final class Prometheus {
         }
         for (ClusterStatus.AbsentNode node : survey.status().absentNodes()) {
             if (hasAbsentNode.test(node.name())) {
- up.dataPoint(new GaugeDataPointSnapshot(0, nodeLabels(node.name()), null));
- }
+                up.dataPoint(new GaugeDataPointSnapshot(0, nodeLabels(node.name()), null));
+            }
         }
         families.add(up.build());
         for (Metric metric : Metric.values()) {

@@ -44,7 +44,8 @@ public final class Survey {
         return ask(members.keySet(), query, reader);
     }
 
-    public <T> List<From<T>> ask(Collection<Long> whom, Query query, Function<In, T> reader) throws InterruptedException {
+    public <T> List<From<T>> ask(Collection<Long> whom, Query query, Function<In, T> reader)
+            throws InterruptedException {
         return ask(whom, query, reader, QUIET_LIMIT);
     }
 

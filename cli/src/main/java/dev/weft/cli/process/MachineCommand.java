@@ -1,10 +1,5 @@
 package dev.weft.cli.process;
 
-import dev.weft.placement.Location;
-import dev.weft.console.MachineMonitor;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
-import java.io.IOException;
 import dev.weft.cli.common.AppOption;
 import dev.weft.cli.common.Console;
 import dev.weft.cli.common.DirOption;
@@ -12,6 +7,7 @@ import dev.weft.cli.common.Hosts;
 import dev.weft.cli.common.Names;
 import dev.weft.cli.common.Serving;
 import dev.weft.config.ClusterConfig;
+import dev.weft.console.MachineMonitor;
 import dev.weft.local.Installation;
 import dev.weft.local.Role;
 import dev.weft.local.Server;
@@ -19,6 +15,8 @@ import dev.weft.local.StartCache;
 import dev.weft.local.UserError;
 import dev.weft.local.machine.Supervisor;
 import dev.weft.model.Address;
+import dev.weft.placement.Location;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -28,7 +26,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -85,14 +85,16 @@ public final class MachineCommand implements Callable<Integer> {
             names = "--machine",
             paramLabel = "NAME",
             converter = Names.class,
-            description = "In a container, the computer that it runs on. An object's copies go to different ones. Default: --name.")
+            description =
+                    "In a container, the computer that it runs on. An object's copies go to different ones. Default: --name.")
     @Nullable
     String computer;
 
     @Option(
             names = "--drain-on-stop",
             paramLabel = "SECONDS",
-            description = "On SIGTERM, first drains the nodes for up to this long. The next start takes them back. Default: no drain.")
+            description =
+                    "On SIGTERM, first drains the nodes for up to this long. The next start takes them back. Default: no drain.")
     int drainSeconds;
 
     @Option(
@@ -143,7 +145,14 @@ public final class MachineCommand implements Callable<Integer> {
         }
         StartCache.makeIfMissing(Console::say);
         if (monitorPort != 0) {
-            var _ = Serving.start("the monitor", () -> new MachineMonitor(config, ClusterConfig.loadHttpTokens(dir.path), new Address(here, monitorPort), nodeNames, ownControllers::contains));
+            var _ = Serving.start(
+                    "the monitor",
+                    () -> new MachineMonitor(
+                            config,
+                            ClusterConfig.loadHttpTokens(dir.path),
+                            new Address(here, monitorPort),
+                            nodeNames,
+                            ownControllers::contains));
         }
         StartSignal signal = new StartSignal(commands.keySet());
         Supervisor supervisor = new Supervisor(line -> {
@@ -205,8 +214,8 @@ public final class MachineCommand implements Callable<Integer> {
                 Hosts.requireUsable(address, config);
                 ownControllers.add(config.controllers().indexOf(address));
                 String controller = Names.ofController(config.controllers().indexOf(address));
-                List<String> args = new ArrayList<>(
-                        Server.controllerArgs(dir.path, location(here), address, dataDir(controller)));
+                List<String> args =
+                        new ArrayList<>(Server.controllerArgs(dir.path, location(here), address, dataDir(controller)));
                 args.add("--log-port=" + logPort.port);
                 commands.put(controller, Installation.current().command(Role.CONTROLLER, List.of(), args));
             }

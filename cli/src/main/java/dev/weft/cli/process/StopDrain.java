@@ -81,10 +81,12 @@ final class StopDrain {
                 return;
             }
             Console.say("draining " + String.join(", ", known) + " before the stop");
-            List<String> args = new ArrayList<>(List.of("drain", "--dir=" + dir, "--deadline=" + Math.max(1, limit.toSeconds() / 2)));
+            List<String> args = new ArrayList<>(
+                    List.of("drain", "--dir=" + dir, "--deadline=" + Math.max(1, limit.toSeconds() / 2)));
             args.addAll(known);
             // A JVM that is ending can no longer join a cluster, so the command runs in one of its own.
-            Process drain = Lifetime.OWNED.start(Installation.current().command(Role.TOOL, List.of(), args).inheritIO());
+            Process drain = Lifetime.OWNED.start(
+                    Installation.current().command(Role.TOOL, List.of(), args).inheritIO());
             boolean hasEnded = drain.waitFor(Duration.ofNanos(due - System.nanoTime()));
             if (!hasEnded || drain.exitValue() != 0) {
                 drain.destroyForcibly();

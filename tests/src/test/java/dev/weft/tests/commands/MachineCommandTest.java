@@ -1,10 +1,5 @@
 package dev.weft.tests.commands;
 
-import dev.weft.tests.harness.Promises;
-import java.net.http.HttpResponse;
-import java.net.http.HttpRequest;
-import java.net.http.HttpClient;
-import java.net.URI;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.local.Installation;
@@ -12,10 +7,15 @@ import dev.weft.local.Ports;
 import dev.weft.local.Role;
 import dev.weft.local.Signals;
 import dev.weft.tests.harness.Command;
+import dev.weft.tests.harness.Promises;
 import dev.weft.tests.harness.TestCluster;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -90,7 +90,9 @@ class MachineCommandTest {
 
     private HttpResponse<String> get(int machine, String path) throws IOException, InterruptedException {
         HttpRequest request = HttpRequest.newBuilder(URI.create("http://127.0.0." + machine + ":" + monitorPort + path))
-                .header("Authorization", "Bearer " + Files.readString(dir.resolve("http.token")).strip())
+                .header(
+                        "Authorization",
+                        "Bearer " + Files.readString(dir.resolve("http.token")).strip())
                 .build();
         try (HttpClient client = HttpClient.newHttpClient()) {
             return client.send(request, HttpResponse.BodyHandlers.ofString());
@@ -130,7 +132,9 @@ class MachineCommandTest {
         new Socket(InetAddress.ofLiteral("127.0.0.2"), logPort).close();
         assertThat(note("a")).isEqualTo("note=a");
         awaitAnswer(1, "/readyz", 200);
-        assertThat(get(1, "/metrics").body()).contains("weft_member_up{member=\"m1-1\"").doesNotContain("m2-1");
+        assertThat(get(1, "/metrics").body())
+                .contains("weft_member_up{member=\"m1-1\"")
+                .doesNotContain("m2-1");
 
         Command second = machines.get(1);
         String started = second.awaitLine("m2-1 started as pid ");
@@ -150,7 +154,9 @@ class MachineCommandTest {
         assertThat(children).hasSize(2).noneMatch(ProcessHandle::isAlive);
         assertThat(note("b")).isEqualTo("note=ab");
 
-        assertThat(dir.resolve("data/m1.drained")).as("an operator's drain is not taken back").doesNotExist();
+        assertThat(dir.resolve("data/m1.drained"))
+                .as("an operator's drain is not taken back")
+                .doesNotExist();
 
         // The stopped machine has lost its name, and nobody needs it to start.
         names(2, 3);

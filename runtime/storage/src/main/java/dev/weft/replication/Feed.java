@@ -182,7 +182,7 @@ final class Feed {
     }
 
     private boolean replayLive(long after) {
-        return replica.tail()
+        return replica.copy()
                 .replay(
                         after,
                         (stamp, change, offset, length) ->

@@ -34,7 +34,7 @@ final class Follower {
     /** A third copy usually lags, so a new primary is sent what it lacks, which spares the controllers naming another. */
     private void offerMissed(long leadersStamp, long leadersLastWrite) {
         if (leadersStamp < replica.stamp() && leadersLastWrite == replica.cuts().lastWrite(leadersStamp)) {
-            replica.tail()
+            replica.copy()
                     .replay(
                             leadersStamp,
                             (stamp, change, offset, length) -> leader.live()

@@ -215,7 +215,8 @@ final class ItemBatcher {
         private void sent() {
             backlog();
             old = false;
-            items = Tail.emptied(items, KEPT_BYTES);
+            items = items.array().length > KEPT_BYTES ? new Out(0) : items;
+            items.truncate(0);
         }
 
         @Override

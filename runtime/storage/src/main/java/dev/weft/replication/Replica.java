@@ -25,7 +25,6 @@ final class Replica {
     private final Site site;
     private Store.Copy copy;
     private Cuts cuts;
-    private Tail tail;
     private long durable;
     private boolean durableRose;
 
@@ -35,7 +34,6 @@ final class Replica {
         Store.Copy found = site.store.copy(shard);
         copy = found == null ? site.store.create(shard) : found;
         cuts = new Cuts(copy.meta(), copy.stamp());
-        tail = new Tail(copy.stamp());
         durable = copy.stamp();
     }
 
@@ -45,10 +43,6 @@ final class Replica {
 
     Cuts cuts() {
         return cuts;
-    }
-
-    Tail tail() {
-        return tail;
     }
 
     long stamp() {
@@ -70,17 +64,11 @@ final class Replica {
             throw new IllegalStateException("shard " + shard + " is at stamp " + last + " and was given " + stamp);
         }
         copy.apply(stamp, change, offset, length);
-        tail.add(stamp, change, offset, length, site.tailBytes());
         site.diskQueue.add(site.store.appended(), this, stamp);
     }
 
     /** As {@link #append}, for a record that the copy has just made itself. */
     void wrote(Change change) {
-        if (change.rest().length == 0) {
-            tail.add(copy.stamp(), change.head().array(), 0, change.length(), site.tailBytes());
-        } else {
-            tail = new Tail(copy.stamp());
-        }
         site.diskQueue.add(site.store.appended(), this, copy.stamp());
     }
 
@@ -88,7 +76,6 @@ final class Replica {
     void replace(Store.Staged staged, byte[] itsCuts) {
         copy = staged.commit(itsCuts);
         cuts = new Cuts(itsCuts, copy.stamp());
-        tail = new Tail(copy.stamp());
         site.diskQueue.add(site.store.appended(), this, copy.stamp());
     }
 

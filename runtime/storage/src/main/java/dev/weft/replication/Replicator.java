@@ -26,9 +26,6 @@ public final class Replicator implements Shards {
     /** A hand-over is a pause for its callers, so one that hangs is ended well inside their five seconds. */
     private static final long HAND_OVER_NANOS = 3_000_000_000L;
 
-    /** A shorter message has too few records for their cache misses to overlap. */
-    private static final int LOOKAHEAD_BYTES = 300;
-
     private final Membership membership;
     private final StoredMemory memory;
     private final Site site;
@@ -196,7 +193,7 @@ public final class Replicator implements Shards {
     @Override
     public long guestBytes() {
         return held.stream()
-                .mapToLong(replica -> replica.copy().guests().bytes())
+                .mapToLong(replica -> replica.copy().guestBytes())
                 .sum();
     }
 
@@ -316,7 +313,6 @@ public final class Replicator implements Shards {
         memory.noted(view.epoch());
         site.outbox.forgetEvicted(view);
         room.follow(layout, self);
-        site.shareTailsAmong(held.size());
         // Old roles all end first, so that no listener hears of one shard while another is still wrongly served.
         for (Replica replica : held) {
             if (replica.leader != null && leadsABrokenTerm(replica)) {
@@ -389,18 +385,13 @@ public final class Replicator implements Shards {
     }
 
     private void receive(long from, In message) {
-        if (message.remaining() > LOOKAHEAD_BYTES) {
-            deliver(from, new In(message.array(), message.position(), message.remaining()), true);
-            site.store.fetchExpected();
-        }
         int bytes = message.remaining();
-        deliver(from, message, false);
+        deliver(from, message);
         room.applied(bytes);
         site.condition.lookSoon();
     }
 
-    /** A dry run only tells the store which records are coming. */
-    private void deliver(long from, In message, boolean dry) {
+    private void deliver(long from, In message) {
         while (message.remaining() > 0) {
             Item item = Item.read(message);
             int shard = message.count();
@@ -409,11 +400,7 @@ public final class Replicator implements Shards {
             long number = message.i64();
             int length = message.count();
             int offset = message.skip(length);
-            if (dry) {
-                if (item == Item.RECORD && replica != null) {
-                    replica.copy().expect(message.array(), offset, length);
-                }
-            } else if (item == Item.ROOM) {
+            if (item == Item.ROOM) {
                 room.reported(from, number);
             } else if (item == Item.SYNC) {
                 // Records on disk have put their acknowledgements in the batch by the time that this runs.

@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 /** What all of a node's copies share. */
 final class Site {
     private static final long TICK_NANOS = 100_000_000;
-    private static final int ALL_TAILS_BYTES = 12 << 20;
 
     final Loop loop;
     final Store store;
@@ -27,7 +26,6 @@ final class Site {
     private final Runnable tick;
     private boolean tickDue;
     private long lastSession;
-    private int tailBytes = 4 << 10;
 
     Site(Loop loop, Store store, Membership membership, ItemBatcher outbox, Runnable tick) {
         this.loop = loop;
@@ -67,14 +65,6 @@ final class Site {
 
     long newSession() {
         return ++lastSession;
-    }
-
-    int tailBytes() {
-        return tailBytes;
-    }
-
-    void shareTailsAmong(int copies) {
-        tailBytes = Math.clamp(ALL_TAILS_BYTES / Math.max(1, copies), 4 << 10, 500 << 10);
     }
 
     /** There is one timer, and it runs only while something waits for time to pass. */

@@ -38,9 +38,6 @@ public interface Store {
 
     void setMeta(byte[] meta);
 
-    /** Loads into the processor's cache what {@link Copy#expect} has named. */
-    void fetchExpected();
-
     /** Starts to write all changes up to the end of the loop's batch. Listeners may hear of that late, to spare a wake-up. */
     void commit();
 
@@ -142,6 +139,9 @@ public interface Store {
         /** For reading only. */
         GuestBlocks guests();
 
+        /** What they take. It is cheaper than asking them, and may leave out the newest few kilobytes. */
+        long guestBytes();
+
         /** As {@link #write}, for {@link Change#keep}. */
         void keep(long stamp, byte[] set, int length, long highestRound, Change change);
 
@@ -151,21 +151,29 @@ public interface Store {
         /** As {@link #write}, for {@link Change#open}. */
         void open(long stamp, Change.Replayer replayer, Change change);
 
-        /** Says that this change is about to be applied. Only speed depends on it. */
-        void expect(byte[] change, int offset, int length);
-
         /** Says that this value is about to be read or changed. Only speed depends on it. */
         void expect(Ref ref);
 
         /**
          * Applies a change that was written against the same value as this copy has, and takes the stamp. A change of
-         * length 0 only sets the stamp. One that does not fit is an IllegalArgumentException, and changes nothing.
+         * length 0 only sets the stamp. One that does not fit is an IllegalArgumentException, from this call or a later one.
          * One of over {@link dev.weft.wire.Bytes#HUGE} bytes is kept, here and in {@link Staged}, so it must never change.
          */
         void apply(long stamp, byte[] change, int offset, int length);
 
+        /**
+         * Gives the reader every change after that stamp, from the <em>tail</em> of the latest that the copy keeps. False,
+         * having given nothing, if the stamp is too old or not in this copy's history.
+         */
+        boolean replay(long after, ChangeReader reader);
+
         /** Starts to read the whole copy while changes go on. It holds nothing, so it may just be abandoned. */
         Scan scan();
+    }
+
+    /** Takes changes in order. The bytes are valid only during the call. */
+    interface ChangeReader {
+        void change(long stamp, byte[] change, int offset, int length);
     }
 
     /**

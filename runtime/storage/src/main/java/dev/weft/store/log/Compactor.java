@@ -2,7 +2,7 @@ package dev.weft.store.log;
 
 import dev.weft.loop.Loop;
 import dev.weft.store.delta.Slice;
-import dev.weft.store.table.TableScan;
+import dev.weft.store.Store;
 import dev.weft.wire.Bytes;
 import dev.weft.wire.Out;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +49,7 @@ final class Compactor {
     /** The log position at which the headroom is used up. */
     private long headroomEnd;
 
-    private record Snapshot(int shard, CopyState copy, TableScan scan, long base) {}
+    private record Snapshot(int shard, CopyState copy, Store.Scan scan, long base) {}
 
     Compactor(Loop loop, Log log, Contents contents, int chunkBytes) {
         this.loop = loop;

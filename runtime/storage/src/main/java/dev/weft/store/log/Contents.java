@@ -57,7 +57,7 @@ final class Contents {
     void setCopy(int shard, @Nullable CopyState copy) {
         CopyState old = copy == null ? copies.remove(shard) : copies.put(shard, copy);
         if (old != null) {
-            old.table.clear();
+            old.clear();
         }
         oldestBase = UNKNOWN;
     }
@@ -132,7 +132,7 @@ final class Contents {
     long imageBytes() {
         long bytes = meta.length;
         for (CopyState copy : copies.values()) {
-            bytes += copy.table.imageBytes() + copy.meta.length;
+            bytes += copy.imageBytes();
         }
         for (TableBuilder image : staged.values()) {
             bytes += image.table.imageBytes();

@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 public final class LogStore implements Store, Closeable {
     private static final Slice EMPTY = Slice.of(Bytes.NONE);
     private static final int CLOSE_WAIT_SECONDS = 2;
+    private static final int ALL_TAILS_BYTES = 12 << 20;
 
     /** Outside the heap, the network and the files need buffers, and pages are taken a block at a time. */
     private static final int OFF_HEAP_RESERVE = 6 << 20;
@@ -57,7 +58,8 @@ public final class LogStore implements Store, Closeable {
     private final Int2ObjectOpenHashMap<LoggedCopy> copies = new Int2ObjectOpenHashMap<>();
     private final List<Listener> listeners = new ArrayList<>();
     private final Lookahead lookahead = new Lookahead();
-    private final In expected = new In(Bytes.NONE);
+    private final Cursor cursor = new Cursor();
+    private int tailLimit;
     private Closeable resources = () -> {};
 
     private LogStore(Loop loop, Disk disk, Recovery recovered, Executor writer, Executor janitor, Sizes sizes) {
@@ -149,6 +151,7 @@ public final class LogStore implements Store, Closeable {
         if (copies.containsKey(shard)) {
             contents.setCopy(shard, null);
             copies.remove(shard).gone = true;
+            shareTails();
             log.append(RecordType.DROP, shard, 0, EMPTY);
         }
     }
@@ -168,11 +171,6 @@ public final class LogStore implements Store, Closeable {
     @Override
     public void setMeta(byte[] meta) {
         contents.setMeta(meta.clone(), log.append(RecordType.NODE_META, 0, 0, Slice.of(meta)));
-    }
-
-    @Override
-    public void fetchExpected() {
-        lookahead.fetch();
     }
 
     @Override
@@ -261,7 +259,13 @@ public final class LogStore implements Store, Closeable {
         if (replaced != null) {
             replaced.gone = true;
         }
+        state.startTail();
+        shareTails();
         return copy;
+    }
+
+    private void shareTails() {
+        tailLimit = Math.clamp(ALL_TAILS_BYTES / Math.max(1, copies.size()), 4 << 10, 500 << 10);
     }
 
     private static ExecutorService thread(String name) {
@@ -309,92 +313,98 @@ public final class LogStore implements Store, Closeable {
         @Override
         public byte @Nullable [] read(Ref ref) {
             lookahead.fetch();
-            Cursor cursor = state.table.cursor.seek(ref);
-            return cursor.found() ? cursor.copyOfValue() : null;
+            Cursor entry = cursor.in(state.table()).seek(ref);
+            return entry.found() ? entry.copyOfValue() : null;
         }
 
         @Override
         public @Nullable In view(Ref ref) {
             lookahead.fetch();
-            Cursor cursor = state.table.cursor.seek(ref);
-            return cursor.found() ? cursor.viewOfValue() : null;
+            Cursor entry = cursor.in(state.table()).seek(ref);
+            return entry.found() ? entry.viewOfValue() : null;
         }
 
         @Override
         public List<Ref> refs(byte[] prefix) {
-            return state.table.refs(prefix);
+            return state.table().refs(prefix);
         }
 
         @Override
         public List<Ref> refs(byte[] prefix, int part, int parts) {
-            return state.table.refs(prefix, part, parts);
+            return state.table().refs(prefix, part, parts);
         }
 
         @Override
         public List<Ref> refsWithTrailer(int part, int parts) {
-            return state.table.refsWithTrailer(part, parts);
+            return state.table().refsWithTrailer(part, parts);
         }
 
         @Override
         public long size() {
-            return state.table.size();
+            return state.table().size();
         }
 
         @Override
         public long bytes() {
-            return state.table.bytes();
+            return state.table().bytes();
         }
 
         @Override
         public void write(long stamp, Ref ref, byte @Nullable [] value, Change change) {
             checkPresent();
             lookahead.fetch();
-            change.write(state.table, ref, value);
+            change.write(state.table(), ref, value);
             wrote(stamp, change);
         }
 
         @Override
         public void patch(long stamp, Ref ref, byte[] patch, Change change) {
             checkPresent();
-            change.patch(state.table, ref, patch);
+            lookahead.fetch();
+            change.patch(state.table(), ref, patch);
             wrote(stamp, change);
         }
 
         @Override
         public void put(long stamp, Ref ref, byte[] value, Change change) {
             checkPresent();
-            change.put(state.table, ref, value);
+            change.put(state.table(), ref, value);
             wrote(stamp, change);
         }
 
         @Override
         public GuestBlocks guests() {
-            return state.table.guests;
+            return state.table().guests;
+        }
+
+        @Override
+        public long guestBytes() {
+            return state.guestBytes();
         }
 
         @Override
         public void keep(long stamp, byte[] set, int length, long highestRound, Change change) {
             checkPresent();
-            change.keep(state.table, stamp, set, length, highestRound);
+            change.keep(state.table(), stamp, set, length, highestRound);
             wrote(stamp, change);
         }
 
         @Override
         public void trim(long stamp, long last, Change change) {
             checkPresent();
-            change.trim(state.table, last);
+            change.trim(state.table(), last);
             wrote(stamp, change);
         }
 
         @Override
         public void open(long stamp, Change.Replayer replayer, Change change) {
             checkPresent();
-            change.open(state.table, shard, stamp, replayer);
+            change.open(state.table(), shard, stamp, replayer);
             wrote(stamp, change);
         }
 
         private void wrote(long stamp, Change change) {
-            state.stamp = stamp;
+            state.wrote(stamp, change, tailLimit);
             log.append(
                     RecordType.CHANGE,
                     shard,
@@ -406,28 +416,27 @@ public final class LogStore implements Store, Closeable {
         }
 
         @Override
-        public void expect(byte[] change, int offset, int length) {
-            if (Change.hasKey(change, offset, length)) {
-                lookahead.add(state.table, Change.hashOfKey(expected.reset(change, offset, length)));
-                expected.reset(Bytes.NONE, 0, 0);
-            }
-        }
-
-        @Override
         public void expect(Ref ref) {
-            lookahead.add(state.table, Table.hash(ref.hash()));
+            if (state.isCaughtUp()) {
+                lookahead.add(state.table(), Table.hash(ref.hash()));
+            }
         }
 
         @Override
         public void apply(long stamp, byte[] change, int offset, int length) {
             checkPresent();
-            state.apply(stamp, change, offset, length, length > Bytes.HUGE);
+            state.follow(stamp, change, offset, length, tailLimit);
             log.append(RecordType.CHANGE, shard, stamp, change, offset, length, Bytes.NONE);
         }
 
         @Override
+        public boolean replay(long after, ChangeReader reader) {
+            return state.replay(after, reader);
+        }
+
+        @Override
         public Scan scan() {
-            return state.scan()::next;
+            return state.scan();
         }
 
         private void checkPresent() {

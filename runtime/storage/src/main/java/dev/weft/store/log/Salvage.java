@@ -2,7 +2,7 @@ package dev.weft.store.log;
 
 import dev.weft.store.delta.Slice;
 import dev.weft.store.disk.Disk;
-import dev.weft.store.table.TableScan;
+import dev.weft.store.Store;
 import dev.weft.wire.Bytes;
 import dev.weft.wire.Out;
 import java.io.IOException;
@@ -48,7 +48,7 @@ final class Salvage {
         for (var entry : found.contents.copies().entrySet()) {
             int shard = entry.getKey();
             frame.add(RecordType.SNAPSHOT, shard, 0, Slice.of(Bytes.NONE));
-            TableScan scan = entry.getValue().scan();
+            Store.Scan scan = entry.getValue().scan();
             for (boolean more = true; more; ) {
                 if (frame.size() >= sizes.maxSegment()) {
                     writeFile();

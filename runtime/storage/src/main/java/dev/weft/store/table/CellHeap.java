@@ -93,8 +93,10 @@ final class CellHeap {
         slab(address).read(address & INDEX_MASK, into);
     }
 
-    int touch(int address) {
-        return isLarge(address) ? 0 : slab(address).touch(address & INDEX_MASK);
+    void expect(int address, CellFetch fetch) {
+        if (address != 0 && !isLarge(address)) {
+            slab(address).expect(address & INDEX_MASK, fetch);
+        }
     }
 
     /**

@@ -57,6 +57,7 @@ public final class Change {
     private static final int MAX_FLATTENED_BYTES = 4 * Bytes.HUGE;
 
     private final Delta delta = new Delta();
+    private final Cursor cursor = new Cursor();
     private Out head = new Out();
     private byte[] rest = Bytes.NONE;
 
@@ -94,7 +95,7 @@ public final class Change {
     /** Sets the value in the table, or with null deletes it, and becomes that change. A large value is kept. */
     public void write(Table table, Ref ref, byte @Nullable [] value) {
         clear();
-        Cursor old = table.cursor.seek(ref);
+        Cursor old = cursor.in(table).seek(ref);
         if (value == null) {
             head.bytes(ref.bytes()).u8(DELETE);
             old.remove();
@@ -113,7 +114,7 @@ public final class Change {
         clear();
         head.bytes(ref.bytes()).u8(PUT);
         endWith(value);
-        table.cursor.seek(ref).put(value, 0, value.length, true);
+        cursor.in(table).seek(ref).put(value, 0, value.length, true);
     }
 
     private void endWith(byte[] value) {
@@ -182,7 +183,7 @@ public final class Change {
     /** Applies a {@link Patch} to the value in the table, and becomes that change. */
     public void patch(Table table, Ref ref, byte[] patch) {
         clear();
-        Cursor old = table.cursor.seek(ref);
+        Cursor old = cursor.in(table).seek(ref);
         if (!old.found()) {
             throw new IllegalArgumentException(ref + " has no value to patch");
         }
@@ -214,6 +215,13 @@ public final class Change {
     /** Whether it changes one key, however it names that. */
     public static boolean hasKey(byte[] change, int offset, int length) {
         return length > 0 && (change[offset] != 0 || isByHash(change, offset, length));
+    }
+
+    /** Whether it patches a small entry or adds guests. Neither frees memory that somebody could be waiting for. */
+    public static boolean isRoutine(byte[] change, int offset, int length) {
+        return length >= KEYLESS_HEAD_BYTES
+                && change[offset] == 0
+                && (change[offset + 1] == PATCH_BY_HASH || change[offset + 1] == GUESTS);
     }
 
     /** The hash in a {@link Table} of the key of the change that comes next. */

@@ -1,5 +1,6 @@
 package dev.weft.store.table;
 
+import java.util.Objects;
 import dev.weft.model.Ref;
 import dev.weft.store.delta.Delta;
 import dev.weft.store.delta.Patch;
@@ -21,8 +22,6 @@ public final class Cursor implements Delta.Follower {
     /** For the caller to read a change with. */
     final In change = new In(Bytes.NONE);
 
-    private final Table table;
-    private final CellHeap cells;
     private final In lengths = new In(Bytes.NONE);
 
     /** The key's entry, if that is small. */
@@ -31,6 +30,7 @@ public final class Cursor implements Delta.Follower {
     /** The key as it stands in a cell, up to {@link #keyEnd}, and then the next small value. */
     private final Out draft = new Out(0);
 
+    private @Nullable Table table;
     private int hash;
     private int slot;
 
@@ -42,9 +42,14 @@ public final class Cursor implements Delta.Follower {
     private int valueOffset;
     private int valueLength;
 
-    Cursor(Table table, CellHeap cells) {
-        this.table = table;
-        this.cells = cells;
+    /** Turns to that table. A cursor that serves many tables has its buffers in the processor's cache more often. */
+    public Cursor in(Table next) {
+        table = next;
+        return this;
+    }
+
+    private Table table() {
+        return Objects.requireNonNull(table);
     }
 
     public Cursor seek(Ref ref) {
@@ -63,7 +68,7 @@ public final class Cursor implements Delta.Follower {
         keyLength = length;
         draft.truncate(0);
         keyEnd = draft.varint(length).raw(key, offset, length).size();
-        Bucket bucket = table.bucket(hash);
+        Bucket bucket = table().bucket(hash);
         for (slot = bucket.first(hash); slot >= 0; slot = bucket.next(slot)) {
             address = bucket.address(slot);
             if (CellHeap.isLarge(address) ? loadLarge() : loadSmall()) {
@@ -77,7 +82,7 @@ public final class Cursor implements Delta.Follower {
     /** Seeks the small entry with that hash and that {@link #checkWithKey}. False if there is none, and then it is nowhere. */
     boolean seekChecked(int itsHash, int check) {
         hash = itsHash;
-        Bucket bucket = table.bucket(hash);
+        Bucket bucket = table().bucket(hash);
         for (slot = bucket.first(hash); slot >= 0; slot = bucket.next(slot)) {
             address = bucket.address(slot);
             if (!CellHeap.isLarge(address)) {
@@ -93,7 +98,7 @@ public final class Cursor implements Delta.Follower {
 
     private void loadWithKey() {
         cell.truncate(0);
-        cells.read(address, cell);
+        table().cells.read(address, cell);
         keyLength = lengths.reset(cell.array(), 0, cell.size()).count();
         keyEnd = lengths.position() + keyLength;
         draft.truncate(0);
@@ -109,7 +114,7 @@ public final class Cursor implements Delta.Follower {
     /** False if the entry is another key's. */
     private boolean loadSmall() {
         cell.truncate(0);
-        cells.read(address, cell);
+        table().cells.read(address, cell);
         if (cell.size() <= keyEnd || !Arrays.equals(cell.array(), 0, keyEnd, draft.array(), 0, keyEnd)) {
             return false;
         }
@@ -119,7 +124,7 @@ public final class Cursor implements Delta.Follower {
 
     private boolean loadLarge() {
         valueLength = rope().length();
-        return cells.large(address).key().sameBytes(key());
+        return table().cells.large(address).key().sameBytes(key());
     }
 
     public boolean found() {
@@ -162,7 +167,7 @@ public final class Cursor implements Delta.Follower {
 
     /** Whether the entry, which was found, is small and the only one with its hash. */
     boolean isNamedByItsHash() {
-        Bucket bucket = table.bucket(hash);
+        Bucket bucket = table().bucket(hash);
         return !CellHeap.isLarge(address) && bucket.first(hash) == slot && bucket.next(slot) < 0;
     }
 
@@ -183,7 +188,7 @@ public final class Cursor implements Delta.Follower {
     /** With {@code keep}, a large value is not copied, so it must never change. */
     void put(byte[] value, int offset, int length, boolean keep) {
         if (isSmall(length)) {
-            placed(cells.write(address, draft.varint(length).raw(value, offset, length)), length);
+            placed(table().cells.write(address, draft.varint(length).raw(value, offset, length)), length);
         } else {
             Slice bytes = new Slice(value, offset, length);
             put(keep ? Rope.keeping(bytes) : Rope.copying(bytes));
@@ -198,7 +203,7 @@ public final class Cursor implements Delta.Follower {
         } else if (isSmall(length)) {
             draft.varint(length);
             Delta.follow(patch, valueLength, length, this);
-            placed(cells.write(address, draft), length);
+            placed(table().cells.write(address, draft), length);
         } else {
             put(Rope.keeping(Slice.of(copyOfValue())).patched(patch, length));
         }
@@ -216,9 +221,9 @@ public final class Cursor implements Delta.Follower {
 
     void remove() {
         if (found()) {
-            table.count(-1, -keyLength - valueLength);
-            table.bucket(hash).remove(slot);
-            cells.free(address);
+            table().count(-1, -keyLength - valueLength);
+            table().bucket(hash).remove(slot);
+            table().cells.free(address);
         }
     }
 
@@ -226,21 +231,21 @@ public final class Cursor implements Delta.Follower {
         if (isSmall(value.length())) {
             put(value.head(value.length()), 0, value.length(), false);
         } else {
-            Slice key = CellHeap.isLarge(address) ? cells.large(address).key() : Slice.of(key().toBytes());
-            placed(cells.write(address, new CellHeap.Large(key, value)), value.length());
+            Slice key = CellHeap.isLarge(address) ? table().cells.large(address).key() : Slice.of(key().toBytes());
+            placed(table().cells.write(address, new CellHeap.Large(key, value)), value.length());
         }
     }
 
     private void placed(int newAddress, int length) {
         if (!found()) {
-            table.count(1, keyLength + length);
-            table.add(hash, newAddress);
+            table().count(1, keyLength + length);
+            table().add(hash, newAddress);
             return;
         }
-        table.count(0, length - valueLength);
+        table().count(0, length - valueLength);
         if (newAddress != address) {
-            table.bucket(hash).setAddress(slot, newAddress);
-            cells.free(address);
+            table().bucket(hash).setAddress(slot, newAddress);
+            table().cells.free(address);
         }
     }
 
@@ -249,6 +254,6 @@ public final class Cursor implements Delta.Follower {
     }
 
     private Rope rope() {
-        return cells.large(address).value();
+        return table().cells.large(address).value();
     }
 }

@@ -7,11 +7,13 @@ import java.util.Arrays;
  * misses, each of which waits for the last; taking each step for many keys at once lets the misses overlap.
  */
 public final class Lookahead {
-    private static final int MOST = 64;
+    private static final int MOST = CellFetch.MOST;
 
     private final Table[] tables = new Table[MOST];
     private final Bucket[] buckets = new Bucket[MOST];
     private final int[] hashes = new int[MOST];
+    private final int[] addresses = new int[MOST];
+    private final CellFetch cells = new CellFetch();
     private int size;
 
     @SuppressWarnings("unused") // keeps the compiler from dropping the reads
@@ -41,8 +43,12 @@ public final class Lookahead {
         }
         for (int i = 0; i < size; i++) {
             int slot = buckets[i].first(hashes[i]);
-            sum += slot < 0 ? 0 : tables[i].cells.touch(buckets[i].address(slot));
+            addresses[i] = slot < 0 ? 0 : buckets[i].address(slot);
         }
+        for (int i = 0; i < size; i++) {
+            tables[i].cells.expect(addresses[i], cells);
+        }
+        cells.fetch();
         Arrays.fill(tables, 0, size, null);
         sink = sum;
         size = 0;

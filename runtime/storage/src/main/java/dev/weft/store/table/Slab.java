@@ -6,9 +6,6 @@ import java.util.Arrays;
 
 /** A stack of cells of one size, outside the heap. Its owner fills each hole with the last cell, so it has no gaps. */
 final class Slab {
-    private static final int CACHE_LINE = 64;
-    private static final int MAX_TOUCHED_BYTES = 8 * CACHE_LINE;
-
     final int cellBytes;
 
     private final Pages pages;
@@ -71,17 +68,9 @@ final class Slab {
         blocks[page].put(offset(page, index), from.array(), 0, from.size());
     }
 
-    /** Reads the cell's cache lines, without waiting for any of them. */
-    int touch(int index) {
+    void expect(int index, CellFetch fetch) {
         int page = index / cellsPerPage;
-        ByteBuffer block = blocks[page];
-        int from = offset(page, index);
-        int last = from + Math.min(cellBytes, MAX_TOUCHED_BYTES) - 1;
-        int sum = block.get(last);
-        for (int at = from; at < last; at += CACHE_LINE) {
-            sum += block.get(at);
-        }
-        return sum;
+        fetch.add(blocks[page], offset(page, index), cellBytes);
     }
 
     private int offset(int page, int index) {

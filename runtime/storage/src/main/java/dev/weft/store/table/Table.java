@@ -22,7 +22,7 @@ public final class Table {
 
     final CellHeap cells;
 
-    /** All reading and changing by key goes through it. */
+    /** For whoever has no cursor of its own. */
     public final Cursor cursor;
 
     /** They are no keys, but are changed, scanned and rebuilt together with the keys. */
@@ -36,7 +36,7 @@ public final class Table {
 
     public Table(Pages pages) {
         cells = new CellHeap(pages, (hash, from, to) -> bucket(hash).moved(hash, from, to));
-        cursor = new Cursor(this, cells);
+        cursor = new Cursor().in(this);
     }
 
     /** Part of the stored format. Mixed again because the refs of one shard share the top bits of their own hash. */

@@ -19,8 +19,6 @@ import org.jspecify.annotations.Nullable;
  * <p>The first section is the {@linkplain GuestBlocks#image image of the guests}, if they have one. Its range is empty.
  */
 public final class TableScan {
-    private static final int TOUCHED_AHEAD = 32;
-
     private final Table table;
     private final LongSupplier stamp;
 
@@ -29,9 +27,7 @@ public final class TableScan {
 
     private final Out buffer = new Out();
     private final In cell = new In(Bytes.NONE);
-
-    @SuppressWarnings("unused") // keeps the compiler from dropping the reads
-    private int sink;
+    private final CellFetch ahead = new CellFetch();
 
     private long from;
     private long to;
@@ -91,7 +87,7 @@ public final class TableScan {
         Out small = buffer;
         small.truncate(0);
         for (int first = next; next < entries.length; next++) {
-            if ((next - first) % TOUCHED_AHEAD == 0) {
+            if ((next - first) % CellFetch.MOST == 0) {
                 touch(entries, next);
             }
             int before = small.size();
@@ -114,9 +110,10 @@ public final class TableScan {
 
     /** Lets the cache misses of the next entries overlap. */
     private void touch(long[] entries, int next) {
-        for (int i = next; i < Math.min(entries.length, next + TOUCHED_AHEAD); i++) {
-            sink += table.cells.touch((int) entries[i]);
+        for (int i = next; i < Math.min(entries.length, next + CellFetch.MOST); i++) {
+            table.cells.expect((int) entries[i], ahead);
         }
+        ahead.fetch();
     }
 
     /** Appends the entry, but for a large value, which it returns. */

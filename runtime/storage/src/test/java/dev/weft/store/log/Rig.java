@@ -130,7 +130,7 @@ public final class Rig implements ThreadlessLoop {
     }
 
     /** Asks for a sync and fires the timers that are set, then runs until nothing but timers is left. */
-    void settle() {
+    public void settle() {
         store.sync();
         tasks.addAll(timers);
         timers.clear();

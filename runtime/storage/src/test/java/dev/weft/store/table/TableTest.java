@@ -161,9 +161,11 @@ public class TableTest {
         byte[] change = putInBoth(ref, value);
 
         assertThat(change).hasSizeLessThan(30);
-        assertThatThrownBy(() -> backup.apply(copy.stamp() + 1, change, 0, change.length))
+        Table table = new Table(new Pages());
+        new Change().put(table, ref, value);
+        assertThatThrownBy(() -> Change.apply(table, 9, change, 0, change.length, false))
                 .hasMessageContaining("another value");
-        assertThat(backup.read(ref)).isEqualTo(value);
+        assertThat(table.cursor.seek(ref).copyOfValue()).isEqualTo(value);
     }
 
     @Test
@@ -199,8 +201,45 @@ public class TableTest {
     }
 
     @Test
-    void aChangeAgainstAnotherValueIsRefused() {
+    void aCopyThatHasLoggedASmallChangeAgainstAnotherValueIsNeverRead() throws IOException {
+        MemoryDisk disk = new MemoryDisk();
+        Rig rig = new Rig(disk);
+        Store.Copy drifting = rig.store.create(0);
         byte[] value = bytes(random, 200);
+        put(drifting, ref(0), value);
+        value[0]++;
+        byte[] change = put(drifting, ref(0), value);
+        drifting.apply(3, change, 0, change.length);
+        rig.settle();
+
+        assertThatIllegalArgumentException().isThrownBy(() -> drifting.read(ref(1)));
+        assertThatIllegalArgumentException().isThrownBy(() -> drifting.scan().next(new Out(), 1000));
+        Store restarted = new Rig(disk).store;
+        assertThat(restarted.damage().shortened()).containsExactly(0);
+        assertThat(restarted.copy(0).stamp()).isEqualTo(2);
+        assertThat(restarted.copy(0).read(ref(0))).isEqualTo(value);
+    }
+
+    @Test
+    void aBackupThatIsSeldomReadHasEveryChange() {
+        Map<Ref, byte[]> model = new HashMap<>();
+        for (int i = 0; i < 500; i++) {
+            model.put(ref(i), bytes(random, 200));
+            putInBoth(ref(i), model.get(ref(i)));
+        }
+        for (int i = 1; i <= 60_000; i++) {
+            Ref ref = ref(random.nextInt(500));
+            model.get(ref)[random.nextInt(200)]++;
+            putInBoth(ref, model.get(ref));
+            if (i % 20_000 == 0) {
+                model.forEach((key, value) -> assertThat(backup.read(key)).isEqualTo(value));
+            }
+        }
+    }
+
+    @Test
+    void aChangeAgainstAnotherValueIsRefused() {
+        byte[] value = bytes(random, 5000);
         put(copy, ref(0), value);
         value[0]++;
         byte[] change = put(copy, ref(0), value);

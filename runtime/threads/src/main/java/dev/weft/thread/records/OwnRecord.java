@@ -5,7 +5,9 @@ import dev.weft.wire.Bytes;
 
 /** A record that this node has written. It keeps its bytes until its home has saved it, since it may need a rescue until then. */
 final class OwnRecord extends CarriedRecord {
-    final Ref ref;
+    final long keyHash;
+
+    boolean isNewestOfKey;
 
     /** Its write, which is its key's set. */
     RecordSet link = RecordSet.NONE;
@@ -15,7 +17,7 @@ final class OwnRecord extends CarriedRecord {
 
     OwnRecord(TermLog home, Ref ref, long stamp, long round, byte[] start, byte[] rest) {
         super(home.shard, stamp, round, home, start, 0, start.length + rest.length);
-        this.ref = ref;
+        keyHash = ref.hash();
         this.rest = rest;
     }
 

@@ -1,14 +1,13 @@
 package dev.weft.thread.records;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import dev.weft.model.Ref;
 import dev.weft.replication.Shards;
 import dev.weft.thread.base.LocalMember;
 import it.unimi.dsi.fastutil.booleans.BooleanConsumer;
 import java.util.ArrayDeque;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -35,10 +34,11 @@ final class TermLog {
     private final Shards shards;
     private final SetWalk walk;
 
-    /** Its own records that it has not saved, oldest first, and the newest of them for each key. */
+    /** Its own records that it has not saved, oldest first. */
     private final ArrayDeque<OwnRecord> unsaved = new ArrayDeque<>();
 
-    private final Map<Ref, OwnRecord> newestOfKey = new HashMap<>();
+    /** The newest of them for each key's hash. Keys that share one count as one key, whose records all follow each other. */
+    private final Long2ObjectOpenHashMap<OwnRecord> newestOfKey = new Long2ObjectOpenHashMap<>();
 
     private final PriorityQueue<Waiter> waiters = new PriorityQueue<>();
     private long waitersSoFar;
@@ -88,7 +88,7 @@ final class TermLog {
 
     @Nullable
     OwnRecord newestOf(Ref ref) {
-        return newestOfKey.get(ref);
+        return newestOfKey.get(ref.hash());
     }
 
     Collection<OwnRecord> unsaved() {
@@ -102,7 +102,11 @@ final class TermLog {
 
     void wrote(OwnRecord record) {
         unsaved.add(record);
-        newestOfKey.put(record.ref, record);
+        record.isNewestOfKey = true;
+        OwnRecord previous = newestOfKey.put(record.keyHash, record);
+        if (previous != null) {
+            previous.isNewestOfKey = false;
+        }
         appended = record.stamp;
     }
 
@@ -160,7 +164,9 @@ final class TermLog {
             OwnRecord record = unsaved.removeFirst();
             walk.markSaved(record.link);
             record.markSavedAtHome();
-            newestOfKey.remove(record.ref, record);
+            if (record.isNewestOfKey) {
+                newestOfKey.remove(record.keyHash);
+            }
         }
         while (!waiters.isEmpty() && waiters.element().stamp <= now) {
             waiters.remove().saved.accept(true);

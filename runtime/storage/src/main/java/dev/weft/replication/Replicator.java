@@ -192,9 +192,7 @@ public final class Replicator implements Shards {
 
     @Override
     public long guestBytes() {
-        return held.stream()
-                .mapToLong(replica -> replica.copy().guestBytes())
-                .sum();
+        return held.stream().mapToLong(replica -> replica.copy().guestBytes()).sum();
     }
 
     @Override

@@ -1,8 +1,8 @@
 package dev.weft.store.log;
 
 import dev.weft.loop.Loop;
-import dev.weft.store.delta.Slice;
 import dev.weft.store.Store;
+import dev.weft.store.delta.Slice;
 import dev.weft.wire.Bytes;
 import dev.weft.wire.Out;
 import org.jspecify.annotations.Nullable;

@@ -96,7 +96,7 @@ final class CopyState {
         }
         stamp = changeStamp;
         int before = tail.size();
-        tail.add(stamp, change, offset, length);
+        tail.add(stamp, change, offset, length, tailLimit);
         putOffBytes += tail.size() - before;
         if (putOffBytes >= PUT_OFF_BYTES) {
             catchUp();
@@ -118,7 +118,7 @@ final class CopyState {
         if (Tail.isTooLong(length, limit)) {
             startTail();
         } else {
-            tail.add(stamp, change, offset, length);
+            tail.add(stamp, change, offset, length, limit);
             limitTail(limit);
         }
     }

@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 public final class LogStore implements Store, Closeable {
     private static final Slice EMPTY = Slice.of(Bytes.NONE);
     private static final int CLOSE_WAIT_SECONDS = 2;
-    private static final int ALL_TAILS_BYTES = 12 << 20;
+    private static final int ALL_TAILS_BYTES = 8 << 20;
 
     /** Outside the heap, the network and the files need buffers, and pages are taken a block at a time. */
     private static final int OFF_HEAP_RESERVE = 6 << 20;

@@ -1,8 +1,8 @@
 package dev.weft.store.log;
 
+import dev.weft.store.Store;
 import dev.weft.store.delta.Slice;
 import dev.weft.store.disk.Disk;
-import dev.weft.store.Store;
 import dev.weft.wire.Bytes;
 import dev.weft.wire.Out;
 import java.io.IOException;

@@ -9,6 +9,9 @@ import dev.weft.wire.Out;
  * older is emptied when the newer is full.
  */
 final class Tail {
+    /** The stamp, and the room that {@link Out} wants for a varint. */
+    private static final int HEAD_BYTES = Long.BYTES + 10;
+
     private Out older = new Out(0);
     private Out newer = new Out(0);
 
@@ -27,7 +30,13 @@ final class Tail {
         return length > 4 * limit;
     }
 
-    void add(long stamp, byte[] change, int offset, int length) {
+    /** The buffer grows no further than the limit and one record need. */
+    void add(long stamp, byte[] change, int offset, int length, int limit) {
+        int needed = newer.size() + HEAD_BYTES + length;
+        if (needed > newer.array().length) {
+            int capacity = Math.max(needed, Math.min(2 * needed, limit + limit / 16));
+            newer = new Out(capacity).raw(newer.array(), 0, newer.size());
+        }
         newer.i64(stamp).varint(length).raw(change, offset, length);
     }
 
@@ -43,7 +52,7 @@ final class Tail {
 
     /** Forgets the older buffer's records. The stamp is that of the newest record. */
     void rotate(long last, int limit) {
-        Out spare = older.array().length > 3 * limit ? new Out(0) : older;
+        Out spare = older.array().length > 2 * limit ? new Out(0) : older;
         spare.truncate(0);
         older = newer;
         olderBase = newerBase;

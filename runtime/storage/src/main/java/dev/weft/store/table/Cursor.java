@@ -1,6 +1,5 @@
 package dev.weft.store.table;
 
-import java.util.Objects;
 import dev.weft.model.Ref;
 import dev.weft.store.delta.Delta;
 import dev.weft.store.delta.Patch;
@@ -10,6 +9,7 @@ import dev.weft.wire.Bytes;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -2,7 +2,6 @@ package dev.weft.store.table;
 
 import dev.weft.model.Records;
 import dev.weft.store.delta.Slice;
-import dev.weft.wire.Bytes;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.util.ArrayDeque;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A copy's <em>guests</em>: {@linkplain Records records} that its log stores without applying them. They come in
@@ -31,7 +31,7 @@ public final class GuestBlocks {
     private static final int HEAD_BYTES = Long.BYTES + 10;
 
     private final ArrayDeque<Page> pages = new ArrayDeque<>(0);
-    private final In in = new In(Bytes.NONE);
+    private @Nullable Page newest;
     private long bytes;
     private long mark;
 
@@ -77,12 +77,12 @@ public final class GuestBlocks {
 
     /** The body is a round and a set, and is copied. */
     void add(long stamp, byte[] body, int offset, int length) {
-        long round = in.reset(body, offset, length).varint();
-        in.reset(Bytes.NONE, 0, 0);
-        Page page = pages.peekLast();
+        long round = new In(body, offset, length).varint();
+        Page page = newest;
         if (page == null || page.blocks.array().length - page.blocks.size() < HEAD_BYTES + length) {
             page = new Page(Math.max(HEAD_BYTES + length, Math.clamp(bytes / 4, LEAST_PAGE_BYTES, MOST_PAGE_BYTES)));
             pages.add(page);
+            newest = page;
         }
         int before = page.blocks.size();
         bytes += page.blocks.i64(stamp).varint(length).raw(body, offset, length).size() - before;
@@ -95,6 +95,7 @@ public final class GuestBlocks {
         while (!pages.isEmpty() && pages.getFirst().lastStamp <= last) {
             bytes -= pages.removeFirst().live().length();
         }
+        newest = pages.peekLast();
         Page first = pages.peekFirst();
         if (first != null) {
             for (In blocks = first.live().in(); blocks.i64() <= last; ) {

@@ -2,7 +2,6 @@ package dev.weft.thread.records;
 
 import dev.weft.model.Records;
 import dev.weft.model.Stamp;
-import dev.weft.wire.Bytes;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -34,7 +33,6 @@ final class HomeSaves {
     private long[] heard = new long[0];
 
     private final Out note = new Out();
-    private final In in = new In(Bytes.NONE);
 
     /** A log of this node has saved its own records up to that stamp. */
     void saved(int shard, long stamp, long now) {
@@ -65,7 +63,8 @@ final class HomeSaves {
         if (set[0] != Records.NOTE) {
             return;
         }
-        int length = in.reset(set, 1, set.length - 1).count();
+        In in = new In(set, 1, set.length - 1);
+        int length = in.count();
         for (in.reset(set, in.skip(length), length); in.remaining() > 0; ) {
             int shard = in.count();
             if (shard >= heard.length) {
@@ -73,7 +72,6 @@ final class HomeSaves {
             }
             heard[shard] = Math.max(heard[shard], in.i64());
         }
-        in.reset(Bytes.NONE, 0, 0);
     }
 
     /** A later term may have lost the record, so only news of its own term counts. */

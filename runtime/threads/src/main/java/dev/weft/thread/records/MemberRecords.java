@@ -11,6 +11,7 @@ import dev.weft.wire.Out;
 import it.unimi.dsi.fastutil.booleans.BooleanConsumer;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,8 @@ public final class MemberRecords implements RecordSets {
     /** A busy log commits less often than this, and one flush saves most of what the next set would have. */
     private static final long UNAWAITED_FLUSH_GAP_NANOS = 1_000_000;
 
+    private static final int ROOM = 64;
+
     private final LocalMember local;
     private final RecordCounts counts = new RecordCounts();
     private final TermLogs logs = new TermLogs();
@@ -36,8 +39,7 @@ public final class MemberRecords implements RecordSets {
     private final Keeper keeper;
     private final Rescue rescue;
 
-    private final Records cursor = new Records();
-    private final List<CarriedRecord> arrived = new ArrayList<>();
+    private CarriedRecord[] arrived = new CarriedRecord[ROOM];
     private long nextFlushNanos;
 
     public MemberRecords(LocalMember local) {
@@ -111,7 +113,8 @@ public final class MemberRecords implements RecordSets {
         homeSaves.hear(set);
         boolean hasNews = false;
         long highestRound = 0;
-        for (cursor.over(set); cursor.next(); ) {
+        int count = 0;
+        for (Records cursor = new Records().over(set); cursor.next(); ) {
             highestRound = Math.max(highestRound, cursor.round());
             if (homeSaves.covers(cursor.shard(), cursor.stamp())) {
                 continue;
@@ -122,19 +125,18 @@ public final class MemberRecords implements RecordSets {
                 hasNews |= record != null;
             }
             if (record != null && record.visit != RecordSet.SAVED) {
-                arrived.add(record);
+                arrived = count < arrived.length ? arrived : Arrays.copyOf(arrived, 2 * count);
+                arrived[count++] = record;
             }
         }
-        cursor.over(Bytes.NONE);
-        if (arrived.isEmpty()) {
+        if (count == 0) {
             return RecordSet.NONE;
         }
         Remembered.Round round = remembered.round(highestRound);
         if (hasNews) {
             round.add(set);
         }
-        RecordSet link = RecordSet.arrival(round, arrived.toArray(new CarriedRecord[0]));
-        arrived.clear();
+        RecordSet link = RecordSet.arrival(round, Arrays.copyOf(arrived, count));
         remembered.watch(link);
         return link;
     }
@@ -240,6 +242,7 @@ public final class MemberRecords implements RecordSets {
     public void horizonMoved() {
         if (local.expelled() == null) {
             walk.use(local.membership.horizon());
+            arrived = new CarriedRecord[ROOM];
             remembered.forgetBehind(walk.horizon());
             if (remembered.isEmpty()) {
                 cache.clear();

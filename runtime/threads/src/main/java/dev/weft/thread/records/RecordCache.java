@@ -15,10 +15,16 @@ final class RecordCache {
     /** They tell a miss without a look at the slot's record, which is seldom in the processor's cache. */
     private final int[] hashes = new int[SLOTS];
 
+    /** For each shard, no record in the cache has a higher stamp. Most that arrive do, and this array is small enough to stay cached. */
+    private long[] newest = new long[0];
+
     private boolean isEmpty = true;
 
     @Nullable
     CarriedRecord find(int shard, long stamp, long round) {
+        if (shard >= newest.length || stamp > newest[shard]) {
+            return null;
+        }
         int hash = hash(shard, stamp);
         CarriedRecord found = hashes[hash & (SLOTS - 1)] == hash ? records[hash & (SLOTS - 1)] : null;
         return found != null && found.stamp == stamp && found.shard == shard && found.round == round ? found : null;
@@ -30,6 +36,10 @@ final class RecordCache {
             int hash = hash(record.shard, record.stamp);
             hashes[hash & (SLOTS - 1)] = hash;
             records[hash & (SLOTS - 1)] = record;
+            if (record.shard >= newest.length) {
+                newest = Arrays.copyOf(newest, record.shard + 1);
+            }
+            newest[record.shard] = Math.max(newest[record.shard], record.stamp);
             isEmpty = false;
         }
     }

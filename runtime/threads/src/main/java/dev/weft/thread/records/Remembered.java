@@ -49,6 +49,7 @@ final class Remembered {
     final Consumer<RecordSet> onLongChain;
 
     private final Long2ObjectLinkedOpenHashMap<Round> rounds = new Long2ObjectLinkedOpenHashMap<>();
+    private @Nullable Round lastUsed;
     private Horizon horizon = Horizon.NONE;
 
     Remembered(Consumer<RecordSet> onLongChain) {
@@ -56,11 +57,12 @@ final class Remembered {
     }
 
     Round round(long number) {
-        Round round = rounds.get(number);
+        Round round = lastUsed != null && lastUsed.number == number ? lastUsed : rounds.get(number);
         if (round == null) {
             round = new Round(this, number);
             rounds.put(number, round);
         }
+        lastUsed = round;
         return round;
     }
 
@@ -90,6 +92,7 @@ final class Remembered {
 
     void forgetBehind(Horizon newest) {
         horizon = newest;
+        lastUsed = null;
         rounds.values().removeIf(round -> round.number < horizon.round() && forget(round));
     }
 

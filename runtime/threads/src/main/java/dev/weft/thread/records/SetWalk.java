@@ -2,6 +2,7 @@ package dev.weft.thread.records;
 
 import dev.weft.model.Horizon;
 import dev.weft.wire.Bytes;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -88,6 +89,22 @@ final class SetWalk {
     void markSaved(RecordSet set) {
         begin();
         add(set);
+        emptyAll();
+    }
+
+    /** The same for the records up to that stamp. Their links are cold by now, and one walk lets the cache misses overlap. */
+    void markSaved(ArrayDeque<OwnRecord> records, long lastStamp) {
+        begin();
+        for (OwnRecord record : records) {
+            if (record.stamp > lastStamp) {
+                break;
+            }
+            add(record.link);
+        }
+        emptyAll();
+    }
+
+    private void emptyAll() {
         for (int i = 0; i < linkCount; i++) {
             RecordSet link = links[i];
             steps += 1 + link.records.length;

@@ -1,10 +1,10 @@
 package dev.weft.thread.records;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import dev.weft.model.Ref;
 import dev.weft.replication.Shards;
 import dev.weft.thread.base.LocalMember;
 import it.unimi.dsi.fastutil.booleans.BooleanConsumer;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.List;
@@ -160,9 +160,9 @@ final class TermLog {
             return;
         }
         saved = now;
+        walk.markSaved(unsaved, now);
         while (!unsaved.isEmpty() && unsaved.getFirst().stamp <= now) {
             OwnRecord record = unsaved.removeFirst();
-            walk.markSaved(record.link);
             record.markSavedAtHome();
             if (record.isNewestOfKey) {
                 newestOfKey.remove(record.keyHash);

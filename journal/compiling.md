@@ -38,7 +38,10 @@ Loop optimisations stay for the same reason. Profiles buy too little to give up 
 | **0** | **4, 60, 400** | 6.1 | 530 |
 
 So a crowded member's code is 18% slower, and with limits of 0 more inlining buys nothing. Those limits also switch off every intrinsic that could trap. Above all, each lambda that
-captures and each constructor's method handle then allocates through a native call, which was 3% of a node. So the call path should use neither.
+captures and each constructor's method handle then allocated through a native call, which was 3% of a node.
+
+The compiler ignores the limits in a method that has no profile, and all those allocations are in one method of the JDK's. So that is kept from the quick compiler and from the interpreter's profiling.
+In a small loop a lambda then took 4 ns and not 79, and a short stream 150 ns and not 330, against 4 and 143 with limits of 1. Each of the three options is needed, and `CrowdedOptionsTest` notices if a JDK changes this.
 
 We sought a way to keep the intrinsics and still lose no code to a kill. The counts are of one node's compiled methods that a kill threw away.
 

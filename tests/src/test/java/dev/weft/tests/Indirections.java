@@ -26,6 +26,23 @@ class Indirections {
         }
     }
 
+    /** Notes the members that have had it in hand, each of which sets its trace. */
+    static final class Handled extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        final ArrayList<String> members = new ArrayList<>();
+
+        Handled() {
+            super("handled");
+        }
+
+        @Override
+        public void setStackTrace(StackTraceElement[] trace) {
+            members.add(Weft.nodeName());
+            super.setStackTrace(trace);
+        }
+    }
+
     static class Base implements Echoing {
         final List<String> log = new ArrayList<>();
 
@@ -111,6 +128,18 @@ class Indirections {
             }
         }
 
+        /** Calls to and fro, and throws at the far end. No method on the way has a handler. */
+        String withoutHandlers(Plain far, int hops) {
+            return onward(far, hops);
+        }
+
+        private String onward(Plain far, int hops) {
+            if (hops == 0) {
+                throw new Handled();
+            }
+            return far.withoutHandlers(this, hops - 1);
+        }
+
         synchronized List<String> takeLog() {
             List<String> taken = List.copyOf(log);
             log.clear();
@@ -131,6 +160,12 @@ class Indirections {
 
         String node() {
             return Weft.nodeName();
+        }
+
+        @SuppressWarnings("WaitNotInLoop") // only an interrupt ends it
+        synchronized void waitForEver(Box gate) throws InterruptedException {
+            gate.add(1);
+            wait();
         }
 
         synchronized String awaitHolding(Box gate, String text) throws InterruptedException {

@@ -1,5 +1,6 @@
 package dev.weft.tests;
 
+import dev.weft.tests.Indirections.Handled;
 import static dev.weft.tests.harness.Promises.EVENTUALLY;
 import static dev.weft.tests.harness.Promises.joinAll;
 import static dev.weft.tests.harness.Promises.retrying;
@@ -18,6 +19,7 @@ import dev.weft.tests.harness.Faults;
 import dev.weft.tests.harness.OnCluster;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -86,6 +88,12 @@ class UnwindingTest {
                 array[i % 2] += far.initial("a") * i;
             }
             return List.of(small, big, single, wide, either, flag, array[0], array[1], "" + nothing, sum, wasRewound());
+        }
+
+        void isRefusedInABlock(Hop far, Hop locked) {
+            synchronized (locked) {
+                far.refuse("no");
+            }
         }
 
         String goesThroughHelpers(Hop far) {
@@ -282,7 +290,7 @@ class UnwindingTest {
         try {
             seen.add(way.take(near, far, text));
         } catch (Exception e) {
-            Stream.concat(Stream.of(e, e.getCause()), Stream.of(e.getSuppressed()))
+            Stream.concat(Stream.<Throwable>iterate(e, Objects::nonNull, Throwable::getCause), Stream.of(e.getSuppressed()))
                     .flatMap(thrown -> Stream.concat(
                             Stream.of(thrown),
                             Stream.of(thrown.getStackTrace())
@@ -310,6 +318,52 @@ class UnwindingTest {
             for (String text : List.of("text", "throw")) {
                 assertThat(outcome(way, near, far, text)).isEqualTo(outcome(way, new Plain(), new Plain(), text));
             }
+        }
+    }
+
+    @Test
+    void anExceptionPassesUnreadThroughFramesWithoutHandlers() {
+        List<Box> boxes = Box.apart(2);
+        Plain near = Remote.beside(boxes.getFirst());
+        Plain far = Remote.beside(boxes.getLast());
+
+        for (int hops : List.of(1, 4, 40)) {
+            Way way = (from, to, _) -> from.withoutHandlers(to, hops);
+            assertThat(outcome(way, near, far, "")).isEqualTo(outcome(way, new Plain(), new Plain(), ""));
+        }
+        assertThatThrownBy(() -> near.withoutHandlers(far, 4))
+                .isInstanceOfSatisfying(Handled.class, thrown -> assertThat(thrown.members).contains(boxes.getFirst().node()).doesNotContain(boxes.getLast().node()));
+    }
+
+    @Test
+    void anExceptionThatIsPassedOnLeavesItsBlocks() throws Exception {
+        List<Hop> hops = apart(3);
+
+        assertThatThrownBy(() -> hops.get(0).isRefusedInABlock(hops.get(1), hops.get(2))).hasMessage("no");
+        assertThat(Weft.start(() -> hops.get(2).log()).join()).isEmpty();
+    }
+
+    @Test
+    void anInterruptedWaiterGetsTheLinesOfItsOwnStack() throws Exception {
+        List<Box> boxes = Box.apart(2);
+        Remote near = Remote.beside(boxes.getFirst());
+        Box gate = boxes.getLast();
+
+        for (int round = 1; round <= 2; round++) {
+            LogicalThread<List<String>> waiter = Weft.start(() -> {
+                try {
+                    near.waitForEver(gate);
+                    return List.of();
+                } catch (InterruptedException e) {
+                    return Stream.of(e.getStackTrace()).map(StackTraceElement::getMethodName).limit(2).toList();
+                }
+            });
+            gate.awaitCount(round);
+            near.takeLog(); // it has let the monitor go
+            waiter.interrupt();
+            assertThat(waiter.join()).satisfiesExactly(
+                    first -> assertThat(first).isEqualTo("waitForEver"),
+                    second -> assertThat(second).startsWith("lambda$"));
         }
     }
 

@@ -35,11 +35,12 @@ public final class Dispatch {
 
     private final Threads threads;
     private final Messages messages;
-    private final UnwindingSites sites = new UnwindingSites(this);
+    private final UnwindingSites sites;
 
     Dispatch(Threads threads, Messages messages) {
         this.threads = threads;
         this.messages = messages;
+        this.sites = new UnwindingSites(this, messages);
     }
 
     /** The rest of a call that is not simply sent: it runs in place, lends values, or must wait for room. */
@@ -80,10 +81,12 @@ public final class Dispatch {
         }
     }
 
-    private void resumeWait(Frame frame, Ref monitor) throws InterruptedException {
+    private void resumeWait(Frame frame, Ref monitor, UnwindingSites.Site site) throws Throwable {
         try {
-            if (!threads.resumeWait(frame)) {
-                frame.beginUnwinding(frame.callSite());
+            switch (threads.resumeWait(frame)) {
+                case GOES_ON -> frame.beginUnwinding(site);
+                case INTERRUPTED -> throw messages.thrown(site.interruption());
+                case OVER -> {}
             }
         } finally {
             endWait(frame, monitor);
@@ -106,7 +109,7 @@ public final class Dispatch {
         Dispatch dispatch = site.dispatch();
         Ref target = Objects.requireNonNull(frame.segment.pendingCall()).ref;
         if (site.callee() == null) {
-            dispatch.resumeWait(frame, target);
+            dispatch.resumeWait(frame, target, site);
             return null;
         }
         return dispatch.resultOrUnwind(frame, target, site, dispatch.threads.resumeCall(frame));
@@ -128,6 +131,11 @@ public final class Dispatch {
         if (Reply.isUnwound(reply)) {
             frame.beginUnwinding(site);
             return callee.blankResult;
+        }
+        byte[] passed = site.asCaller() == null ? null : Messages.maybePassOn(site.asCaller(), reply);
+        if (passed != null) {
+            var _ = frame.endPath();
+            throw new PassingException(passed);
         }
         return result(target, callee, reply, null, site);
     }

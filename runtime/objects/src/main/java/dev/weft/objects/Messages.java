@@ -31,6 +31,12 @@ final class Messages {
     private static final byte RETURNED_AND_GAVE_BACK = 4;
     private static final byte THREW_AND_GAVE_BACK = 5;
 
+    /** A {@linkplain #caller caller} follows, and then the reply of its callee, whose exception has passed through it unread. */
+    private static final byte THREW_THROUGH = 6;
+
+    /** A longer reply is read and written again, which cuts its trace. So no reply grows with the depth of its chain. */
+    private static final int MOST_PASSED_BYTES = 4_000;
+
     /** Follows a request's ID if the call is made to hash or compare a key. No graph begins so. */
     private static final byte FOR_KEYS = 0;
 
@@ -172,6 +178,9 @@ final class Messages {
 
     /** If the throwable cannot travel, the action runs, and a refusal that describes it goes instead. */
     byte[] threw(Throwable thrown, Runnable ifRefused) {
+        if (thrown instanceof PassingException passing) {
+            return passing.reply;
+        }
         OutOfMemory.inApplication(thrown);
         traces.trim(thrown);
         String what = "the exception " + thrown.getClass().getName();
@@ -228,7 +237,26 @@ final class Messages {
     }
 
     static boolean isThrown(byte[] reply) {
-        return reply[0] == THREW || reply[0] == THREW_AND_GAVE_BACK;
+        return reply[0] == THREW || reply[0] == THREW_THROUGH || reply[0] == THREW_AND_GAVE_BACK;
+    }
+
+    /** What a frame that calls the operation with this trace puts before an exception that it {@linkplain #maybePassOn passes on}. */
+    byte[] caller(Operation callee, StackTraceElement[] trace) {
+        return new Out()
+                .u8(THREW_THROUGH)
+                .bool(callee.isMethod())
+                .bytes(reply(RETURNED, trace, "a stack trace"))
+                .toBytes();
+    }
+
+    /** The caller's reply, unless its callee's is no exception or is too long. */
+    static byte @Nullable [] maybePassOn(byte[] caller, byte[] reply) {
+        if ((reply[0] != THREW && reply[0] != THREW_THROUGH) || caller.length + reply.length > MOST_PASSED_BYTES) {
+            return null;
+        }
+        byte[] passed = Arrays.copyOf(caller, caller.length + reply.length);
+        System.arraycopy(reply, 0, passed, caller.length, reply.length);
+        return passed;
     }
 
     static boolean isNoSuchOperation(byte[] reply) {
@@ -238,7 +266,21 @@ final class Messages {
     /** What was returned or thrown. */
     @Nullable
     Object value(byte[] reply) {
-        return reply[0] == NOTHING ? null : values.read(new In(reply, 1, reply.length - 1))[0];
+        return switch (reply[0]) {
+            case NOTHING -> null;
+            case THREW_THROUGH -> passed(new In(reply));
+            default -> values.read(new In(reply, 1, reply.length - 1))[0];
+        };
+    }
+
+    /** Reads an exception, and adds the frames that it has passed through to its trace. */
+    private Throwable passed(In reply) {
+        if (reply.u8() == THREW) {
+            return (Throwable) Objects.requireNonNull(values.read(reply)[0]);
+        }
+        boolean calledAMethod = reply.bool();
+        StackTraceElement[] caller = (StackTraceElement[]) Objects.requireNonNull(value(reply.bytes()));
+        return Traces.stitch(passed(reply), calledAMethod, () -> caller);
     }
 
     /** The same for a call that has lent values, whose originals get their changes. */

@@ -1,5 +1,6 @@
 package dev.weft.objects;
 
+import java.util.function.Supplier;
 import dev.weft.jdk.JdkField;
 import dev.weft.objects.shared.Operation;
 import dev.weft.thread.state.FramePath;
@@ -84,12 +85,17 @@ final class Traces {
 
     /** Adds the calling frame to the traces of a throwable that has just come back from the operation, and of those that it encloses. */
     Throwable stitch(Throwable thrown, Operation operation, long path, UnwindingSites.@Nullable Site site) {
+        return stitch(thrown, operation.isMethod(), () -> site != null ? site.trace() : callingFrame(operation, path));
+    }
+
+    /** The same, for a caller that is given. It has called a method, or else used a field. */
+    static Throwable stitch(Throwable thrown, boolean calledAMethod, Supplier<StackTraceElement[]> caller) {
         StackTraceElement[] trace = innermostFrame(thrown.getStackTrace());
         List<Throwable> enclosed = enclosedBy(thrown);
         StackTraceElement[] here = enclosed.isEmpty() && trace.length >= limitOf(thrown)
                 ? NO_ELEMENTS
-                : site != null ? site.trace() : callingFrame(operation, path);
-        join(thrown, trace, here, operation);
+                : caller.get();
+        join(thrown, trace, here, calledAMethod);
         int total = 0;
         for (Throwable other : enclosed) {
             other.setStackTrace(innermostFrame(other.getStackTrace()));
@@ -99,9 +105,9 @@ final class Traces {
             StackTraceElement[] own = other.getStackTrace();
             // One that another thread or another method has made had other callers.
             boolean isOfThisCall = (trace.length > 0 && startsFrom(own, trace[trace.length - 1]))
-                    || (operation.isMethod() && here.length > 0 && startsFrom(own, here[0]));
+                    || (calledAMethod && here.length > 0 && startsFrom(own, here[0]));
             if (isOfThisCall && total < MAX_TOTAL_ELEMENTS) {
-                join(other, own, here, operation);
+                join(other, own, here, calledAMethod);
                 total += other.getStackTrace().length - own.length;
             }
         }
@@ -135,11 +141,11 @@ final class Traces {
 
     /** Gives the throwable its callee's elements and then its caller's. */
     private static void join(
-            Throwable thrown, StackTraceElement[] callee, StackTraceElement[] caller, Operation operation) {
+            Throwable thrown, StackTraceElement[] callee, StackTraceElement[] caller, boolean calledAMethod) {
         StackTraceElement[] trace = callee;
         if (callee.length < limitOf(thrown) && caller.length > 0) {
             // A method's prologue made the call, and the method is in the trace already.
-            int skipped = operation.isMethod() && callee.length > 0 ? 1 : 0;
+            int skipped = calledAMethod && callee.length > 0 ? 1 : 0;
             int added = Math.min(caller.length, MAX_ELEMENTS) - skipped;
             trace = Arrays.copyOf(callee, callee.length + added);
             System.arraycopy(caller, skipped, trace, callee.length, added);

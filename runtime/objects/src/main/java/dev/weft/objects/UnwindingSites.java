@@ -1,5 +1,6 @@
 package dev.weft.objects;
 
+import dev.weft.wire.Bytes;
 import dev.weft.objects.shared.Operation;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FrameStack;
@@ -25,9 +26,11 @@ final class UnwindingSites {
      * @param callee null for {@code wait}
      * @param stack empty if it is too deep
      * @param trace the part of that which an exception shows
+     * @param asCaller see {@link Messages#caller}. Null for {@code wait}, and if a handler on the path may look at an exception
+     * @param interruption for {@code wait}: a reply with its {@link InterruptedException}. Reading that is far quicker than a walk of the stack
      */
     @SuppressWarnings("ArrayRecordComponent") // never compared
-    record Site(Dispatch dispatch, @Nullable Operation callee, List<StackTraceElement> stack, StackTraceElement[] trace)
+    record Site(Dispatch dispatch, @Nullable Operation callee, List<StackTraceElement> stack, StackTraceElement[] trace, byte @Nullable [] asCaller, byte[] interruption)
             implements FrameStack.CallSite {}
 
     private record Key(
@@ -47,9 +50,11 @@ final class UnwindingSites {
     private final Map<Key, Site> sites = new ConcurrentHashMap<>();
 
     private final Dispatch dispatch;
+    private final Messages messages;
 
-    UnwindingSites(Dispatch dispatch) {
+    UnwindingSites(Dispatch dispatch, Messages messages) {
         this.dispatch = dispatch;
+        this.messages = messages;
     }
 
     /** The site of the call that the frame is beginning. Null if the frame must keep its Java stack. */
@@ -61,11 +66,20 @@ final class UnwindingSites {
         Operation caller = (Operation) Objects.requireNonNull(frame.code());
         Site site = sites.get(new Key(caller, frame.path(), callee));
         if (site == null && sites.size() < MAX_SITES) {
-            List<StackTraceElement> stack = callingStack();
-            site = new Site(dispatch, callee, stack, Traces.innermostFrame(stack.toArray(StackTraceElement[]::new)));
+            site = newSite(callee, callingStack(), frame.mayCatch());
             sites.put(new Key(caller, frame.path(), callee), site);
         }
         return site == null || site.stack.isEmpty() ? null : site;
+    }
+
+    private Site newSite(@Nullable Operation callee, List<StackTraceElement> stack, boolean mayCatch) {
+        StackTraceElement[] trace = Traces.innermostFrame(stack.toArray(StackTraceElement[]::new));
+        if (callee != null) {
+            return new Site(dispatch, callee, stack, trace, mayCatch ? null : messages.caller(callee, trace), Bytes.NONE);
+        }
+        InterruptedException interrupted = new InterruptedException();
+        interrupted.setStackTrace(trace);
+        return new Site(dispatch, null, stack, trace, null, messages.threw(interrupted));
     }
 
     private static List<StackTraceElement> callingStack() {

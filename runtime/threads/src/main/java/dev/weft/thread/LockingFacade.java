@@ -46,8 +46,9 @@ interface LockingFacade extends Locking, Calling, Facade {
     }
 
     @Override
-    default boolean resumeWait(Frame frame) throws InterruptedException {
-        return hasEnded(CallParts.of(frame.segment).calls().resume(frame.segment));
+    default Wait resumeWait(Frame frame) {
+        Reply wait = CallParts.of(frame.segment).calls().resume(frame.segment);
+        return wait.isUnwound() ? Wait.GOES_ON : wait.yes() ? Wait.INTERRUPTED : Wait.OVER;
     }
 
     private static byte[] limit(long nanos) {

@@ -107,7 +107,11 @@ final class Interpreter {
     private boolean await(Frame waiter, Step step) throws InterruptedException {
         if (waiter.isRewinding()) {
             waiter.endRewinding();
-            return threads.resumeWait(waiter);
+            return switch (threads.resumeWait(waiter)) {
+                case GOES_ON -> false;
+                case OVER -> true;
+                case INTERRUPTED -> throw new InterruptedException();
+            };
         }
         if (canUnwind(waiter, step)) {
             return threads.awaitOrUnwind(ref(step), step.nanos);

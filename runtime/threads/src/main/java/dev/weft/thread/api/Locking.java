@@ -5,6 +5,16 @@ import dev.weft.thread.state.Frame;
 
 /** The monitors of shared objects, and the private locks inside them. A part of {@link Threads}. */
 public interface Locking {
+    /** What has become of a wait. */
+    enum Wait {
+        /** The frame must unwind again. */
+        GOES_ON,
+        OVER,
+
+        /** The thread has the monitor again, and its status is cleared. The caller is to throw {@link InterruptedException}. */
+        INTERRUPTED
+    }
+
     /** Takes the object's monitor, wherever it lives. Enters and exits nest. */
     void enter(Ref ref);
 
@@ -20,8 +30,8 @@ public interface Locking {
         return true;
     }
 
-    /** Goes on with that wait, once the frame has been rewound to it. False if the frame must unwind again. */
-    default boolean resumeWait(Frame frame) throws InterruptedException {
+    /** Goes on with that wait, once the frame has been rewound to it. */
+    default Wait resumeWait(Frame frame) {
         throw new IllegalStateException("this runtime unwinds no frame");
     }
 

@@ -42,6 +42,9 @@ public final class IncomingCalls {
         /** The segment has a call open or a lock held once the head has left. */
         boolean hasMoreToDo;
 
+        /** The call is over, and only its reply has yet to leave. */
+        boolean isAnswering;
+
         Incoming(ThreadSegment segment, long caller, Call call, long nowNanos) {
             super(segment, call.op(), call.ref(), call.payload(), nowNanos, call.delayMillis());
             this.caller = caller;
@@ -103,7 +106,11 @@ public final class IncomingCalls {
      * @param canUnwind whether the Java stack has no other call on it
      */
     boolean serve(ThreadSegment segment, boolean canUnwind) {
-        Incoming call = begin(segment);
+        Incoming call = (Incoming) Objects.requireNonNull(segment.incomingCall());
+        if (call.isAnswering) {
+            return reply(call);
+        }
+        begin(call);
         if (call.thrown == null && call.reply == null) {
             call.canUnwind = canUnwind && call.op == Op.INVOKE && call.attached == null;
             try {
@@ -120,8 +127,8 @@ public final class IncomingCalls {
     }
 
     /** Takes up the call that has arrived, and finds its object. It is to run unless it has a reply or has thrown. */
-    Incoming begin(ThreadSegment segment) {
-        Incoming call = (Incoming) Objects.requireNonNull(segment.incomingCall());
+    private void begin(Incoming call) {
+        ThreadSegment segment = call.segment;
         call.depthBelow = segment.callDepth();
         segment.setCallDepth(call.depth);
         call.attached = app.invoking().context().attach(segment.context());
@@ -136,7 +143,6 @@ public final class IncomingCalls {
         } catch (RuntimeException | Error e) {
             call.thrown = e;
         }
-        return call;
     }
 
     /** Sends the head back with the call's reply. Returns whether the segment has more to do here. */
@@ -148,7 +154,19 @@ public final class IncomingCalls {
         segment.setContext(call.attached == null ? Reply.EMPTY : call.attached.detach());
         Reply reply = call.thrown == null ? Objects.requireNonNull(call.reply) : refusal(segment, call.thrown);
         call.reply = transfers.sendAhead(call, call.caller, reply);
-        segment.await(call);
+        call.isAnswering = true;
+        return reply(call);
+    }
+
+    /** Returns false too if the calling thread has given the segment up. */
+    private static boolean reply(Incoming call) {
+        ThreadSegment segment = call.segment;
+        while (!segment.attempt(call)) {
+            if (!segment.isRunBy(Thread.currentThread())) {
+                return false;
+            }
+            segment.park();
+        }
         return call.hasMoreToDo;
     }
 
@@ -174,10 +192,23 @@ public final class IncomingCalls {
     private boolean answer(Incoming call, Reply reply) {
         call.segment.clearIncomingCall(); // it may have been refused before it was taken up
         if (!heads.answer(call.segment, call.caller, reply)) {
+            awaitSavesWithoutThread(call);
             return false;
         }
         call.hasMoreToDo = headLeft(call.segment);
         return true;
+    }
+
+    /**
+     * Every reply to a client waits for its saves, and needs no Java stack for that. So the call is put back as if it had just come, and
+     * whatever wakes the segment brings it a thread again. An interrupt status would be lost with this one.
+     */
+    private static void awaitSavesWithoutThread(Incoming call) {
+        ThreadSegment segment = call.segment;
+        if (segment.pendingCall() == null && call.unwinds() && segment.signals() == null && !segment.isInterrupted()) {
+            segment.receive(call, segment.callChain());
+            segment.detachThread();
+        }
     }
 
     private boolean headLeft(ThreadSegment segment) {

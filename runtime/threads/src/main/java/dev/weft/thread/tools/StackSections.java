@@ -84,7 +84,7 @@ final class StackSections {
     /** Outermost first. */
     static List<Presence.Visit> of(ThreadSegment segment) {
         Thread thread = segment.thread();
-        if (thread == null && segment.frame() == null) {
+        if (thread == null && segment.frame() == null && !segment.hasHead()) {
             return List.of();
         }
         List<StackTraceElement> stack = thread == null

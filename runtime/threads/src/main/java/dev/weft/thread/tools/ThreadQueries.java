@@ -305,7 +305,8 @@ public final class ThreadQueries {
         } else if (!segment.hasHead()) {
             return ThreadState.CALLING;
         } else if (segment.thread() == null) {
-            return ThreadState.RUNNING; // it has not had its turn
+            // Its reply awaits a save, or it has not had its turn.
+            return segment.saveWait() != null ? ThreadState.STALLED : ThreadState.RUNNING;
         }
         return switch (segment.thread().getState()) {
             case WAITING, TIMED_WAITING -> segment.isBlocked() ? ThreadState.STALLED : ThreadState.PARKED;

@@ -1,5 +1,6 @@
 package dev.weft.model;
 
+import org.jspecify.annotations.Nullable;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import dev.weft.wire.Writable;
@@ -35,6 +36,17 @@ public record ThreadId(long origin, long number) implements Writable {
     @Override
     public void write(Out out) {
         out.varint(origin).varint(number);
+    }
+
+    // Every call compares IDs, and a record's own methods are too deep for the compiler to inline there.
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof ThreadId id && number == id.number && origin == id.origin;
+    }
+
+    @Override
+    public int hashCode() {
+        return 31 * Long.hashCode(origin) + Long.hashCode(number);
     }
 
     @Override

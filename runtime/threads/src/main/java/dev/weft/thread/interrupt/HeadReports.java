@@ -1,5 +1,6 @@
 package dev.weft.thread.interrupt;
 
+import dev.weft.thread.state.NewHeads;
 import dev.weft.link.Links;
 import dev.weft.loop.Loop;
 import dev.weft.thread.base.Limits;
@@ -11,9 +12,7 @@ import dev.weft.thread.state.ThreadSegment;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,10 +40,11 @@ public final class HeadReports {
     private final Messenger messenger;
     private final Trackers trackers;
 
-    /** The segments whose heads have come unreported in this batch. Most leave before it ends, and need no timer. */
-    private final List<ThreadSegment> arrivals = new ArrayList<>();
+    /** The unreported heads that have not yet been here for {@link #REST_NANOS}. One timer serves them all. */
+    private final NewHeads newHeads = new NewHeads();
 
-    private final Runnable setTimers = this::setTimers;
+    private final Runnable checkNewHeads = this::checkNewHeads;
+    private boolean timerIsSet;
 
     /**
      * For each tracker, as {@link Retract} has them. At each period's end the older go, and the newer become the older.
@@ -67,10 +67,8 @@ public final class HeadReports {
             segment.ownTrail().arrived(count);
         }
         if (isUnreported(segment)) {
-            if (arrivals.isEmpty()) {
-                loop.atBatchEnd(setTimers);
-            }
-            arrivals.add(segment);
+            newHeads.add(segment, loop.heldNanos());
+            setTimer();
         }
     }
 
@@ -82,27 +80,38 @@ public final class HeadReports {
                 && !segment.trail().isNewestHere();
     }
 
-    private void setTimers() {
-        for (ThreadSegment segment : arrivals) {
-            if (isUnreported(segment)) {
-                checkAfter(segment, REST_NANOS);
-            }
+    private void setTimer() {
+        if (!timerIsSet && !newHeads.isEmpty()) {
+            timerIsSet = true;
+            loop.schedule(Math.max(0, newHeads.oldestNanos() + REST_NANOS - loop.nanoTime()), checkNewHeads);
         }
-        arrivals.clear();
+    }
+
+    private void checkNewHeads() {
+        timerIsSet = false;
+        long now = loop.nanoTime();
+        while (!newHeads.isEmpty() && now - newHeads.oldestNanos() >= REST_NANOS) {
+            check(newHeads.takeOldest(), REST_NANOS);
+        }
+        setTimer();
     }
 
     private void checkAfter(ThreadSegment segment, long nanos) {
-        segment.ownTrail().setTimer(loop.schedule(nanos, () -> {
-            if (segment.isInApplication() && !loop.isOverloaded()) {
-                report(segment);
-            } else {
-                checkAfter(segment, Math.min(2 * nanos, LONGEST_RECHECK_NANOS));
-            }
-        }));
+        newHeads.remove(segment);
+        segment.ownTrail().setTimer(loop.schedule(nanos, () -> check(segment, nanos)));
+    }
+
+    private void check(ThreadSegment segment, long waitedNanos) {
+        if (segment.isInApplication() && !loop.isOverloaded()) {
+            report(segment);
+        } else {
+            checkAfter(segment, Math.min(2 * waitedNanos, LONGEST_RECHECK_NANOS));
+        }
     }
 
     /** The head leaves this member, or the thread has died. A report stands while the head is in a call from here. */
     public void left(ThreadSegment segment) {
+        newHeads.remove(segment);
         segment.trail().cancelTimer();
         if (segment.outcall() == null || segment.death() != null) {
             retract(segment);

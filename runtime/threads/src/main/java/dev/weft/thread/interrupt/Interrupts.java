@@ -80,6 +80,7 @@ public final class Interrupts {
     /** Recent searches and broadcasts, which a report or the head itself may yet meet. Oldest first. */
     private final LinkedHashMap<ThreadId, Searches> searches = new LinkedHashMap<>();
 
+    private long newestSearchNanos;
     private View view;
     private long lastNumber;
 
@@ -299,7 +300,9 @@ public final class Interrupts {
         if (segment.interrupts().hasKept()) {
             segment.interrupts().takeKept().forEach(this::endsHere);
         }
-        forgetOldSearches();
+        if (!searches.isEmpty() && loop.heldNanos() - newestSearchNanos > KEEP_NANOS) {
+            searches.clear();
+        }
         Searches waiting = searches.isEmpty() ? null : searches.remove(segment.id);
         if (waiting != null) {
             waiting.interrupts.forEach(this::endsHere);
@@ -377,7 +380,8 @@ public final class Interrupts {
         if (interrupts.stream().noneMatch(interrupt::isCopyOf)) {
             interrupts.add(interrupt);
         }
-        searches.put(interrupt.thread(), new Searches(loop.nanoTime(), interrupts));
+        newestSearchNanos = loop.nanoTime();
+        searches.put(interrupt.thread(), new Searches(newestSearchNanos, interrupts));
     }
 
     private void forgetOldSearches() {

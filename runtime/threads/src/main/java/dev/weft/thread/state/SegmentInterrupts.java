@@ -1,5 +1,6 @@
 package dev.weft.thread.state;
 
+import org.jspecify.annotations.Nullable;
 import dev.weft.loop.SocketWaits;
 import dev.weft.thread.head.InterruptLog;
 import dev.weft.thread.head.ReportTrail;
@@ -19,6 +20,15 @@ public abstract sealed class SegmentInterrupts extends SegmentDeps implements So
 
     private InterruptLog interrupts = InterruptLog.NONE;
     private ReportTrail trail = ReportTrail.NONE;
+
+    // NewHeads keeps these three.
+    long arrivedNanos;
+
+    @Nullable
+    ThreadSegment olderHead;
+
+    @Nullable
+    ThreadSegment newerHead;
 
     private ThreadSegment segment() {
         return (ThreadSegment) this;

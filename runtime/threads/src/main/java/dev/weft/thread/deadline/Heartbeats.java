@@ -108,6 +108,7 @@ public final class Heartbeats {
 
     public void arrived(ThreadSegment segment, Baggage baggage, boolean returning) {
         segments.active.add(segment);
+        segments.visitingHeads.add(segment);
         if (segment.lifetime() == null) {
             vouchers.arrived(segment, baggage.vouchedUntil(), baggage.binding());
         }
@@ -176,6 +177,7 @@ public final class Heartbeats {
 
     /** Returns the progress to send along. */
     public int leaving(ThreadSegment segment) {
+        segments.visitingHeads.remove(segment);
         activateIfOwn(segment);
         endStretch(segment);
         if (segment.lifetime() != null) {

@@ -1,5 +1,6 @@
 package dev.weft.thread.lifecycle;
 
+import java.util.List;
 import dev.weft.link.Links;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
@@ -65,7 +66,9 @@ public final class Census {
         answered = askers.size();
         due = answered > 0;
         if (due) {
-            scan.run(segments.values());
+            List<ThreadSegment> candidates = segments.visitingHeads.copy();
+            candidates.addAll(segments.own());
+            scan.run(candidates);
         }
     }
 

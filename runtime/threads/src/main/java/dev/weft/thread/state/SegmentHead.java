@@ -30,6 +30,9 @@ public abstract sealed class SegmentHead extends SegmentLease permits ThreadSegm
     private Head head = Head.BEHIND;
     private CallChain callChain;
     private boolean named;
+
+    /** Its place among the {@link VisitingHeads}, or -1. */
+    int headSlot = -1;
     private boolean visitsAsOrdinary;
 
     SegmentHead(CallChain callChain, long nowNanos) {

@@ -33,6 +33,7 @@ public final class ThreadSegments {
     }
 
     public final ActiveSegments active = new ActiveSegments();
+    public final VisitingHeads visitingHeads = new VisitingHeads();
 
     private final LocalMember local;
     private final Upcalls upcalls;
@@ -124,6 +125,7 @@ public final class ThreadSegments {
     public void remove(ThreadSegment segment) {
         tableOf(segment.id).remove(segment);
         active.remove(segment);
+        visitingHeads.remove(segment);
     }
 
     public int size() {

@@ -1,5 +1,7 @@
 package dev.weft.thread.state;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import dev.weft.thread.jvm.WriteBarrier;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * {@link ResidentObject}. Only {@link Snapshots} writes it.
  */
 public abstract sealed class ResidentSaver extends ResidentRecords permits ResidentObject {
+    private static final VarHandle FROZEN_BY = OwnFields.handle(MethodHandles.lookup(), "frozenBy", ThreadSegment.class);
+
     /** There is one at a time. Written under the loop lock. */
     @Nullable
     ThreadSegment saver;
@@ -32,6 +36,11 @@ public abstract sealed class ResidentSaver extends ResidentRecords permits Resid
 
     private ResidentObject resident() {
         return (ResidentObject) this;
+    }
+
+    /** It has no fence; see {@link SegmentActivity}. */
+    final void setFrozenBy(@Nullable ThreadSegment freezer) {
+        FROZEN_BY.setRelease(this, freezer);
     }
 
     public final @Nullable ThreadSegment saver() {

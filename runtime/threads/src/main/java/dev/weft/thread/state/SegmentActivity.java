@@ -1,5 +1,7 @@
 package dev.weft.thread.state;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import dev.weft.loop.Loop;
 import dev.weft.thread.jvm.ClassInits;
 import java.util.Objects;
@@ -31,9 +33,13 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  *
  * <p>The segment publishes that it runs and then reads {@code frozenBy}. A saver publishes {@code frozenBy} and then reads
- * those flags. All are volatile, so one of the two sees the other.
+ * those flags. Each has a fence between the two, so one sees the other. All other stores to these fields need none, and have none,
+ * since a fence waits for every earlier store that has missed the cache. The lock orders a claim and a segment's turning active.
  */
 public abstract sealed class SegmentActivity extends SegmentLoading implements Loop.Gate permits SegmentParking {
+    private static final VarHandle ACTIVE_IN = OwnFields.handle(MethodHandles.lookup(), "activeIn", ResidentObject.class);
+    private static final VarHandle MOUNTED = OwnFields.handle(MethodHandles.lookup(), "mounted", boolean.class);
+
     private volatile @Nullable ResidentObject activeIn;
     private volatile boolean mounted;
     private volatile boolean keptOut;
@@ -86,7 +92,7 @@ public abstract sealed class SegmentActivity extends SegmentLoading implements L
             if (now != null) {
                 now.activate(segment);
             }
-            activeIn = now;
+            ACTIVE_IN.setRelease(this, now);
         }
     }
 
@@ -124,11 +130,15 @@ public abstract sealed class SegmentActivity extends SegmentLoading implements L
 
     /** Its Java thread gives it up, and may stay on its carrier for a while. */
     final void threadLeaves() {
-        mounted = false;
+        MOUNTED.setRelease(this, false);
     }
 
     @Override
     public final boolean tryMount() {
+        if (activeIn == null) {
+            MOUNTED.setRelease(this, true);
+            return true;
+        }
         if (suspended && mustKeepOut()) {
             return false;
         }
@@ -149,7 +159,7 @@ public abstract sealed class SegmentActivity extends SegmentLoading implements L
 
     @Override
     public final void unmounted() {
-        mounted = false;
+        MOUNTED.setRelease(this, false);
         ResidentObject resident = activeIn;
         if (resident != null) {
             ThreadSegment segment = segment();

@@ -1,5 +1,6 @@
 package dev.weft.thread.state;
 
+import java.lang.invoke.VarHandle;
 import dev.weft.jdk.JdkClass;
 import dev.weft.loop.Attention;
 import dev.weft.thread.base.Limits;
@@ -64,7 +65,7 @@ public final class Snapshots {
             return resident.sleep(segment);
         }
         resident.saver = segment;
-        resident.frozenBy = segment;
+        resident.setFrozenBy(segment);
         segment.countSnapshots(1);
         // It may read a copy of the state, and so asks its keys as a load does.
         resident.saverWasLoading = segment.isInsideLoad();
@@ -105,6 +106,7 @@ public final class Snapshots {
 
     private static void stopOthers(
             ThreadSegment saver, ResidentObject resident, Predicate<StackTraceElement[]> harmless) {
+        VarHandle.fullFence(); // the claim had none
         List<ThreadSegment> others = new ArrayList<>();
         List<Thread> threads = new ArrayList<>();
         try (var _ = saver.loop().lock()) {
@@ -192,12 +194,9 @@ public final class Snapshots {
     }
 
     public static void thaw(ResidentObject resident) {
-        // Both are volatile, and the tests spare a save three fences.
-        if (resident.frozenBy != null) {
-            resident.frozenBy = null;
-        }
+        resident.setFrozenBy(null);
         if (resident.sparesInitialisers) {
-            resident.sparesInitialisers = false;
+            resident.sparesInitialisers = false; // it is volatile, and the test spares a save two fences
         }
         List<Thread> stopped = resident.stopping;
         if (stopped != null) {

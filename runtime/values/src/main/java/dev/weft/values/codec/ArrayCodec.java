@@ -40,14 +40,14 @@ public final class ArrayCodec extends TypeCodec {
 
     /** Writes all that follows the type of an array of primitives. Its length is known, so a long head need not move up. */
     public void writeWhole(Object array, WriteContext writer) {
-        long length = (long) Array.getLength(array) * width();
+        long length = (long) length(array) * width();
         writer.need(length);
         writeElements(array, writer.out().varint(length));
         writer.out().u8(0);
     }
 
     public void writeElements(Object array, Out out) {
-        int length = Math.multiplyExact(Array.getLength(type.cast(array)), primitive.width());
+        int length = Math.multiplyExact(length(type.cast(array)), primitive.width());
         // With room for the numbers around it, lest they double a large buffer.
         out.reserve(length + 16);
         RawMemory.copy(array, firstElement, out.array(), FIRST_BYTE + out.size(), length);
@@ -64,6 +64,14 @@ public final class ArrayCodec extends TypeCodec {
     @Override
     public Object create(In head, int parts, ReadContext reader) {
         return primitive == Primitive.NONE ? Array.newInstance(component, parts) : newArray(head.remaining());
+    }
+
+    /** The reflective way can be a call into the JVM. */
+    private static int length(Object array) {
+        if (array instanceof long[] longs) {
+            return longs.length;
+        }
+        return array instanceof int[] ints ? ints.length : array instanceof byte[] bytes ? bytes.length : Array.getLength(array);
     }
 
     private Object newArray(int bytes) {
@@ -91,7 +99,7 @@ public final class ArrayCodec extends TypeCodec {
 
     private void readElements(byte[] bytes, int from, int length, Object array) {
         Objects.checkFromIndexSize(from, length, bytes.length);
-        if (array.getClass() != type || (long) Array.getLength(array) * primitive.width() != length) {
+        if (array.getClass() != type || (long) length(array) * primitive.width() != length) {
             throw new IllegalArgumentException("malformed input: an array of " + length + " bytes");
         }
         if (array instanceof boolean[] flags) {

@@ -7,7 +7,6 @@ import dev.weft.values.codec.TypeCodec;
 import dev.weft.values.codec.WriteContext;
 import dev.weft.values.reflect.FieldSlot;
 import dev.weft.wire.In;
-import java.lang.reflect.Array;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -38,7 +37,7 @@ final class HashTables {
 
     /** Until a map has a table, a field holds the size that it will have, or zero for the default. */
     private static long size(@Nullable Object table, long planned) {
-        return table != null ? Array.getLength(table) : planned > 0 ? planned : DEFAULT_SIZE;
+        return table != null ? ((Object[]) table).length : planned > 0 ? planned : DEFAULT_SIZE;
     }
 
     /** A load factor near zero would let a few entries grow a table without bound. */

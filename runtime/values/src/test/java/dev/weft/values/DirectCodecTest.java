@@ -69,6 +69,29 @@ class DirectCodecTest {
 
     record Key(int number) {}
 
+    static final class Flat extends Base {
+        boolean yes;
+        char letter;
+        double exact;
+        String text;
+        Integer boxed;
+        long[] first;
+        long[] second;
+        byte[] third;
+
+        /** Most need no writer. The others have a missing, shared or large array, or a long string. */
+        Flat(Random random) {
+            yes = random.nextBoolean();
+            letter = (char) random.nextInt();
+            exact = random.nextDouble();
+            text = random.nextInt(10) == 0 ? null : "t€".repeat(random.nextInt(35));
+            boxed = random.nextBoolean() ? null : random.nextInt();
+            first = random.nextInt(10) == 0 ? null : random.longs(random.nextInt(30)).toArray();
+            second = random.nextInt(10) == 0 ? first : new long[random.nextInt(50) == 0 ? 10_000 : 2];
+            third = new byte[random.nextInt(200)];
+        }
+    }
+
     enum Mood {
         CALM,
         WILD {}
@@ -276,9 +299,9 @@ class DirectCodecTest {
     @Test
     void damagedBytesAreReadAlikeOrLeftToTheWalk() {
         int accepted = 0;
-        for (long seed = 0; seed < 5000; seed++) {
-            byte[] bytes = walked(new Maker(seed).every(2));
+        for (long seed = 0; seed < 7000; seed++) {
             Random random = new Random(seed);
+            byte[] bytes = walked(seed < 5000 ? new Maker(seed).every(2) : new Flat(random));
             bytes[random.nextInt(bytes.length)] = (byte) random.nextInt(24);
             Object[] read;
             try {
@@ -291,7 +314,28 @@ class DirectCodecTest {
                 assertThat(walked(read)).as("seed %d", seed).isEqualTo(walked(codecs.graphs.readValues(new In(bytes))));
             }
         }
-        assertThat(accepted).isBetween(500, 4500);
+        assertThat(accepted).isBetween(500, 6300);
+    }
+
+    @Test
+    void aFlatObjectAmongScalarsHasTheSameBytesAndCopies() {
+        for (long seed = 0; seed < 1000; seed++) {
+            Random random = new Random(seed);
+            Flat flat = new Flat(random);
+            Object[] values = {"s".repeat(random.nextInt(70)), flat, seed, random.nextInt(10) == 0 ? flat.third : flat.text};
+            byte[] bytes = walked(values);
+            assertThat(direct(values)).as("seed %d", seed).isEqualTo(bytes);
+            assertThat(walked(codecs.direct.read(new In(bytes)))).as("seed %d", seed).isEqualTo(bytes);
+
+            Out out = new Out();
+            ObjectTable written = codecs.direct.writeState(out, flat);
+            assertThat(out.toBytes()).as("seed %d", seed).isEqualTo(walkedState(flat));
+            assertSameParts(written, codecs.graphs.writeState(new Out(), flat).objects());
+            Object copy = RawMemory.blank(Flat.class);
+            ObjectTable read = codecs.direct.readState(out.toBytes(), copy);
+            assertThat(walkedState(copy)).as("seed %d", seed).isEqualTo(out.toBytes());
+            assertSameParts(read, codecs.graphs.writeState(new Out(), copy).objects());
+        }
     }
 
     @Test

@@ -40,10 +40,19 @@ public final class ArrayCodec extends TypeCodec {
 
     /** Writes all that follows the type of an array of primitives. Its length is known, so a long head need not move up. */
     public void writeWhole(Object array, WriteContext writer) {
-        long length = (long) length(array) * width();
-        writer.need(length);
-        writeElements(array, writer.out().varint(length));
-        writer.out().u8(0);
+        writer.need(bytesOf(array));
+        writeWhole(array, writer.out());
+    }
+
+    /** The same, for a caller that answers for the limits on size. */
+    public void writeWhole(Object array, Out out) {
+        writeElements(array, out.varint(bytesOf(array)));
+        out.u8(0);
+    }
+
+    /** What the elements of an array of primitives take. */
+    public long bytesOf(Object array) {
+        return (long) length(array) * width();
     }
 
     public void writeElements(Object array, Out out) {
@@ -99,7 +108,7 @@ public final class ArrayCodec extends TypeCodec {
 
     private void readElements(byte[] bytes, int from, int length, Object array) {
         Objects.checkFromIndexSize(from, length, bytes.length);
-        if (array.getClass() != type || (long) length(array) * primitive.width() != length) {
+        if (array.getClass() != type || bytesOf(array) != length) {
             throw new IllegalArgumentException("malformed input: an array of " + length + " bytes");
         }
         if (array instanceof boolean[] flags) {

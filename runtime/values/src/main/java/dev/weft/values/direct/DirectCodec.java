@@ -1,5 +1,8 @@
 package dev.weft.values.direct;
 
+import dev.weft.values.format.ValueException;
+import dev.weft.values.reflect.RawMemory;
+import java.util.Objects;
 import dev.weft.values.format.Scalars;
 import dev.weft.values.format.Tag;
 import dev.weft.values.graph.ConstantFinder;
@@ -39,12 +42,9 @@ public final class DirectCodec {
     public boolean write(Out out, @Nullable Object[] values) {
         int start = out.size();
         out.u8(Tag.VERSION).varint(values.length);
-        int next = 0;
-        while (next < values.length && writeScalar(values[next], out)) {
-            next++;
-        }
-        if (next == values.length) {
-            return true; // most results need no writer
+        int next = writeScalars(out, values, 0);
+        if (next == values.length || writeFlat(out, values, next)) {
+            return true; // most calls need no writer
         }
         DirectWriter writer = takeWriter();
         boolean written = writer.writeCall(out, values, next);
@@ -55,18 +55,79 @@ public final class DirectCodec {
         return written;
     }
 
-    private boolean writeScalar(@Nullable Object value, Out out) {
-        return (value == null || constants.maybeCompared(value, true) == null) && Scalars.write(value, out);
+    /** Returns the index of the first value that is no scalar. */
+    private int writeScalars(Out out, @Nullable Object[] values, int from) {
+        int next = from;
+        while (next < values.length
+                && (values[next] == null || constants.maybeCompared(values[next], true) == null)
+                && Scalars.write(values[next], out)) {
+            next++;
+        }
+        return next;
+    }
+
+    /** Writes nothing unless the values from that index on are a flat object and then scalars. */
+    private boolean writeFlat(Out out, @Nullable Object[] values, int index) {
+        Object value = Objects.requireNonNull(values[index]);
+        Shapes.OfClass known;
+        try {
+            known = Scalars.isScalarType(value.getClass()) ? null : shapes.of(value.getClass());
+        } catch (ValueException _) {
+            return false;
+        }
+        Shape shape = known == null || !known.fitsCalls() ? null : known.shape();
+        FlatClass flat = shape == null ? null : shape.flat;
+        if (shape == null || flat == null || flat.codec.carriesFields() || !flat.codec.isOrdinary() || constants.maybeCompared(value, true) != null) {
+            return false;
+        }
+        int start = out.size();
+        out.raw(shape.declaration, 0, shape.declaration.length);
+        boolean written = flat.write(flat.newTable(value), out, constants) && writeScalars(out, values, index + 1) == values.length;
+        if (!written) {
+            out.truncate(start);
+        }
+        return written;
+    }
+
+    /** Null unless the values are scalars, with at most one flat object among them. */
+    private @Nullable Object @Nullable [] readFlat(In in) {
+        try {
+            int count = in.u8() == Tag.VERSION ? in.count() : Integer.MAX_VALUE;
+            if (count > in.remaining()) {
+                return null;
+            }
+            @Nullable Object[] values = new Object[count];
+            boolean hasObject = false;
+            for (int i = 0; i < count; i++) {
+                int tag = in.count();
+                if (tag <= Tag.STRING) {
+                    values[i] = FlatClass.readScalar(tag, in);
+                    continue;
+                }
+                Shape shape = tag == Tag.NEW_TYPE && !hasObject ? shapes.maybeDescribed(in) : null;
+                FlatClass flat = shape == null ? null : shape.flat;
+                if (flat == null) {
+                    return null;
+                }
+                hasObject = true;
+                Object value = RawMemory.blank(flat.codec.type());
+                if (!flat.read(flat.newTable(value), in)) {
+                    return null;
+                }
+                values[i] = value;
+            }
+            return values;
+        } catch (RuntimeException _) {
+            return null;
+        }
     }
 
     /** Null if the values need the general walk. */
     public @Nullable Object @Nullable [] read(In in) {
         int start = in.position();
-        if (in.u8() == Tag.VERSION && in.u8() == 1) {
-            int tag = in.u8();
-            if (tag < Tag.STRING) {
-                return new Object[] {Scalars.read(tag, in)}; // most results need no reader
-            }
+        @Nullable Object[] flat = readFlat(in);
+        if (flat != null) {
+            return flat; // most calls need no reader
         }
         in.rewind(start);
         DirectReader reader = takeReader();
@@ -85,6 +146,15 @@ public final class DirectCodec {
             return null;
         }
         int start = out.size();
+        FlatClass flat = shape.flat;
+        if (flat != null && !flat.codec.carriesFields()) {
+            Object[] objects = flat.newTable(body);
+            out.u8(Tag.VERSION).u8(1).raw(shape.declaration, 0, shape.declaration.length);
+            if (flat.write(objects, out, constants)) {
+                return ObjectTable.of(objects);
+            }
+            out.truncate(start);
+        }
         DirectWriter writer = takeWriter();
         ObjectTable table = writer.writeState(out, body, shape);
         giveBack(writer);
@@ -100,10 +170,27 @@ public final class DirectCodec {
         if (shape == null || shape.skipsRead()) {
             return null;
         }
+        ObjectTable flat = readFlatState(new In(state), blank, shape);
+        if (flat != null) {
+            return flat;
+        }
         DirectReader reader = takeReader();
         ObjectTable table = reader.readState(new In(state), blank, shape);
         giveBack(reader);
         return table;
+    }
+
+    private static @Nullable ObjectTable readFlatState(In in, Object blank, Shape shape) {
+        FlatClass flat = shape.flat;
+        if (flat == null) {
+            return null;
+        }
+        Object[] objects = flat.newTable(blank);
+        try {
+            return in.u8() == Tag.VERSION && in.u8() == 1 && Shape.skip(in, shape.declaration) && flat.read(objects, in) && in.remaining() == 0 ? ObjectTable.of(objects) : null;
+        } catch (RuntimeException _) {
+            return null;
+        }
     }
 
     private DirectWriter takeWriter() {

@@ -103,7 +103,7 @@ final class DirectReader implements ReadContext {
         in = from;
         body = blank;
         try {
-            if (in.u8() != Tag.VERSION || in.u8() != 1 || !skip(shape.declaration)) {
+            if (in.u8() != Tag.VERSION || in.u8() != 1 || !Shape.skip(in, shape.declaration)) {
                 return null;
             }
             var _ = readAs(declare(shape), 0);
@@ -112,14 +112,6 @@ final class DirectReader implements ReadContext {
             shape.readFailed();
             return null;
         }
-    }
-
-    private boolean skip(byte[] expected) {
-        int from = in.position();
-        boolean found = in.remaining() >= expected.length
-                && Arrays.equals(in.array(), from, from + expected.length, expected, 0, expected.length);
-        in.skip(found ? expected.length : 0);
-        return found;
     }
 
     private @Nullable Object read(int tag) {
@@ -189,7 +181,7 @@ final class DirectReader implements ReadContext {
     /** As {@link #read()}, for a value that most likely has this shape. */
     @Nullable
     Object readArray(PrimitiveArrayShape likely) {
-        if (!skip(likely.declaration)) {
+        if (!Shape.skip(in, likely.declaration)) {
             return read();
         }
         declare(likely);

@@ -1,5 +1,8 @@
 package dev.weft.values.direct;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
+import dev.weft.wire.In;
 import dev.weft.values.codec.TypeCodec;
 import dev.weft.values.format.Tag;
 import dev.weft.wire.Out;
@@ -16,6 +19,10 @@ abstract class Shape {
     /** The tag and the description that declare the type in a graph. */
     final byte[] declaration;
 
+    /** Set before the shape is published, if its class is one. */
+    @Nullable
+    FlatClass flat;
+
     // Threads race on these, which only changes who takes the short cut.
     private int writesToSkip;
     private int readsToSkip;
@@ -31,6 +38,15 @@ abstract class Shape {
 
     /** Reads all that follows the value's type. {@code hash} is its identity hash code, or 0. */
     abstract Object read(DirectReader reader, int hash);
+
+    /** Passes over those bytes, if they are next. */
+    static boolean skip(In in, byte[] expected) {
+        int from = in.position();
+        boolean found = in.remaining() >= expected.length
+                && Arrays.equals(in.array(), from, from + expected.length, expected, 0, expected.length);
+        in.skip(found ? expected.length : 0);
+        return found;
+    }
 
     final void writeFailed() {
         writesToSkip = REST;

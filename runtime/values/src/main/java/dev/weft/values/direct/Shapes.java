@@ -140,7 +140,9 @@ final class Shapes {
 
     private Shape shapeOf(TypeCodec codec) {
         if (codec instanceof ObjectCodec object && ShapeGenerator.suits(object)) {
-            return ShapeGenerator.generate(object, this);
+            Shape shape = ShapeGenerator.generate(object, this);
+            shape.flat = FlatClass.maybeOf(object, this);
+            return shape;
         }
         return codec instanceof ArrayCodec array && array.width() > 0
                 ? new PrimitiveArrayShape(array)

@@ -10,16 +10,20 @@ import java.util.concurrent.locks.LockSupport;
 public final class Permits {
     private static final ThreadMap<Thread> GIVEN = new ThreadMap<>();
 
+    /** Each head that leaves asks for its permit, and most applications never give one. */
+    private static volatile boolean anyGiven;
+
     private Permits() {}
 
     /** Unparks the thread for the application. */
     public static void give(Thread thread) {
+        anyGiven = true;
         GIVEN.put(thread, thread);
         LockSupport.unpark(thread);
     }
 
     /** Takes the calling thread's permit, and returns whether it had one. */
     public static boolean take() {
-        return GIVEN.remove(Thread.currentThread());
+        return anyGiven && GIVEN.remove(Thread.currentThread());
     }
 }

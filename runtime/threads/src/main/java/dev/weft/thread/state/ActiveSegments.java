@@ -1,6 +1,5 @@
 package dev.weft.thread.state;
 
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -8,14 +7,13 @@ import java.util.List;
  * its thread is at rest or dead. So a parked thread costs nothing. Used under the loop lock.
  */
 public final class ActiveSegments {
-    private final List<ThreadSegment> segments = new ArrayList<>();
+    private final SegmentList segments = new SegmentList();
 
     /** If a blanket has covered the segment, it keeps what that has promised so far. */
     public void add(ThreadSegment segment) {
         if (segment.activeSlot < 0) {
             uncover(segment);
-            segment.activeSlot = segments.size();
-            segments.add(segment);
+            segment.activeSlot = segments.add(segment);
         }
     }
 
@@ -32,11 +30,7 @@ public final class ActiveSegments {
             uncover(segment);
             return;
         }
-        ThreadSegment last = segments.removeLast();
-        if (last != segment) {
-            segments.set(slot, last);
-            last.activeSlot = slot;
-        }
+        segments.remove(slot).activeSlot = slot;
         segment.activeSlot = -1;
     }
 
@@ -50,6 +44,6 @@ public final class ActiveSegments {
     }
 
     public List<ThreadSegment> copy() {
-        return new ArrayList<>(segments);
+        return segments.copy();
     }
 }

@@ -1,6 +1,5 @@
 package dev.weft.tests;
 
-import dev.weft.tests.Indirections.Handled;
 import static dev.weft.tests.harness.Promises.EVENTUALLY;
 import static dev.weft.tests.harness.Promises.joinAll;
 import static dev.weft.tests.harness.Promises.retrying;
@@ -12,6 +11,7 @@ import dev.weft.LogicalThread;
 import dev.weft.Shared;
 import dev.weft.ThreadFailedError;
 import dev.weft.Weft;
+import dev.weft.tests.Indirections.Handled;
 import dev.weft.tests.Indirections.Plain;
 import dev.weft.tests.Indirections.Remote;
 import dev.weft.tests.harness.Box;
@@ -290,7 +290,9 @@ class UnwindingTest {
         try {
             seen.add(way.take(near, far, text));
         } catch (Exception e) {
-            Stream.concat(Stream.<Throwable>iterate(e, Objects::nonNull, Throwable::getCause), Stream.of(e.getSuppressed()))
+            Stream.concat(
+                            Stream.<Throwable>iterate(e, Objects::nonNull, Throwable::getCause),
+                            Stream.of(e.getSuppressed()))
                     .flatMap(thrown -> Stream.concat(
                             Stream.of(thrown),
                             Stream.of(thrown.getStackTrace())
@@ -332,14 +334,19 @@ class UnwindingTest {
             assertThat(outcome(way, near, far, "")).isEqualTo(outcome(way, new Plain(), new Plain(), ""));
         }
         assertThatThrownBy(() -> near.withoutHandlers(far, 4))
-                .isInstanceOfSatisfying(Handled.class, thrown -> assertThat(thrown.members).contains(boxes.getFirst().node()).doesNotContain(boxes.getLast().node()));
+                .isInstanceOfSatisfying(
+                        Handled.class,
+                        thrown -> assertThat(thrown.members)
+                                .contains(boxes.getFirst().node())
+                                .doesNotContain(boxes.getLast().node()));
     }
 
     @Test
     void anExceptionThatIsPassedOnLeavesItsBlocks() throws Exception {
         List<Hop> hops = apart(3);
 
-        assertThatThrownBy(() -> hops.get(0).isRefusedInABlock(hops.get(1), hops.get(2))).hasMessage("no");
+        assertThatThrownBy(() -> hops.get(0).isRefusedInABlock(hops.get(1), hops.get(2)))
+                .hasMessage("no");
         assertThat(Weft.start(() -> hops.get(2).log()).join()).isEmpty();
     }
 
@@ -355,15 +362,19 @@ class UnwindingTest {
                     near.waitForEver(gate);
                     return List.of();
                 } catch (InterruptedException e) {
-                    return Stream.of(e.getStackTrace()).map(StackTraceElement::getMethodName).limit(2).toList();
+                    return Stream.of(e.getStackTrace())
+                            .map(StackTraceElement::getMethodName)
+                            .limit(2)
+                            .toList();
                 }
             });
             gate.awaitCount(round);
             near.takeLog(); // it has let the monitor go
             waiter.interrupt();
-            assertThat(waiter.join()).satisfiesExactly(
-                    first -> assertThat(first).isEqualTo("waitForEver"),
-                    second -> assertThat(second).startsWith("lambda$"));
+            assertThat(waiter.join())
+                    .satisfiesExactly(
+                            first -> assertThat(first).isEqualTo("waitForEver"),
+                            second -> assertThat(second).startsWith("lambda$"));
         }
     }
 

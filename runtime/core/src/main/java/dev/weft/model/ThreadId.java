@@ -1,10 +1,10 @@
 package dev.weft.model;
 
-import org.jspecify.annotations.Nullable;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import dev.weft.wire.Writable;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A logical thread's identity on every member.

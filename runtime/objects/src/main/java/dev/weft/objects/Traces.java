@@ -1,6 +1,5 @@
 package dev.weft.objects;
 
-import java.util.function.Supplier;
 import dev.weft.jdk.JdkField;
 import dev.weft.objects.shared.Operation;
 import dev.weft.thread.state.FramePath;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -92,9 +92,7 @@ final class Traces {
     static Throwable stitch(Throwable thrown, boolean calledAMethod, Supplier<StackTraceElement[]> caller) {
         StackTraceElement[] trace = innermostFrame(thrown.getStackTrace());
         List<Throwable> enclosed = enclosedBy(thrown);
-        StackTraceElement[] here = enclosed.isEmpty() && trace.length >= limitOf(thrown)
-                ? NO_ELEMENTS
-                : caller.get();
+        StackTraceElement[] here = enclosed.isEmpty() && trace.length >= limitOf(thrown) ? NO_ELEMENTS : caller.get();
         join(thrown, trace, here, calledAMethod);
         int total = 0;
         for (Throwable other : enclosed) {

@@ -1,9 +1,9 @@
 package dev.weft.objects;
 
-import dev.weft.wire.Bytes;
 import dev.weft.objects.shared.Operation;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FrameStack;
+import dev.weft.wire.Bytes;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +30,13 @@ final class UnwindingSites {
      * @param interruption for {@code wait}: a reply with its {@link InterruptedException}. Reading that is far quicker than a walk of the stack
      */
     @SuppressWarnings("ArrayRecordComponent") // never compared
-    record Site(Dispatch dispatch, @Nullable Operation callee, List<StackTraceElement> stack, StackTraceElement[] trace, byte @Nullable [] asCaller, byte[] interruption)
+    record Site(
+            Dispatch dispatch,
+            @Nullable Operation callee,
+            List<StackTraceElement> stack,
+            StackTraceElement[] trace,
+            byte @Nullable [] asCaller,
+            byte[] interruption)
             implements FrameStack.CallSite {}
 
     private record Key(
@@ -75,7 +81,8 @@ final class UnwindingSites {
     private Site newSite(@Nullable Operation callee, List<StackTraceElement> stack, boolean mayCatch) {
         StackTraceElement[] trace = Traces.innermostFrame(stack.toArray(StackTraceElement[]::new));
         if (callee != null) {
-            return new Site(dispatch, callee, stack, trace, mayCatch ? null : messages.caller(callee, trace), Bytes.NONE);
+            return new Site(
+                    dispatch, callee, stack, trace, mayCatch ? null : messages.caller(callee, trace), Bytes.NONE);
         }
         InterruptedException interrupted = new InterruptedException();
         interrupted.setStackTrace(trace);

@@ -10,15 +10,18 @@ import dev.weft.model.ThreadId;
 import dev.weft.thread.LoneNode.Counter;
 import dev.weft.thread.message.Baggage;
 import dev.weft.thread.message.Call;
+import dev.weft.thread.message.Interrupt;
 import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.message.Return;
 import dev.weft.wire.Bytes;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** When a head leaves a node ahead of its saves, and which records go with it. */
 @Timeout(60)
@@ -41,6 +44,32 @@ class OverlappedSavesTest {
             prepareUnsavedWrite(node);
             hearCall(node, 1, Bytes.NONE);
             assertReturnsOnlyAfterTheSave(node);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aReplyAwaitsItsSaveWithoutAThreadAndTakesAnInterruptAlong(boolean interrupted) throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            node.peerIsClient = true;
+            prepareUnsavedWrite(node);
+            node.hearCall(VISITOR, 0);
+            AtomicBoolean waits = new AtomicBoolean();
+            while (!waits.get()) {
+                node.awaitTicks(1);
+                node.underLock(wiring -> waits.set(wiring.segments.get(VISITOR).saveWait() != null));
+            }
+            node.underLock(
+                    wiring -> assertThat(wiring.segments.get(VISITOR).thread()).isNull());
+
+            if (interrupted) {
+                node.hear(new Interrupt(VISITOR, PEER, 1, Bytes.NONE, Interrupt.Leg.TO_HEAD));
+            }
+            node.awaitTicks(1);
+            assertThat(node.hasSent(Return.class)).isFalse();
+            node.holdSaves(false);
+            assertThat(((Return) node.next(Return.class)).baggage().interrupted())
+                    .isEqualTo(interrupted);
         }
     }
 

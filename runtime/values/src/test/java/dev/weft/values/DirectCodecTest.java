@@ -86,7 +86,9 @@ class DirectCodecTest {
             exact = random.nextDouble();
             text = random.nextInt(10) == 0 ? null : "t€".repeat(random.nextInt(35));
             boxed = random.nextBoolean() ? null : random.nextInt();
-            first = random.nextInt(10) == 0 ? null : random.longs(random.nextInt(30)).toArray();
+            first = random.nextInt(10) == 0
+                    ? null
+                    : random.longs(random.nextInt(30)).toArray();
             second = random.nextInt(10) == 0 ? first : new long[random.nextInt(50) == 0 ? 10_000 : 2];
             third = new byte[random.nextInt(200)];
         }
@@ -322,10 +324,14 @@ class DirectCodecTest {
         for (long seed = 0; seed < 1000; seed++) {
             Random random = new Random(seed);
             Flat flat = new Flat(random);
-            Object[] values = {"s".repeat(random.nextInt(70)), flat, seed, random.nextInt(10) == 0 ? flat.third : flat.text};
+            Object[] values = {
+                "s".repeat(random.nextInt(70)), flat, seed, random.nextInt(10) == 0 ? flat.third : flat.text
+            };
             byte[] bytes = walked(values);
             assertThat(direct(values)).as("seed %d", seed).isEqualTo(bytes);
-            assertThat(walked(codecs.direct.read(new In(bytes)))).as("seed %d", seed).isEqualTo(bytes);
+            assertThat(walked(codecs.direct.read(new In(bytes))))
+                    .as("seed %d", seed)
+                    .isEqualTo(bytes);
 
             Out out = new Out();
             ObjectTable written = codecs.direct.writeState(out, flat);

@@ -1,6 +1,5 @@
 package dev.weft.thread.interrupt;
 
-import dev.weft.thread.state.NewHeads;
 import dev.weft.link.Links;
 import dev.weft.loop.Loop;
 import dev.weft.thread.base.Limits;
@@ -8,6 +7,7 @@ import dev.weft.thread.base.SlicedScan;
 import dev.weft.thread.interrupt.InterruptMessages.Report;
 import dev.weft.thread.interrupt.InterruptMessages.Retract;
 import dev.weft.thread.message.Messenger;
+import dev.weft.thread.state.NewHeads;
 import dev.weft.thread.state.ThreadSegment;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;

@@ -359,9 +359,11 @@ public final class Interrupts {
     private void retracted(Retract retract) {
         long[] triples = retract.triples();
         for (int i = 0; i < triples.length; i += 3) {
-            long number = triples[i + 2];
-            places.computeIfPresent(
-                    new ThreadId(triples[i], triples[i + 1]), (_, place) -> place.number == number ? null : place);
+            ThreadId thread = new ThreadId(triples[i], triples[i + 1]);
+            Place place = places.remove(thread);
+            if (place != null && place.number != triples[i + 2]) {
+                places.put(thread, place); // it is of a later report
+            }
         }
     }
 

@@ -1,6 +1,5 @@
 package dev.weft.thread.lifecycle;
 
-import java.util.List;
 import dev.weft.link.Links;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
@@ -14,6 +13,7 @@ import dev.weft.thread.state.ThreadSegments;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.IdentityHashMap;
+import java.util.List;
 
 /**
  * Tells the origins that ask how many of their threads are <em>idle</em> here, which means that fewer starts would not help them on.

@@ -1,8 +1,8 @@
 package dev.weft.thread.state;
 
+import dev.weft.thread.jvm.WriteBarrier;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import dev.weft.thread.jvm.WriteBarrier;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * {@link ResidentObject}. Only {@link Snapshots} writes it.
  */
 public abstract sealed class ResidentSaver extends ResidentRecords permits ResidentObject {
-    private static final VarHandle FROZEN_BY = OwnFields.handle(MethodHandles.lookup(), "frozenBy", ThreadSegment.class);
+    private static final VarHandle FROZEN_BY =
+            OwnFields.handle(MethodHandles.lookup(), "frozenBy", ThreadSegment.class);
 
     /** There is one at a time. Written under the loop lock. */
     @Nullable

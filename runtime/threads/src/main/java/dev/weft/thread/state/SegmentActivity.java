@@ -1,9 +1,9 @@
 package dev.weft.thread.state;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import dev.weft.loop.Loop;
 import dev.weft.thread.jvm.ClassInits;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +37,8 @@ import org.jspecify.annotations.Nullable;
  * since a fence waits for every earlier store that has missed the cache. The lock orders a claim and a segment's turning active.
  */
 public abstract sealed class SegmentActivity extends SegmentLoading implements Loop.Gate permits SegmentParking {
-    private static final VarHandle ACTIVE_IN = OwnFields.handle(MethodHandles.lookup(), "activeIn", ResidentObject.class);
+    private static final VarHandle ACTIVE_IN =
+            OwnFields.handle(MethodHandles.lookup(), "activeIn", ResidentObject.class);
     private static final VarHandle MOUNTED = OwnFields.handle(MethodHandles.lookup(), "mounted", boolean.class);
 
     private volatile @Nullable ResidentObject activeIn;

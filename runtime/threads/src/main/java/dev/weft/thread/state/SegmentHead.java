@@ -33,6 +33,7 @@ public abstract sealed class SegmentHead extends SegmentLease permits ThreadSegm
 
     /** Its place among the {@link VisitingHeads}, or -1. */
     int headSlot = -1;
+
     private boolean visitsAsOrdinary;
 
     SegmentHead(CallChain callChain, long nowNanos) {

@@ -1,10 +1,10 @@
 package dev.weft.thread.state;
 
-import org.jspecify.annotations.Nullable;
 import dev.weft.loop.SocketWaits;
 import dev.weft.thread.head.InterruptLog;
 import dev.weft.thread.head.ReportTrail;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A thread's interrupt status on one member, and the waits outside the runtime during which that is kept off its Java thread. This is a

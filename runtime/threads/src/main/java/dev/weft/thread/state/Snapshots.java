@@ -1,11 +1,11 @@
 package dev.weft.thread.state;
 
-import java.lang.invoke.VarHandle;
 import dev.weft.jdk.JdkClass;
 import dev.weft.loop.Attention;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.jvm.ClassInits;
 import dev.weft.thread.jvm.WriteBarrier;
+import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

@@ -80,7 +80,9 @@ public final class ArrayCodec extends TypeCodec {
         if (array instanceof long[] longs) {
             return longs.length;
         }
-        return array instanceof int[] ints ? ints.length : array instanceof byte[] bytes ? bytes.length : Array.getLength(array);
+        return array instanceof int[] ints
+                ? ints.length
+                : array instanceof byte[] bytes ? bytes.length : Array.getLength(array);
     }
 
     private Object newArray(int bytes) {

@@ -1,15 +1,15 @@
 package dev.weft.values.direct;
 
-import dev.weft.values.format.ValueException;
-import dev.weft.values.reflect.RawMemory;
-import java.util.Objects;
 import dev.weft.values.format.Scalars;
 import dev.weft.values.format.Tag;
+import dev.weft.values.format.ValueException;
 import dev.weft.values.graph.ConstantFinder;
 import dev.weft.values.graph.ObjectTable;
+import dev.weft.values.reflect.RawMemory;
 import dev.weft.values.registry.CodecRegistry;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -77,12 +77,17 @@ public final class DirectCodec {
         }
         Shape shape = known == null || !known.fitsCalls() ? null : known.shape();
         FlatClass flat = shape == null ? null : shape.flat;
-        if (shape == null || flat == null || flat.codec.carriesFields() || !flat.codec.isOrdinary() || constants.maybeCompared(value, true) != null) {
+        if (shape == null
+                || flat == null
+                || flat.codec.carriesFields()
+                || !flat.codec.isOrdinary()
+                || constants.maybeCompared(value, true) != null) {
             return false;
         }
         int start = out.size();
         out.raw(shape.declaration, 0, shape.declaration.length);
-        boolean written = flat.write(flat.newTable(value), out, constants) && writeScalars(out, values, index + 1) == values.length;
+        boolean written = flat.write(flat.newTable(value), out, constants)
+                && writeScalars(out, values, index + 1) == values.length;
         if (!written) {
             out.truncate(start);
         }
@@ -187,7 +192,13 @@ public final class DirectCodec {
         }
         Object[] objects = flat.newTable(blank);
         try {
-            return in.u8() == Tag.VERSION && in.u8() == 1 && Shape.skip(in, shape.declaration) && flat.read(objects, in) && in.remaining() == 0 ? ObjectTable.of(objects) : null;
+            return in.u8() == Tag.VERSION
+                            && in.u8() == 1
+                            && Shape.skip(in, shape.declaration)
+                            && flat.read(objects, in)
+                            && in.remaining() == 0
+                    ? ObjectTable.of(objects)
+                    : null;
         } catch (RuntimeException _) {
             return null;
         }

@@ -34,7 +34,8 @@ final class FlatClass {
      * @param type what comes before an array's length
      */
     @SuppressWarnings("ArrayRecordComponent") // never compared
-    private record Reference(long offset, Class<?> declared, @Nullable ArrayCodec arrays, byte[] type) {}
+    private record Reference(
+            long offset, Class<?> declared, @Nullable ArrayCodec arrays, byte[] type) {}
 
     final ObjectCodec codec;
 
@@ -46,10 +47,15 @@ final class FlatClass {
     private FlatClass(ObjectCodec codec, Shapes shapes) {
         this.codec = codec;
         numbers = codec.primitives();
-        headLength = Arrays.stream(numbers).mapToInt(slot -> slot.primitive().width()).sum();
+        headLength = Arrays.stream(numbers)
+                .mapToInt(slot -> slot.primitive().width())
+                .sum();
         List<Class<?>> declared = new ArrayList<>(List.of(codec.type()));
-        references = Arrays.stream(codec.references()).map(slot -> describe(slot, declared, shapes)).toArray(Reference[]::new);
-        arrayCount = (int) Arrays.stream(references).filter(field -> field.arrays != null).count();
+        references = Arrays.stream(codec.references())
+                .map(slot -> describe(slot, declared, shapes))
+                .toArray(Reference[]::new);
+        arrayCount = (int)
+                Arrays.stream(references).filter(field -> field.arrays != null).count();
     }
 
     /** For a class that {@link ShapeGenerator#suits}. */
@@ -57,7 +63,8 @@ final class FlatClass {
         boolean isFlat = codec.references().length <= MOST_REFERENCES
                 && Arrays.stream(codec.references())
                         .map(slot -> slot.field().getType())
-                        .allMatch(type -> type.isArray() ? type.componentType().isPrimitive() : Scalars.isScalarType(type));
+                        .allMatch(type ->
+                                type.isArray() ? type.componentType().isPrimitive() : Scalars.isScalarType(type));
         return isFlat ? new FlatClass(codec, shapes) : null;
     }
 
@@ -71,7 +78,9 @@ final class FlatClass {
         if (number < 0) {
             declared.add(type);
         }
-        byte[] before = number < 0 ? shape.declaration : new Out().varint((long) Tag.FIRST_TYPE + number).toBytes();
+        byte[] before = number < 0
+                ? shape.declaration
+                : new Out().varint((long) Tag.FIRST_TYPE + number).toBytes();
         return new Reference(slot.offset(), type, (ArrayCodec) shape.codec, before);
     }
 

@@ -11,4 +11,4 @@ Asking every shard for its classes at the first construction was the other way. 
 
 **Tests.** `KnownClassesTest`, `ClassEvolutionTest`.
 
-**Cost.** One small message between each two nodes when they meet. A construction does not wait for it; it is queued ahead of the shards that a new node must get first.
+**Cost.** One small message between each two nodes when they first connect. A construction does not wait for it; it is queued ahead of the shards that a new node must get first.

@@ -4,6 +4,8 @@ import dev.weft.loop.Loop;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Connects a member that has just joined to the others, a few at a time. Hundreds of handshakes take it seconds, which
@@ -17,10 +19,13 @@ final class Introductions {
     private record Pending(PeerLink peer, long sinceNanos) {}
 
     private final Loop loop;
-    private final Iterator<PeerLink> strangers;
+    private final Iterator<Long> strangers;
+    private final LongFunction<@Nullable PeerLink> links;
     private final ArrayDeque<Pending> pending = new ArrayDeque<>();
 
-    Introductions(Loop loop, Iterator<PeerLink> strangers) {
+    /** {@code links} gives null once either end is gone. */
+    Introductions(Loop loop, Iterator<Long> strangers, LongFunction<@Nullable PeerLink> links) {
+        this.links = links;
         this.loop = loop;
         this.strangers = strangers;
     }
@@ -29,9 +34,11 @@ final class Introductions {
         long now = loop.nanoTime();
         pending.removeIf(entry -> !entry.peer.isConnecting() || now - entry.sinceNanos > GIVE_UP_NANOS);
         while (pending.size() < AT_ONCE && strangers.hasNext()) {
-            PeerLink peer = strangers.next();
-            peer.connect();
-            pending.add(new Pending(peer, now));
+            PeerLink peer = links.apply(strangers.next());
+            if (peer != null) {
+                peer.connect();
+                pending.add(new Pending(peer, now));
+            }
         }
         if (strangers.hasNext()) {
             loop.schedule(STEP_NANOS, this::step);

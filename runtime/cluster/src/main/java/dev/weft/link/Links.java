@@ -3,6 +3,7 @@ package dev.weft.link;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import dev.weft.wire.Writable;
+import java.util.function.LongConsumer;
 
 /**
  * Messages between incarnations: each arrives once, in the order sent on its lane, unless either end is evicted.
@@ -37,6 +38,12 @@ public interface Links {
 
     /** Opens connections to the nodes that joined earlier, in the background, so that no call waits for a handshake. */
     default void connectAhead() {}
+
+    /**
+     * The listener hears of each incarnation when either end first needs a link to the other, ahead of all that is sent there.
+     * What it sends costs no connection of its own. The view may not have the peer yet.
+     */
+    default void onMeeting(LongConsumer listener) {}
 
     void handle(Lane lane, Handler handler);
 

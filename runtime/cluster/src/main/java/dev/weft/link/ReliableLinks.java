@@ -14,7 +14,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The links of one member: a {@link PeerLink} for each incarnation that it has talked with, and messages to itself. */
@@ -41,6 +41,7 @@ public final class ReliableLinks implements Links {
     private Out toSelfSpare = new Out();
     private boolean batchEndAsked;
     private long messagesSent;
+    private LongConsumer meetings = _ -> {};
 
     /** Becomes the network's acceptor and a listener of the membership. */
     public ReliableLinks(Network network, Loop loop, Membership membership) {
@@ -107,12 +108,18 @@ public final class ReliableLinks implements Links {
     @Override
     public void connectAhead() {
         // Each member begins with the one that joined just before it, so that none is dialled by all at once.
-        List<PeerLink> earlier = membership.view().members().stream()
+        List<Long> earlier = membership.view().members().stream()
                 .filter(member -> member.isNode() && member.incarnation() < self())
-                .sorted(Comparator.comparingLong(View.Member::incarnation).reversed())
-                .map(member -> Objects.requireNonNull(peerIfMember(member.incarnation())))
+                .map(View.Member::incarnation)
+                .sorted(Comparator.reverseOrder())
                 .toList();
-        new Introductions(loop, earlier.iterator()).step();
+        long joiner = self();
+        new Introductions(loop, earlier.iterator(), id -> self() == joiner ? peerIfMember(id) : null).step();
+    }
+
+    @Override
+    public void onMeeting(LongConsumer listener) {
+        meetings = meetings.andThen(listener);
     }
 
     Network.Connection connect(Address address, Network.Receiver receiver) {
@@ -176,6 +183,7 @@ public final class ReliableLinks implements Links {
     private PeerLink addPeer(long id, long memberAtEpoch) {
         PeerLink peer = new PeerLink(this, ticker, loop, membership, id, memberAtEpoch);
         peers.put(id, peer);
+        meetings.accept(id);
         return peer;
     }
 

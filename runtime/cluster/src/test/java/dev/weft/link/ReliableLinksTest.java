@@ -242,6 +242,33 @@ class ReliableLinksTest {
         assertThat(world.openConnections()).isEqualTo(39);
     }
 
+    @Test
+    void whatMembersSayOnMeetingComesFirstAndOpensNoConnectionOfItsOwn() {
+        List<Side> sides = clusterOf(41);
+        sides.forEach(side -> side.links.onMeeting(peer -> side.send(peer, Lane.THREADS, 3)));
+        Side joiner = sides.getLast();
+        joiner.links.connectAhead();
+        joiner.links.send(1, Lane.THREADS, out -> out.u8(7));
+        world.runMillis(5);
+        assertThat(world.openConnections()).isEqualTo(5);
+        world.runMillis(200);
+        assertThat(sides.getFirst().received(41, Lane.THREADS))
+                .containsExactly(joiner.sent(1, Lane.THREADS).getFirst(), Arrays.hashCode(new byte[] {7}));
+        for (Side earlier : sides.subList(0, 40)) {
+            assertThat(joiner.received(earlier.id, Lane.THREADS)).hasSize(1);
+        }
+    }
+
+    @Test
+    void introductionsEndWithTheIncarnation() {
+        Side joiner = clusterOf(41).getLast();
+        joiner.links.connectAhead();
+        joiner.membership.expel();
+        joiner.membership.self = 42;
+        world.runMillis(200);
+        assertThat(world.openConnections()).isZero();
+    }
+
     private List<Side> clusterOf(int size) {
         List<Side> sides = IntStream.rangeClosed(1, size)
                 .mapToObj(id -> new Side(world, id))

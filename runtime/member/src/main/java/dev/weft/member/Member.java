@@ -99,7 +99,7 @@ public final class Member implements AutoCloseable {
             threads.migrateWith(Objects.requireNonNull(space).upgrader(app.digest(), storedNames));
         }
         layers.desk().consult(threads.witness());
-        membership.listen(new ClassLists(membership, layers.links(), known));
+        ClassLists.exchange(membership, layers.links(), known);
         membership.listen(new Membership.Listener() {
             @Override
             public void joined() {

@@ -35,6 +35,11 @@ final class Leadership {
 
     private static final long LONGEST_PLACING_GAP_NANOS = 300 * Timing.MILLI;
 
+    /** After a fault every member may send several lists of stuck threads, and shards are cleared one by one. Those share epochs. */
+    private static final long LISTING_GAP_NANOS_PER_MEMBER = 375_000;
+
+    private static final long LONGEST_LISTING_GAP_NANOS = 150 * Timing.MILLI;
+
     /**
      * After a node fence, what can wait does so for up to this long, until the closed shards can be cleared. Then the barrier's
      * end and the clearing share one entry, and no other entry is in flight ahead of it.
@@ -58,6 +63,7 @@ final class Leadership {
 
     private long nextProposalAt;
     private long nextPlacingAt;
+    private long nextListingAt;
     private long nodeFence;
     private long gatherUntil;
     private boolean awake;
@@ -80,6 +86,7 @@ final class Leadership {
         clearing = new Clearing(state, horizons);
         nextProposalAt = loop.nanoTime();
         nextPlacingAt = nextProposalAt;
+        nextListingAt = nextProposalAt;
         nodeFence = state.view().nodeFence();
     }
 
@@ -164,7 +171,18 @@ final class Leadership {
         if (watch.now() < gatherUntil && clearing.isUnderWay()) {
             return batch.stream().allMatch(command -> canWait(command) || endsFailover(command));
         }
-        return loop.nanoTime() - nextPlacingAt < 0 && batch.stream().allMatch(Leadership::canWait);
+        long now = loop.nanoTime();
+        if (now - nextListingAt < 0) {
+            return batch.stream().allMatch(command -> canWait(command) || trickles(command));
+        }
+        return now - nextPlacingAt < 0 && batch.stream().allMatch(Leadership::canWait);
+    }
+
+    /** A shard that is cleared is not served until the barrier has ended. */
+    private boolean trickles(Command command) {
+        return command instanceof Command.SetStuck
+                || (command instanceof Command.Clear
+                        && state.view().stableEpoch() < state.view().fenceEpoch());
     }
 
     private static boolean endsFailover(Command command) {
@@ -181,7 +199,10 @@ final class Leadership {
     private void propose(List<Command> batch) {
         int members = state.members().size();
         long placingGap = Math.min(PLACING_GAP_NANOS_PER_MEMBER * members, LONGEST_PLACING_GAP_NANOS);
+        long listingGap = Math.min(LISTING_GAP_NANOS_PER_MEMBER * members, LONGEST_LISTING_GAP_NANOS);
         inFlightSince = watch.now();
+        nextListingAt = loop.nanoTime() + listingGap;
+        loop.schedule(listingGap, this::wake);
         nextProposalAt = loop.nanoTime() + GAP_NANOS_PER_MEMBER * members;
         nextPlacingAt = loop.nanoTime() + placingGap;
         loop.schedule(placingGap, this::wake);

@@ -35,6 +35,11 @@ public final class Main implements Callable<Integer> {
     private int nodes;
 
     @Option(
+            names = "--costs",
+            description = "count an idle cluster's frames through the loss and return of a machine; needs --nodes")
+    private boolean costs;
+
+    @Option(
             names = "--scenario",
             paramLabel = "NAME",
             description = "${COMPLETION-CANDIDATES} (default: RANDOM, or MACHINE_LOSS with --nodes)")
@@ -69,6 +74,14 @@ public final class Main implements Callable<Integer> {
         if (seeds < 1 || (trace && seeds > 1) || (nodes != 0 && nodes < 3)) {
             throw new CommandLine.ParameterException(
                     new CommandLine(this), "--seeds must be at least 1, and just 1 with --trace; --nodes at least 3");
+        }
+        if (costs) {
+            if (nodes < 24) {
+                throw new CommandLine.ParameterException(new CommandLine(this), "--costs needs --nodes 24 or more");
+            }
+            Costs.measure(from, nodes).forEach(out::println);
+            out.flush();
+            return 0;
         }
         Scenario chosen = scenario != null ? scenario : nodes == 0 ? Scenario.RANDOM : Scenario.MACHINE_LOSS;
         if (trace) {

@@ -20,6 +20,9 @@ public abstract class Host {
     /** How often the machine has lost power, and with it all that was still to be sent. */
     int powerCuts;
 
+    /** Sent and received, by all its processes. */
+    long frames;
+
     protected Host(String name, Machine machine, Timeline timeline, Wires wires) {
         this.name = name;
         this.machine = machine;
@@ -33,6 +36,10 @@ public abstract class Host {
     /** Null while it is down. */
     public @Nullable SimProcess process() {
         return process;
+    }
+
+    public long frames() {
+        return frames;
     }
 
     /** Does nothing if it runs or has no power. A start that the disk refuses is tried again, as by a supervisor. */

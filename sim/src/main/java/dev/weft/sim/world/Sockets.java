@@ -127,6 +127,7 @@ public final class Sockets implements Network {
                 if (unsent.isEmpty()) {
                     process.atBatchEnd(this::flush);
                 }
+                process.host.frames++;
                 unsent.add(Arrays.copyOfRange(frame, offset, offset + length));
             }
         }
@@ -154,6 +155,7 @@ public final class Sockets implements Network {
         private void received(List<byte[]> frames) {
             for (byte[] frame : frames) {
                 if (!closed) {
+                    process.host.frames++;
                     Objects.requireNonNull(receiver).received(new In(frame));
                 }
             }

@@ -48,6 +48,7 @@ public final class Entry {
     private boolean closed = true;
     private long lostAt;
     private boolean mayLackWrites;
+    private WriteRate rate = WriteRate.NONE;
 
     private Entry() {}
 
@@ -164,6 +165,11 @@ public final class Entry {
         return mayLackWrites;
     }
 
+    /** As its primaries have reported it. */
+    public WriteRate rate() {
+        return rate;
+    }
+
     /** Whether the primary has reported that its term has begun. The shard may still be closed. */
     public boolean serving() {
         return primary != Node.NONE && settled == term;
@@ -245,6 +251,12 @@ public final class Entry {
     Entry withReached(long stamp) {
         Entry next = unrevised();
         next.reached = Math.max(reached, stamp);
+        return next;
+    }
+
+    Entry withRate(WriteRate reported) {
+        Entry next = unrevised();
+        next.rate = reported;
         return next;
     }
 
@@ -360,6 +372,7 @@ public final class Entry {
         next.closed = closed;
         next.lostAt = lostAt;
         next.mayLackWrites = mayLackWrites;
+        next.rate = rate;
         return next;
     }
 
@@ -390,6 +403,7 @@ public final class Entry {
             entry.closed = in.bool();
             entry.lostAt = in.varint();
             entry.mayLackWrites = in.bool();
+            entry.rate = WriteRate.unpack(in.varint());
         }
         return entry;
     }
@@ -415,7 +429,8 @@ public final class Entry {
                 .varint(spareStamp)
                 .bool(closed)
                 .varint(lostAt)
-                .bool(mayLackWrites);
+                .bool(mayLackWrites)
+                .varint(rate.packed());
     }
 
     private static IntList readNodes(In in) {

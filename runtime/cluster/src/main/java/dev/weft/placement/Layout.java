@@ -44,6 +44,28 @@ public final class Layout implements ShardMap {
         return entries.length;
     }
 
+    /** Includes every shard of which the two maps may say different things. In a large cluster those are few. */
+    @SuppressWarnings("ReferenceEquality") // an entry that did not change is shared
+    public static IntList changedBetween(ShardMap before, ShardMap now) {
+        if (!(before instanceof Layout earlier && now instanceof Layout later)
+                || !later.sharesNodesWith(earlier)
+                || earlier.count() != later.count()) {
+            return IntImmutableList.toList(IntStream.range(0, now.count()));
+        }
+        IntList changed = new IntArrayList();
+        for (int shard = 0; later.entries != earlier.entries && shard < later.entries.length; shard++) {
+            if (later.entries[shard] != earlier.entries[shard]) {
+                changed.add(shard);
+            }
+        }
+        return changed;
+    }
+
+    /** True only if no node has changed between the two. */
+    public boolean sharesNodesWith(Layout other) {
+        return nodes == other.nodes;
+    }
+
     @Override
     public long primary(int shard) {
         return incarnation(entries[shard].primary());

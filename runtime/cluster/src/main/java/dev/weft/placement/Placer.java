@@ -222,6 +222,7 @@ public final class Placer {
                                 : entry.cancelled();
                     case REACHED -> (rules == Rules.PRESENT ? entry : entry.revised()).withReached(report.stamp());
                     case SPARE_COPY, CONDITION -> throw new IllegalStateException(report + " is not the primary's");
+                    case RATE -> entry.withRate(WriteRate.unpack(report.stamp()));
                     case QUORUM_EMPTY -> entry.afterLoss();
                     case MOVE_STUCK -> entry.cancelled();
                     case HAND_OVER_STUCK -> entry.brokenOff().ledBy(from);

@@ -30,6 +30,7 @@ final class Planner {
     private final List<Node> nodes;
     private final Entry[] entries;
     private final Draft draft;
+    private final Heat heat;
     private final Placer.Rules rules;
     private final int wanted;
     private final long leastSpread;
@@ -50,6 +51,7 @@ final class Planner {
         this.nodes = nodes;
         this.draft = draft;
         entries = draft.entries();
+        heat = new Heat(nodes, entries);
         domain = Zones.widest(nodes, entries);
         Map<String, Integer> domainIds = new HashMap<>();
         domainOf = nodes.stream()
@@ -98,7 +100,7 @@ final class Planner {
             }
         }
         if (Arrays.stream(entries).allMatch(entry -> entry.target().isEmpty())) {
-            new PrimaryBalancer(nodes, draft).balance();
+            new PrimaryBalancer(nodes, draft, heat).balance();
         }
     }
 
@@ -297,7 +299,7 @@ final class Planner {
         return Collections.min(
                 candidates,
                 Comparator.<Integer, Boolean>comparing(id -> !nodes.get(id).open())
-                        .thenComparingInt(draft::primaries));
+                        .thenComparingInt(id -> draft.primaries(id) + heat.mostSurplus(id)));
     }
 
     /** A move that waits for its shard to recover takes no room. */

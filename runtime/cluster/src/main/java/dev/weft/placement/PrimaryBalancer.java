@@ -1,14 +1,15 @@
 package dev.weft.placement;
 
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Evens out primaries by hand-overs among each shard's voters. Where a heavy node shares no shard with a light one, a
- * short chain of hand-overs carries the surplus. Each chain lowers the sum of the squared loads, so this ends.
+ * short chain of hand-overs carries the surplus. Each chain lowers the sum of the squared loads, so this ends. A node's load is its number of
+ * primaries, and its share of its machine's {@link Heat}.
  */
 final class PrimaryBalancer {
     /** Every hand-over is a pause, and one primary more or less is not worth many. */
@@ -17,6 +18,7 @@ final class PrimaryBalancer {
     private final List<Node> nodes;
     private final Entry[] entries;
     private final Draft draft;
+    private final Heat heat;
 
     /** Nodes that are in a hand-over, or from which a search by a heavier node found nothing. */
     private final boolean[] taken;
@@ -25,7 +27,8 @@ final class PrimaryBalancer {
     private record Link(
             int node, int shard, int length, @Nullable Link previous) {}
 
-    PrimaryBalancer(List<Node> nodes, Draft draft) {
+    PrimaryBalancer(List<Node> nodes, Draft draft, Heat heat) {
+        this.heat = heat;
         this.nodes = nodes;
         entries = draft.entries();
         this.draft = draft;
@@ -42,11 +45,11 @@ final class PrimaryBalancer {
         List<Integer> heaviest = nodes.stream()
                 .filter(Node::open)
                 .map(Node::id)
-                .sorted(Comparator.comparingInt(id -> -draft.primaries(id)))
+                .sorted(Comparator.comparingInt(id -> -leastLoad(id)))
                 .toList();
-        int least = draft.primaries(heaviest.getLast());
+        int least = heaviest.stream().mapToInt(this::mostLoad).min().orElseThrow();
         for (int node : heaviest) {
-            if (!taken[node] && draft.primaries(node) - 2 >= least) {
+            if (!taken[node] && leastLoad(node) - 2 >= least) {
                 for (Link link = search(node); link != null && link.length > 0; link = link.previous) {
                     taken[link.node] = true;
                     draft.set(link.shard, entries[link.shard].withSuccessor(link.node));
@@ -61,15 +64,13 @@ final class PrimaryBalancer {
         taken[source] = true;
         for (int next = 0; next < reached.size() && reached.get(next).length < LONGEST_CHAIN; next++) {
             Link from = reached.get(next);
-            for (int shard : draft.shards(from.node)) {
-                Entry entry = entries[shard];
-                boolean movable = entry.primary() == from.node && entry.serving() && entry.still();
-                for (int voter : movable ? entry.voters() : IntList.of()) {
+            for (int shard : movable(from.node)) {
+                for (int voter : entries[shard].voters()) {
                     if (taken[voter] || !nodes.get(voter).open()) {
                         continue;
                     }
                     Link link = new Link(voter, shard, from.length + 1, from);
-                    if (draft.primaries(voter) <= draft.primaries(source) - 2) {
+                    if (mostLoad(voter) <= leastLoad(source) - 2) {
                         reached.forEach(passed -> taken[passed.node] = false);
                         return link;
                     }
@@ -79,5 +80,25 @@ final class PrimaryBalancer {
             }
         }
         return null;
+    }
+
+    /** The quietest come first, since they leave the fewest objects on loan. */
+    private List<Integer> movable(int node) {
+        return Arrays.stream(draft.shards(node))
+                .filter(shard -> {
+                    Entry entry = entries[shard];
+                    return entry.primary() == node && entry.serving() && entry.still() && !heat.isHot(entry);
+                })
+                .boxed()
+                .sorted(Comparator.comparingInt(shard -> entries[shard].rate().high()))
+                .toList();
+    }
+
+    private int leastLoad(int node) {
+        return draft.primaries(node) + heat.leastSurplus(node);
+    }
+
+    private int mostLoad(int node) {
+        return draft.primaries(node) + heat.mostSurplus(node);
     }
 }

@@ -35,7 +35,9 @@ public record Report(int shard, long revision, Kind kind, int node, long stamp) 
         /** From any node, about no shard: the stamp stands for its {@link Node.Condition}. */
         CONDITION,
         /** It will never write in this term, as voters that could save without the others have lost their copies. */
-        QUORUM_EMPTY;
+        QUORUM_EMPTY,
+        /** The stamp stands for its {@link WriteRate}. */
+        RATE;
 
         private boolean isUrgent() {
             return this == BETTER_COPY

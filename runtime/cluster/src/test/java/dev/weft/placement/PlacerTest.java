@@ -200,6 +200,107 @@ class PlacerTest {
         assertThat(placer.layout().nodes()).hasSize(3);
     }
 
+    private void rate(int shard, int low, int high) {
+        long revision = placer.layout().entry(shard).revision();
+        Out out = new Out();
+        new Report(shard, revision, Report.Kind.RATE, Node.NONE, new WriteRate(low, high).packed()).write(out);
+        placer.reported(placer.layout().primary(shard), out.toBytes());
+    }
+
+    /** 200 nodes whose shards take 12 to 19 writes a second. Returns the layout. */
+    private Layout startUnderLoad() {
+        start(200, 50, 1600);
+        IntStream.range(0, 1600).forEach(shard -> rate(shard, 12, 12 + shard / 200));
+        settle();
+        return placer.layout();
+    }
+
+    private List<Integer> ledBeside(int shard) {
+        Layout layout = placer.layout();
+        String machine = layout.node(layout.entry(shard).primary()).machine();
+        return layout.shards(entry -> layout.node(entry.primary()).machine().equals(machine));
+    }
+
+    private List<Integer> movedSince(Layout before) {
+        return IntStream.range(0, before.count())
+                .filter(shard -> before.term(shard) != placer.layout().term(shard))
+                .boxed()
+                .toList();
+    }
+
+    @Test
+    void aHotShardStaysAndItsMachinesOtherShardsMakeWay() {
+        Layout before = startUnderLoad();
+        assertThat(ledBeside(7)).hasSize(32);
+        rate(7, 400, 400);
+        settle();
+        assertThat(movedSince(before)).doesNotContain(7);
+        assertThat(ledBeside(7)).hasSizeBetween(8, 16);
+        assertThat(copiesMade).isZero();
+        assertThat(placer.balanced()).isTrue();
+    }
+
+    @Test
+    void neitherABurstNorALullMovesAShard() {
+        Layout before = startUnderLoad();
+        rate(7, 12, 400);
+        settle();
+        assertThat(movedSince(before)).isEmpty();
+
+        rate(7, 400, 400);
+        settle();
+        before = placer.layout();
+        rate(7, 0, 400);
+        settle();
+        assertThat(movedSince(before)).isEmpty();
+
+        rate(7, 12, 12);
+        settle();
+        assertThat(ledBeside(7)).hasSizeGreaterThanOrEqualTo(28);
+    }
+
+    @Test
+    void idleShardsMakeWayForNobody() {
+        start(200, 50, 1600);
+        Layout before = placer.layout();
+        rate(7, 400, 400);
+        settle();
+        assertThat(movedSince(before)).isEmpty();
+    }
+
+    @Test
+    void aNewNodeIsGivenTheQuietestShardsThatItHasCopiesOf() {
+        start(3, 3, 24);
+        evict(2);
+        settle();
+        IntStream.range(0, 24).forEach(shard -> rate(shard, 10, shard < 12 ? 30 : 10));
+        settle();
+        Layout before = placer.layout();
+        join(2);
+        settle();
+        assertThat(movedSince(before)).hasSize(8).allMatch(shard -> shard >= 12);
+    }
+
+    @Test
+    void aMemberLooksOnlyAtTheShardsThatHaveChangedUnlessANodeHas() {
+        start(8, 8, 64);
+        Layout held = updated(Layout.EMPTY, 0);
+        long since = epoch;
+        rate(7, 20, 30);
+        settle();
+        assertThat(Layout.changedBetween(held, updated(held, since)).toIntArray()).containsExactly(7);
+        assertThat(updated(held, since).entry(7).rate()).isEqualTo(new WriteRate(20, 30));
+        evict(0);
+        settle();
+        assertThat(Layout.changedBetween(held, updated(held, since)).toIntArray()).hasSize(64);
+    }
+
+    private Layout updated(Layout held, long since) {
+        Out out = new Out();
+        placer.layout().writeSince(since, out);
+        return held.updated(new In(out.toBytes()));
+    }
+
     @Test
     void machinesComeBeforeBalance() {
         start(7, 3, 56);

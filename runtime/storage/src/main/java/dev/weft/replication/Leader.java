@@ -9,6 +9,7 @@ import dev.weft.placement.Layout;
 import dev.weft.placement.Node;
 import dev.weft.placement.Report;
 import dev.weft.placement.Report.Kind;
+import dev.weft.placement.WriteRate;
 import dev.weft.store.table.Change;
 import dev.weft.wire.In;
 import it.unimi.dsi.fastutil.ints.IntImmutableList;
@@ -71,6 +72,7 @@ final class Leader implements Flusher.Copies {
     private final boolean beganEmpty;
     private final List<Feed> feeds = new ArrayList<>();
     private final Flusher flusher;
+    private final RateWatch rate;
 
     private Phase phase;
     private Entry entry;
@@ -125,6 +127,7 @@ final class Leader implements Flusher.Copies {
         this.entry = entry;
         flusher = new Flusher(site.flushTimer, this);
         service = new Service(site, replica, this);
+        rate = new RateWatch(site.loop, entry.rate(), this::reportRate);
         term = entry.term();
         self = entry.primary();
         beganEmpty = replica.stamp() == 0;
@@ -165,6 +168,7 @@ final class Leader implements Flusher.Copies {
         boolean revised = now.revision() != entry.revision();
         boolean newVoters = now.replicaSetVersion() != entry.replicaSetVersion();
         entry = now;
+        rate.mapSays(now.rate());
         this.layout = layout;
         votersAcross = layout.savesAcross(now.voters());
         targetAcross = layout.savesAcross(now.target());
@@ -351,6 +355,11 @@ final class Leader implements Flusher.Copies {
 
     /** The copy has just made its next entry, whose stamp this returns. */
     long wrote(Change change) {
+        rate.wrote();
+        return appended(change);
+    }
+
+    private long appended(Change change) {
         replicate(change);
         flusher.wrote();
         if (writtenBytes - savedBytes > AMPLE_BYTES) {
@@ -361,7 +370,7 @@ final class Leader implements Flusher.Copies {
 
     long keep(byte[] set, int length, long highestRound) {
         replica.copy().keep(replica.stamp() + 1, set, length, highestRound, site.change);
-        long stamp = wrote(site.change);
+        long stamp = appended(site.change);
         site.change.clear();
         return stamp;
     }
@@ -397,6 +406,7 @@ final class Leader implements Flusher.Copies {
     /** It is no longer its copy's leader. */
     void stop() {
         flusher.stop();
+        rate.end();
         service.ended();
     }
 
@@ -600,6 +610,10 @@ final class Leader implements Flusher.Copies {
         }
         byte[] forSuccessor = service.handOver();
         return feed != null && feed.sendNote(forSuccessor);
+    }
+
+    private void reportRate(WriteRate now) {
+        site.outbox.report(new Report(replica.shard, entry.revision(), Kind.RATE, Node.NONE, now.packed()));
     }
 
     private void report(Kind kind, int node) {

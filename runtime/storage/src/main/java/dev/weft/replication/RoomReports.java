@@ -31,7 +31,7 @@ final class RoomReports implements Room {
     private final Long2LongOpenHashMap told = new Long2LongOpenHashMap();
 
     private final Long2LongOpenHashMap heard = new Long2LongOpenHashMap();
-    private final LongOpenHashSet primaries = new LongOpenHashSet();
+    private LongOpenHashSet primaries = new LongOpenHashSet();
 
     private Layout layout = Layout.EMPTY;
     private int self = Node.NONE;
@@ -74,20 +74,26 @@ final class RoomReports implements Room {
 
     /** This node has that ID in the layout, or {@link Node#NONE} while it is no member. */
     void follow(Layout now, int id) {
+        boolean sameNodes = now.sharesNodesWith(layout) && id == self;
         layout = now;
         self = id;
-        LongOpenHashSet live = new LongOpenHashSet();
-        now.nodes().forEach(node -> live.add(node.incarnation()));
-        told.keySet().retainAll(live);
-        heard.keySet().retainAll(live);
-        primaries.clear();
+        if (!sameNodes) {
+            LongOpenHashSet live = new LongOpenHashSet();
+            now.nodes().forEach(node -> live.add(node.incarnation()));
+            told.keySet().retainAll(live);
+            heard.keySet().retainAll(live);
+        }
+        LongOpenHashSet before = primaries;
+        primaries = new LongOpenHashSet();
         if (id != Node.NONE) {
             for (int shard : site.store.shards()) {
                 primaries.add(now.primary(shard));
             }
         }
         look();
-        tell();
+        if (!sameNodes || !primaries.equals(before)) {
+            tell();
+        }
     }
 
     /** Records of that size have been applied here. */

@@ -142,10 +142,10 @@ public final class ClusterView implements View, Writable {
         return stableEpoch;
     }
 
-    /** In rising order of incarnation. */
+    /** In rising order of incarnation. It is the same object from view to view while no member comes or goes. */
     @Override
     public Collection<Member> members() {
-        return Collections.unmodifiableList(Arrays.asList(roster.peers));
+        return roster.members;
     }
 
     @Override
@@ -244,7 +244,11 @@ public final class ClusterView implements View, Writable {
     }
 
     /** Sorted by incarnation. The numbers are apart from the peers so that a search touches little memory. */
-    private record Roster(long[] incarnations, Peer[] peers) {
+    private record Roster(long[] incarnations, Peer[] peers, List<Member> members) {
+        Roster(long[] incarnations, Peer[] peers) {
+            this(incarnations, peers, Collections.unmodifiableList(Arrays.asList(peers)));
+        }
+
         @Nullable
         Peer find(long incarnation) {
             int at = Arrays.binarySearch(incarnations, incarnation);

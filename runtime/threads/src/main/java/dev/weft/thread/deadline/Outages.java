@@ -1,5 +1,6 @@
 package dev.weft.thread.deadline;
 
+import dev.weft.placement.Layout;
 import dev.weft.placement.ShardMap;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.message.OutageLength;
@@ -12,9 +13,11 @@ final class Outages {
     private static final long LENGTHY_NANOS = 1_500 * Limits.MILLI;
 
     /** When this member first saw each shard as it is now. */
-    private Int2LongOpenHashMap recovering = new Int2LongOpenHashMap();
+    private final Int2LongOpenHashMap recovering = new Int2LongOpenHashMap();
 
-    private final BitSet awaitingANode = new BitSet();
+    private final BitSet lackingQuorum = new BitSet();
+    private ShardMap map = Layout.EMPTY;
+    private boolean anyLogIsUnreadable;
 
     /** When a lengthy recovery last ended. */
     private long recoveredNanos;
@@ -23,30 +26,22 @@ final class Outages {
         recoveredNanos = now - Limits.FAULT_TIMEOUT_NANOS;
     }
 
-    void viewChanged(ShardMap map, long now) {
-        Int2LongOpenHashMap wasRecovering = recovering;
-        recovering = new Int2LongOpenHashMap();
-        awaitingANode.clear();
-        boolean anyLogIsUnreadable = false;
-        for (int shard = 0; shard < map.count(); shard++) {
-            if (map.isRecovering(shard)) {
-                recovering.put(shard, wasRecovering.getOrDefault(shard, now));
-            } else if (now - wasRecovering.getOrDefault(shard, now) > LENGTHY_NANOS) {
-                recoveredNanos = now;
+    void viewChanged(ShardMap now, long nanos) {
+        for (int shard : Layout.changedBetween(map, now)) {
+            if (now.isRecovering(shard)) {
+                recovering.putIfAbsent(shard, nanos);
+            } else if (recovering.containsKey(shard) && nanos - recovering.remove(shard) > LENGTHY_NANOS) {
+                recoveredNanos = nanos;
             }
-            if (map.lacksQuorum(shard)) {
-                awaitingANode.set(shard);
-                anyLogIsUnreadable |= map.isRecovering(shard);
-            }
+            lackingQuorum.set(shard, now.lacksQuorum(shard));
         }
-        if (anyLogIsUnreadable) {
-            recovering.keySet().intStream().filter(map::isClosed).forEach(awaitingANode::set);
-        }
+        map = now;
+        anyLogIsUnreadable = lackingQuorum.stream().anyMatch(recovering::containsKey);
     }
 
     /** Whether the shard lacks its quorum, or is closed while a log that may have its records does. */
     boolean awaitsANode(int shard) {
-        return awaitingANode.get(shard);
+        return lackingQuorum.get(shard) || (anyLogIsUnreadable && recovering.containsKey(shard) && map.isClosed(shard));
     }
 
     static String whyUnserved(int shard) {

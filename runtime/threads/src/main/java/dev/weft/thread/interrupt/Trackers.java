@@ -5,6 +5,7 @@ import dev.weft.model.ThreadId;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
+import java.util.Collection;
 
 /**
  * Which node, a thread's <em>tracker</em>, is told where its head is. It is consistent hashing, so members with the
@@ -16,18 +17,22 @@ final class Trackers {
     /** The low bits of a point on the ring are its node's index. */
     private static final long INDEX_MASK = (1 << 20) - 1;
 
+    private Collection<View.Member> members;
     private long[] nodes;
 
     /** Sorted, or empty until it is needed: while a cluster starts, its nodes change far more often. */
     private long[] ring = {};
 
     Trackers(View view) {
+        this.members = view.members();
         this.nodes = nodesOf(view);
     }
 
     /** Returns whether nodes have come or gone. */
+    @SuppressWarnings("ReferenceEquality") // a shortcut: most views share the last one's members
     boolean viewChanged(View now) {
-        long[] present = nodesOf(now);
+        long[] present = now.members() == members ? nodes : nodesOf(now);
+        members = now.members();
         if (Arrays.equals(present, nodes)) {
             return false;
         }

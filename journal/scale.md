@@ -287,3 +287,12 @@ with six faults:
 | cdda463 | 600 s | 106, 280, 447 | 26, 66, 98 | 125 of 461,839 | 17.5 ms |
 
 The run of 4,000 nodes on 1,000 machines was to wait until 400 nodes held their rate, so it has not been tried.
+
+## The seventh round: records travel with threads
+
+**Questions that one machine cannot answer.** Do 400 nodes on 100 machines of 2 cores now stay within twice the floor, where a packet costs 0.1 ms? Does clearing, which must hear
+every node, end in time when a machine of that cluster is lost? Four machines rehearse the scripts first.
+
+**After the first of those runs:** does the first loss of a machine still overload every other, with no trap in compiled code, fewer epochs and paced handshakes?
+Do the hot machines' other shards move, and stay moved?
+And on the same machines, with the same nodes: is the tail any worse if no shard makes way?

@@ -45,7 +45,11 @@ final class Costs {
 
     private Costs(long seed, int nodes) {
         timeline = new Timeline(seed, null);
-        cluster = new Cluster(timeline, Shape.large(nodes), () -> timeline.now() / Timeline.MILLI, new Workload(timeline)::application);
+        cluster = new Cluster(
+                timeline,
+                Shape.large(nodes),
+                () -> timeline.now() / Timeline.MILLI,
+                new Workload(timeline)::application);
     }
 
     /** The first phase is one second of rest. */
@@ -144,6 +148,8 @@ final class Costs {
 
     /** A client's, since no fault here touches a client. */
     private View view() {
-        return Objects.requireNonNull(cluster.clients.getFirst().stack()).membership.view();
+        return Objects.requireNonNull(cluster.clients.getFirst().stack())
+                .membership
+                .view();
     }
 }

@@ -11,8 +11,12 @@ class CostsTest {
     void aNodeOfALargerClusterSendsNoMoreAtRestAndALossIsMadeGoodAsSoon() {
         List<Phase> small = Costs.measure(0, 40);
         List<Phase> large = Costs.measure(0, 160);
-        assertThat(large.getFirst().medianNode()).isPositive().isLessThan(1.1 * small.getFirst().medianNode());
+        assertThat(large.getFirst().medianNode())
+                .isPositive()
+                .isLessThan(1.1 * small.getFirst().medianNode());
         assertThat(large.get(1).seconds()).isLessThan(5);
-        assertThat(large.get(1).medianNode()).isPositive().isLessThan(1.5 * small.get(1).medianNode());
+        assertThat(large.get(1).medianNode())
+                .isPositive()
+                .isLessThan(1.5 * small.get(1).medianNode());
     }
 }

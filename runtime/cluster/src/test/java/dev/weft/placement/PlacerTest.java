@@ -288,11 +288,13 @@ class PlacerTest {
         long since = epoch;
         rate(7, 20, 30);
         settle();
-        assertThat(Layout.changedBetween(held, updated(held, since)).toIntArray()).containsExactly(7);
+        assertThat(Layout.changedBetween(held, updated(held, since)).toIntArray())
+                .containsExactly(7);
         assertThat(updated(held, since).entry(7).rate()).isEqualTo(new WriteRate(20, 30));
         evict(0);
         settle();
-        assertThat(Layout.changedBetween(held, updated(held, since)).toIntArray()).hasSize(64);
+        assertThat(Layout.changedBetween(held, updated(held, since)).toIntArray())
+                .hasSize(64);
     }
 
     private Layout updated(Layout held, long since) {

@@ -296,3 +296,4 @@ every node, end in time when a machine of that cluster is lost? Four machines re
 **After the first of those runs:** does the first loss of a machine still overload every other, with no trap in compiled code, fewer epochs and paced handshakes?
 Do the hot machines' other shards move, and stay moved?
 And on the same machines, with the same nodes: is the tail any worse if no shard makes way?
+Last: does the code that is to be released do as well, and on which machines are the heads of the late interrupts?

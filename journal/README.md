@@ -50,6 +50,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Clearing a shard without slowing its failover](clearing.md)
 - [Transactions](transactions.md)
 - [Zones](zones.md)
+- [Upgrades and new keys with no stop](levels.md)
 - [Cancels and deadlines](cancels.md)
 
 ## The cluster

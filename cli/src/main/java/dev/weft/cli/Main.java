@@ -1,5 +1,6 @@
 package dev.weft.cli;
 
+import dev.weft.cli.admin.UpgradeCommand;
 import dev.weft.bench.BenchCommand;
 import dev.weft.bench.BenchSumCommand;
 import dev.weft.check.CheckCommand;
@@ -83,6 +84,7 @@ public final class Main {
             DrainCommand.class,
             CheckAppCommand.class,
             MigrateCommand.class,
+            UpgradeCommand.class,
             BackupCommand.class,
             RestoreCommand.class,
             AcceptDataLossCommand.class,

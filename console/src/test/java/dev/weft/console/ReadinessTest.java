@@ -29,6 +29,7 @@ class ReadinessTest {
                 1,
                 1,
                 1,
+                1,
                 0,
                 List.of(),
                 List.of(),

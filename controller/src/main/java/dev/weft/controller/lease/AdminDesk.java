@@ -1,5 +1,6 @@
 package dev.weft.controller.lease;
 
+import dev.weft.membership.Levels;
 import dev.weft.controller.quorum.PeerMessage.Beat;
 import dev.weft.controller.quorum.Peers;
 import dev.weft.controller.quorum.Ticks;
@@ -70,9 +71,13 @@ final class AdminDesk {
             case EVICT -> new Command.Evict(Long.parseLong(ask.subject()), ask.reason());
             case ACCEPT_DATA_LOSS -> new Command.AcceptDataLoss(Long.parseLong(ask.subject()));
             case RESTORE -> Command.Restore.read(new In(HexFormat.of().parseHex(ask.subject())));
+            case RAISE_LEVEL -> new Command.RaiseLevel(Integer.parseInt(ask.subject()));
             case CONDEMN -> new Command.Condemn(ThreadId.parse(ask.subject()), ask.reason());
         };
-        if (command == null) {
+        String objection = command instanceof Command.RaiseLevel raise ? whyControllersLack(raise.level()) : "";
+        if (!objection.isEmpty()) {
+            session.send(new FromController.Refuse(objection));
+        } else if (command == null) {
             session.send(new FromController.Answer(Encodings.bytes(state.view())));
         } else {
             if (command instanceof Command.Restore restore
@@ -84,6 +89,19 @@ final class AdminDesk {
             waiting.put(id, session);
             submit.accept(new Command.Receipt(id, command));
         }
+    }
+
+    /** Empty if each is known to speak that level. */
+    private String whyControllersLack(int level) {
+        for (int index = 0; index < peers.size(); index++) {
+            Beat beat = peers.hears(index) ? peers.lastBeat(index) : null;
+            Levels levels = index == peers.self() ? Levels.OWN : beat == null ? null : beat.levels();
+            if (levels == null || !levels.has(level)) {
+                return "controller-" + (index + 1) + (levels == null ? " does not answer" : " cannot speak level " + level)
+                        + ": run it on the new release";
+            }
+        }
+        return "";
     }
 
     void applied(Applied change) {
@@ -133,6 +151,7 @@ final class AdminDesk {
         return new ClusterStatus(
                 Health.abridged(reasons),
                 health.unfit(),
+                state == null ? 0 : state.level(),
                 view.epoch(),
                 view.fenceEpoch(),
                 view.stableEpoch(),
@@ -173,7 +192,7 @@ final class AdminDesk {
                 index,
                 address,
                 location.machine(),
-                location.zone(),
+                location.zone(), beat == null ? 0 : beat.levels().newest(),
                 beat == null ? 0 : beat.pid(),
                 reachable,
                 caughtUp);

@@ -1,5 +1,6 @@
 package dev.weft.controller.lease;
 
+import dev.weft.membership.Levels;
 import dev.weft.controller.quorum.Consensus;
 import dev.weft.controller.quorum.InstanceLifecycle;
 import dev.weft.controller.quorum.PeerMessage;
@@ -130,6 +131,9 @@ public final class ControllerCore {
             proofs.tick(state);
             grants.advanceNoticed(state);
             checkZone(state);
+            if (!Levels.OWN.has(state.level())) {
+                refusal.complete(Levels.OWN.refusal(state.level()));
+            }
         }
         sendBeat(watch.now() % BEAT_TICKS == 0);
         wakeLeader();
@@ -162,6 +166,7 @@ public final class ControllerCore {
         return new Beat(
                 settings.index(),
                 settings.location(),
+                Levels.OWN,
                 settings.process().pid(),
                 hears,
                 lifecycle.post(),

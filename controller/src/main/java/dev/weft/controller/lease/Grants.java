@@ -99,6 +99,7 @@ final class Grants {
                     lifecycle.leads(),
                     counted,
                     watch.isEvictionOverdue(),
+                    state.level(),
                     horizons.count(),
                     member.profile().isNode() ? horizons.horizon() : Horizon.NONE));
             if (noticed.heard(incarnation, renew.noticed())) {

@@ -1,5 +1,6 @@
 package dev.weft.controller.quorum;
 
+import dev.weft.membership.Levels;
 import dev.weft.controller.quorum.Consensus.Group;
 import dev.weft.controller.quorum.Consensus.Position;
 import dev.weft.controller.quorum.Consensus.RaftInstance;
@@ -22,6 +23,7 @@ public sealed interface PeerMessage extends Writable {
                 new Beat(
                         in.count(),
                         new Location(in.string(), in.string()),
+                        Levels.read(in),
                         in.varint(),
                         Encodings.numbers(in),
                         Post.read(in),
@@ -41,17 +43,15 @@ public sealed interface PeerMessage extends Writable {
      *
      * @param hears the indexes of the controllers whose beats reach it
      */
-    record Beat(int index, Location location, long pid, List<Long> hears, Post post, SuspicionReport suspicionReport)
+    record Beat(int index, Location location, Levels levels, long pid, List<Long> hears, Post post, SuspicionReport suspicionReport)
             implements PeerMessage {
         @Override
         public void write(Out out) {
-            Encodings.numbers(
-                    Encodings.tag(out, FIRST_TAG)
+            levels.write(Encodings.tag(out, FIRST_TAG)
                             .varint(index)
                             .string(location.machine())
-                            .string(location.zone())
-                            .varint(pid),
-                    hears);
+                            .string(location.zone()));
+            Encodings.numbers(out.varint(pid), hears);
             post.write(out);
             suspicionReport.write(out);
         }

@@ -93,7 +93,7 @@ final class RatisSettings {
     static Parameters parameters(Credentials credentials, RequestFilter filter) {
         Parameters parameters = new Parameters();
         GrpcTlsConfig tls =
-                new GrpcTlsConfig(credentials.privateKey(), credentials.certificate(), credentials.authority(), true);
+                new GrpcTlsConfig(credentials.privateKey(), credentials.certificate(), credentials.authorities(), true);
         GrpcConfigKeys.TLS.setConf(parameters, tls);
         GrpcConfigKeys.Server.setServicesCustomizer(
                 parameters,

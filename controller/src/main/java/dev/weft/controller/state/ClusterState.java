@@ -1,5 +1,6 @@
 package dev.weft.controller.state;
 
+import dev.weft.membership.Levels;
 import dev.weft.membership.protocol.ClusterView;
 import dev.weft.membership.protocol.Encodings;
 import dev.weft.membership.protocol.Peer;
@@ -42,6 +43,9 @@ public final class ClusterState implements Writable {
     final Placer placer;
     ClusterView view;
 
+    /** See {@link Levels}. A new cluster begins at the newest that its founder has. */
+    int level = Levels.OWN.newest();
+
     private ClusterState(ClusterView view, Placer placer) {
         this.view = view;
         this.placer = placer;
@@ -63,6 +67,7 @@ public final class ClusterState implements Writable {
         for (int left = in.count(); left > 0; left--) {
             state.accusers.put(in.string(), Encodings.numbers(in));
         }
+        state.level = format < 5 ? Levels.FIRST : in.count();
         return state;
     }
 
@@ -77,6 +82,7 @@ public final class ClusterState implements Writable {
                 (wait, to) -> to.varint(wait.getKey()).varint(wait.getValue()));
         Encodings.list(
                 out, accusers.entrySet(), (ban, to) -> Encodings.numbers(to.string(ban.getKey()), ban.getValue()));
+        out.varint(level);
     }
 
     public Applied apply(List<Command> commands) {
@@ -94,6 +100,10 @@ public final class ClusterState implements Writable {
 
     public ClusterView view() {
         return view;
+    }
+
+    public int level() {
+        return level;
     }
 
     /** To be read, never changed. */

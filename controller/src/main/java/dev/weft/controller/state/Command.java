@@ -37,6 +37,7 @@ public sealed interface Command extends Writable {
             case 16 -> new ForgetLosses(in.varint());
             case 17 -> new EndEpoch(in.varint());
             case 18 -> new Admit(ToController.Join.read(in), in.string());
+            case 19 -> new RaiseLevel(in.count());
             default -> throw new IllegalArgumentException("malformed input: command type " + tag);
         };
     }
@@ -136,6 +137,14 @@ public sealed interface Command extends Writable {
         @Override
         public void write(Out out) {
             Encodings.list(out.u8(7).varint(incarnation).varint(before), reports, (report, to) -> to.bytes(report));
+        }
+    }
+
+    /** Takes effect only if every member can speak that level. The controller that submits it has checked the controllers. */
+    record RaiseLevel(int level) implements Command {
+        @Override
+        public void write(Out out) {
+            out.u8(19).varint(level);
         }
     }
 

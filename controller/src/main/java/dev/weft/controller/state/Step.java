@@ -100,6 +100,9 @@ final class Step {
                     return Restoration.OVERTAKEN;
                 }
             }
+            case Command.RaiseLevel raise -> {
+                return raiseLevel(raise.level());
+            }
             case Command.ReplayFormat2 _ -> state.placer.replayFormat2();
             case Command.GoOnFrom earlier -> goOnFrom(earlier);
             case Command.Receipt receipt -> receipts.put(receipt.id(), apply(receipt.command()));
@@ -135,7 +138,24 @@ final class Step {
         state.placer.goOnAbove(earlier.term() + Restoration.TERM_MARGIN);
     }
 
+    private String raiseLevel(int level) {
+        if (level <= state.level) {
+            return "";
+        }
+        for (Registration member : state.members.values()) {
+            if (!member.profile().levels().has(level)) {
+                return member.profile().title() + " cannot speak level " + level + ": restart it on the new release";
+            }
+        }
+        state.level = level;
+        return "";
+    }
+
     private void admit(ToController.Join join, String controllersZone) {
+        if (!join.profile().levels().has(state.level)) {
+            refusals.put(join.ticket(), join.profile().levels().refusal(state.level));
+            return;
+        }
         Registration incumbent = state.incumbent(join);
         if (incumbent != null) {
             Ticket held = incumbent.ticket();

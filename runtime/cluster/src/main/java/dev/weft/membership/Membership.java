@@ -68,6 +68,11 @@ public interface Membership {
     /** How long after {@code nowNanos} the cluster time comes, at the least. Not positive if this member cannot tell. */
     long nanosUntil(long clusterTime, long nowNanos);
 
+    /** The {@linkplain Levels level} to write messages and stored formats in. Members hear of a rise at different times, within a lease. */
+    default int level() {
+        return Levels.OWN.newest();
+    }
+
     /** The time of day that most controllers agree on, given this process's own. So no one clock's jump moves it. It needs no lock. */
     default long agreedMillis(long ownMillis) {
         return ownMillis;

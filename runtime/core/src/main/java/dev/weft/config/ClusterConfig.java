@@ -66,6 +66,18 @@ public record ClusterConfig(UUID id, List<Address> controllers, int nodes, int s
         return new ClusterConfig(id, controllers, nodes, shards, Issuer.issue(id, controllers));
     }
 
+    /** The same cluster at each step of a replacement of its keys while it serves; see {@link Credentials#stepsTo}. */
+    public List<ClusterConfig> stepsToNewKeys() {
+        return credentials.stepsTo(Issuer.issue(id, controllers)).stream()
+                .map(keys -> new ClusterConfig(id, controllers, nodes, shards, keys))
+                .toList();
+    }
+
+    /** As {@link #save}, for files that are to be copied into a folder which keeps its tokens. */
+    public void saveWithoutTokens(Path dir) {
+        ConfigFiles.save(this, dir, false);
+    }
+
     /** The tokens that {@link #save} made. Throws as {@link #load} does. */
     public static HttpTokens loadHttpTokens(Path dir) {
         return ConfigFiles.loadTokens(dir);
@@ -73,6 +85,6 @@ public record ClusterConfig(UUID id, List<Address> controllers, int nodes, int s
 
     /** Creates the folder if need be. Throws {@link ConfigException} rather than replace a cluster's files. */
     public void save(Path dir) {
-        ConfigFiles.save(this, dir);
+        ConfigFiles.save(this, dir, true);
     }
 }

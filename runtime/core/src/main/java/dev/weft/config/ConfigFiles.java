@@ -37,7 +37,7 @@ final class ConfigFiles {
 
     private ConfigFiles() {}
 
-    static void save(ClusterConfig config, Path dir) {
+    static void save(ClusterConfig config, Path dir, boolean withTokens) {
         requireNone(dir);
         Path lock = dir.resolve("cluster.lock");
         try {
@@ -46,7 +46,7 @@ final class ConfigFiles {
                     FileLock _ = file.lock()) {
                 // Whoever locks a later file of that name finds the settings, since this one goes only after them.
                 requireNone(dir);
-                writeAll(config, dir);
+                writeAll(config, dir, withTokens);
                 Files.deleteIfExists(lock);
             }
         } catch (IOException e) {
@@ -60,7 +60,7 @@ final class ConfigFiles {
         }
     }
 
-    private static void writeAll(ClusterConfig config, Path dir) throws IOException {
+    private static void writeAll(ClusterConfig config, Path dir, boolean withTokens) throws IOException {
         Credentials credentials = config.credentials();
         String controllers =
                 config.controllers().stream().map(Address::toString).collect(Collectors.joining(","));
@@ -81,8 +81,10 @@ final class ConfigFiles {
         write(dir, AUTHORITY, credentials.authorityPem());
         write(dir, CERTIFICATE, credentials.certificatePem());
         write(dir, KEY, credentials.keyPem());
-        write(dir, TOKEN, Issuer.randomHex());
-        write(dir, DISPATCHER_TOKEN, Issuer.randomHex());
+        if (withTokens) {
+            write(dir, TOKEN, Issuer.randomHex());
+            write(dir, DISPATCHER_TOKEN, Issuer.randomHex());
+        }
         write(dir, SETTINGS, settings);
     }
 

@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * greeting still sends its own, so that the dialler can name the difference.
  */
 final class Handshake {
-    /** Of everything that members and controllers send each other. */
+    /** It stays as it is, so that releases can be rolled. A change to a message takes a new level of the cluster instead. */
     static final int WIRE_VERSION = 7;
 
     private static final int MAGIC = 0x57454654;
@@ -48,13 +48,20 @@ final class Handshake {
     static final class Keys {
         private final UUID cluster;
         private final SecureRandom random = new SecureRandom();
-        private final Mac mac;
+
+        /** This end proves the first, and takes a proof of any. */
+        private final List<Mac> macs;
 
         Keys(ClusterConfig config) {
             cluster = config.id();
+            macs = config.credentials().acceptedSecrets().stream().map(Keys::macOf).toList();
+        }
+
+        private static Mac macOf(byte[] secret) {
             try {
-                mac = Mac.getInstance("HmacSHA256");
-                mac.init(new SecretKeySpec(config.credentials().secret(), mac.getAlgorithm()));
+                Mac mac = Mac.getInstance("HmacSHA256");
+                mac.init(new SecretKeySpec(secret, mac.getAlgorithm()));
+                return mac;
             } catch (GeneralSecurityException e) {
                 throw new IllegalStateException("every JDK has HmacSHA256", e);
             }
@@ -125,7 +132,7 @@ final class Handshake {
         if (!dialler) {
             Out answer = new Out().raw(ours, 0, GREETING_BYTES);
             if (difference == null) {
-                answer.raw(proof(false), 0, PROOF_BYTES);
+                answer.raw(proof(keys.macs.getFirst(), false), 0, PROOF_BYTES);
             }
             stream.write(answer.array(), answer.size());
         }
@@ -150,21 +157,21 @@ final class Handshake {
     }
 
     private void readProof(byte[] proof) throws IOException {
-        if (!MessageDigest.isEqual(proof, proof(!dialler))) {
+        if (keys.macs.stream().noneMatch(mac -> MessageDigest.isEqual(proof, proof(mac, !dialler)))) {
             throw new Refusal(
                     "the other end has a different secret, or a proxy on loopback stands between; give both the same"
                             + " cluster folder, and connect them directly");
         }
         if (dialler) {
-            stream.write(proof(true), PROOF_BYTES);
+            stream.write(proof(keys.macs.getFirst(), true), PROOF_BYTES);
         }
     }
 
-    private byte[] proof(boolean ofDialler) {
-        keys.mac.update((byte) (ofDialler ? 1 : 0));
-        keys.mac.update(dialler ? ours : theirs);
-        keys.mac.update(dialler ? theirs : ours);
-        return keys.mac.doFinal(sockets);
+    private byte[] proof(Mac mac, boolean ofDialler) {
+        mac.update((byte) (ofDialler ? 1 : 0));
+        mac.update(dialler ? ours : theirs);
+        mac.update(dialler ? theirs : ours);
+        return mac.doFinal(sockets);
     }
 
     private static byte[] sockets(List<InetSocketAddress> ends) {

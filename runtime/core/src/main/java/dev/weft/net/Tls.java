@@ -35,7 +35,7 @@ final class Tls {
         try {
             return builder.sslProvider(SslProvider.OPENSSL)
                     .protocols("TLSv1.3")
-                    .trustManager(credentials.authority())
+                    .trustManager(credentials.authorities())
                     .build();
         } catch (SSLException e) {
             throw new IllegalStateException("the cluster's key and certificates are not usable for TLS 1.3", e);

@@ -48,6 +48,7 @@ class NettyNetworkTest {
     private final CarrierLoop serverLoop = CarrierLoop.start(bug::complete);
     private final CarrierLoop loop = CarrierLoop.start(bug::complete);
     private final AtomicInteger accepted = new AtomicInteger();
+    private ClusterConfig serverConfig = CLUSTER;
 
     @AfterEach
     void close() {
@@ -109,6 +110,30 @@ class NettyNetworkTest {
                 .startsWith(Network.MISMATCH)
                 .contains(CLUSTER.id().toString(), OTHER.id().toString());
         assertThat(accepted).hasValue(0);
+    }
+
+    @Test
+    void eachStepOfNewKeysWorksWithItsNeighboursAndTheLastShutsTheOldKeysOut() throws Exception {
+        List<ClusterConfig> steps = new ArrayList<>(CLUSTER.stepsToNewKeys());
+        steps.addFirst(CLUSTER);
+        assertThat(steps).allMatch(step -> Arrays.equals(step.credentials().namingSecret(), CLUSTER.credentials().secret()));
+        for (String host : List.of("127.0.0.1", ownHost())) {
+            for (int listener = 0; listener < steps.size(); listener++) {
+                serverConfig = steps.get(listener);
+                Address server = echoServer(host);
+                for (int dialler = 0; dialler < steps.size(); dialler++) {
+                    int before = accepted.get();
+                    Client client = new Client(steps.get(dialler), server);
+                    client.send(new byte[] {7});
+                    if (Math.abs(dialler - listener) <= 1) {
+                        assertThat(client.frames.take()).containsExactly(7);
+                    } else {
+                        client.closed.get();
+                        assertThat(accepted).hasValue(before);
+                    }
+                }
+            }
+        }
     }
 
     @Test
@@ -271,7 +296,7 @@ class NettyNetworkTest {
     }
 
     private Address server(String host, BiConsumer<Network.Connection, In> answer) {
-        NettyNetwork network = new NettyNetwork(serverLoop, CLUSTER);
+        NettyNetwork network = new NettyNetwork(serverLoop, serverConfig);
         try (var _ = serverLoop.lock()) {
             network.accept(connection -> {
                 accepted.incrementAndGet();

@@ -87,7 +87,7 @@ public final class Member implements AutoCloseable {
         Layers layers = Layers.of(
                 loop, network, store, options.config().controllers(), profile, new LinuxProcesses(), new Random());
         membership = layers.membership();
-        MonitorNames names = new MonitorNames(options.config().credentials().secret());
+        MonitorNames names = new MonitorNames(options.config().credentials().namingSecret());
         threads = new ThreadRuntime(loop, layers.links(), membership, layers.shards(), names, app.loader(), runtime -> {
             space = new ObjectSpace(app.loader(), GuardedThreads.around(runtime), options.name(), known, carrier);
             space.install();

@@ -88,6 +88,11 @@ public final class Admin implements AutoCloseable {
         ask(new Ask(Verb.UNDRAIN, node, ""), limit);
     }
 
+    /** Refused unless every controller answers, and every process can speak that level. */
+    public void raiseLevel(int level, Duration limit) {
+        ask(new Ask(Verb.RAISE_LEVEL, Integer.toString(level), ""), limit);
+    }
+
     /** Fails the member's threads as a crash would. If its process still runs, it joins again. */
     public void evict(long incarnation, Duration limit) {
         ask(new Ask(Verb.EVICT, Long.toString(incarnation), "an operator asked for it"), limit);

@@ -1,5 +1,6 @@
 package dev.weft.membership.client;
 
+import dev.weft.membership.Levels;
 import dev.weft.loop.Loop;
 import dev.weft.membership.Timing;
 import dev.weft.membership.protocol.ClusterView;
@@ -67,6 +68,7 @@ final class ControllerSession {
     private final Lease lease;
 
     private ClusterView view = ClusterView.EMPTY;
+    private int level = Levels.OWN.oldest();
     private long wantedEpoch;
     private long noticedHere;
     private long noticedByAll;
@@ -134,6 +136,10 @@ final class ControllerSession {
         }
     }
 
+    int level() {
+        return level;
+    }
+
     long noticedByAll() {
         return noticedByAll;
     }
@@ -199,6 +205,7 @@ final class ControllerSession {
     private void granted(ControllerConnection controller, Grant grant) {
         boolean newLeader = grant.leads() && (controller.grant == null || !controller.grant.leads());
         controller.grant = grant;
+        level = Math.max(level, grant.level());
         clocks.granted(controller.index, grant.time(), grant.sentAt(), clock.getAsLong());
         owner.readWallClock(controller.index, grant.wallMillis());
         lease.add(controller.index, grant.sentAt(), grant.epoch());

@@ -1,5 +1,6 @@
 package dev.weft.membership.client;
 
+import dev.weft.membership.Levels;
 import dev.weft.loop.Loop;
 import dev.weft.loop.log.LoopLog;
 import dev.weft.membership.Membership;
@@ -246,6 +247,11 @@ public final class MembershipClient implements Membership {
     @Override
     public long nanosUntil(long clusterTime, long nowNanos) {
         return held == null ? 0 : held.clocks.nanosUntil(clusterTime, nowNanos - origin);
+    }
+
+    @Override
+    public int level() {
+        return held == null ? Levels.OWN.oldest() : held.level();
     }
 
     @Override

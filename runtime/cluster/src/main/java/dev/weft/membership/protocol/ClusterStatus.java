@@ -1,5 +1,6 @@
 package dev.weft.membership.protocol;
 
+import dev.weft.membership.Levels;
 import dev.weft.membership.Restoration;
 import dev.weft.membership.View;
 import dev.weft.model.Address;
@@ -16,6 +17,7 @@ import java.util.Optional;
  *
  * @param whyNotReady empty when every object is served and has all its copies, and every controller has caught up
  * @param unfitNodes names those that are absent or can take no copies, whether or not it is ready
+ * @param level see {@link Levels}; 0 if this controller has no state yet
  * @param leader the leading controller's index, or -1
  * @param absentNodes those that the cluster expects back. One that was drained and holds no copy is retired, not absent
  * @param shardsThatMayLackWrites those that went on without a lost log that may have had their last writes
@@ -26,6 +28,7 @@ import java.util.Optional;
 public record ClusterStatus(
         List<String> whyNotReady,
         List<String> unfitNodes,
+        int level,
         long epoch,
         long fenceEpoch,
         long stableEpoch,
@@ -85,6 +88,7 @@ public record ClusterStatus(
         return new ClusterStatus(
                 Encodings.list(in, In::string),
                 Encodings.list(in, In::string),
+                in.count(),
                 in.varint(),
                 in.varint(),
                 in.varint(),
@@ -106,7 +110,7 @@ public record ClusterStatus(
     public void write(Out out) {
         Encodings.list(out, whyNotReady, (why, to) -> to.string(why));
         Encodings.list(out, unfitNodes, (names, to) -> to.string(names));
-        out.varint(epoch).varint(fenceEpoch).varint(stableEpoch).i32(leader);
+        out.varint(level).varint(epoch).varint(fenceEpoch).varint(stableEpoch).i32(leader);
         Encodings.list(out, controllers);
         Encodings.list(out, members);
         Encodings.list(out, absentNodes);
@@ -118,19 +122,19 @@ public record ClusterStatus(
         Encodings.list(out, evictions);
     }
 
-    /** A controller. The machine and the zone are empty and the pid 0 if it has not been heard from. */
+    /** A controller. The machine and the zone are empty and the numbers 0, if it has not been heard from. */
     public record ControllerInfo(
-            int index, Address address, String machine, String zone, long pid, boolean reachable, boolean caughtUp)
+            int index, Address address, String machine, String zone, int newestLevel, long pid, boolean reachable, boolean caughtUp)
             implements Writable {
         static ControllerInfo read(In in) {
             return new ControllerInfo(
-                    in.count(), Encodings.address(in), in.string(), in.string(), in.varint(), in.bool(), in.bool());
+                    in.count(), Encodings.address(in), in.string(), in.string(), in.count(), in.varint(), in.bool(), in.bool());
         }
 
         @Override
         public void write(Out out) {
             Encodings.address(out.varint(index), address);
-            out.string(machine).string(zone).varint(pid).bool(reachable).bool(caughtUp);
+            out.string(machine).string(zone).varint(newestLevel).varint(pid).bool(reachable).bool(caughtUp);
         }
     }
 

@@ -28,8 +28,9 @@ public sealed interface FromController extends Writable {
                         in.bool(),
                         in.bool(),
                         in.bool(),
-                        in.count(),
-                        new Horizon(in.varint(), new IntOpenHashSet(Encodings.counts(in))));
+ in.count(),
+ in.count(),
+ new Horizon(in.varint(), new IntOpenHashSet(Encodings.counts(in))));
             case 5 -> new Evicted(in.string());
             case 6 -> new Whole(in.bytes());
             case 7 -> new Changes(Encodings.list(in, In::bytes));
@@ -75,6 +76,7 @@ public sealed interface FromController extends Writable {
      * @param placed how many of the member's reports the shard map has applied
      * @param counted false if the renewal acknowledged no recent grant, so that the member still counts as silent
      * @param overdue whether some member should have been evicted for its silence by now
+     * @param level see {@link dev.weft.membership.Levels}
      * @param count with the epoch, the controller's {@link Round}
      * @param horizon it rests on no claim that was made after the epoch
      */
@@ -88,6 +90,7 @@ public sealed interface FromController extends Writable {
             boolean leads,
             boolean counted,
             boolean overdue,
+            int level,
             int count,
             Horizon horizon)
             implements FromController {
@@ -103,6 +106,7 @@ public sealed interface FromController extends Writable {
                     .bool(leads)
                     .bool(counted)
                     .bool(overdue)
+                    .varint(level)
                     .varint(count)
                     .varint(horizon.round());
             Encodings.counts(out, horizon.excepted());

@@ -1,5 +1,6 @@
 package dev.weft.membership.protocol;
 
+import dev.weft.membership.Levels;
 import dev.weft.membership.process.ProcessId;
 import dev.weft.model.Address;
 import dev.weft.placement.Location;
@@ -15,11 +16,17 @@ import dev.weft.wire.Writable;
  * @param digest identifies the application's code; empty for a client whose class path is not the nodes' jars
  */
 public record Profile(
-        String name, String machine, String zone, boolean isNode, Address address, String digest, ProcessId process)
+        String name, String machine, String zone, boolean isNode, Address address, String digest, ProcessId process, Levels levels)
         implements Writable {
     // The controllers' logs up to format 4 have only the first of these bits.
     private static final int IS_NODE = 1;
     private static final int HAS_ZONE = 2;
+    private static final int HAS_LEVELS = 4;
+
+    /** Of a process of this build. */
+    public Profile(String name, String machine, String zone, boolean isNode, Address address, String digest, ProcessId process) {
+        this(name, machine, zone, isNode, address, digest, process, Levels.OWN);
+    }
 
     public static Profile read(In in) {
         String name = in.string();
@@ -27,17 +34,18 @@ public record Profile(
         int bits = in.u8();
         String zone = (bits & HAS_ZONE) == 0 ? "" : in.string();
         return new Profile(
-                name, machine, zone, (bits & IS_NODE) != 0, Encodings.address(in), in.string(), ProcessId.read(in));
+                name, machine, zone, (bits & IS_NODE) != 0, Encodings.address(in), in.string(), ProcessId.read(in), (bits & HAS_LEVELS) == 0 ? new Levels(Levels.FIRST, Levels.FIRST) : Levels.read(in));
     }
 
     @Override
     public void write(Out out) {
-        out.string(name).string(machine).u8((isNode ? IS_NODE : 0) | (zone.isEmpty() ? 0 : HAS_ZONE));
+        out.string(name).string(machine).u8((isNode ? IS_NODE : 0) | (zone.isEmpty() ? 0 : HAS_ZONE) | HAS_LEVELS);
         if (!zone.isEmpty()) {
             out.string(zone);
         }
         Encodings.address(out, address);
         process.write(out.string(digest));
+        levels.write(out);
     }
 
     public Location location() {

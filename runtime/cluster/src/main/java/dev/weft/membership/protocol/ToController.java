@@ -179,7 +179,7 @@ public sealed interface ToController extends Writable {
         }
     }
 
-    /** A tool's request, one to a connection. The subject is a node's name, an incarnation, a thread's ID or a restore's step. */
+    /** A tool's request, one to a connection. The subject is a node's name, an incarnation, a thread's ID, a level or a restore's step. */
     record Ask(Verb verb, String subject, String reason) implements ToController {
         /** The order is part of the wire format. */
         public enum Verb {
@@ -192,7 +192,8 @@ public sealed interface ToController extends Writable {
             CONDEMN,
             RESTORE,
             /** Needs no leader: it lets a majority of the controllers choose one without the others. */
-            GO_ON_WITH_MAJORITY;
+            GO_ON_WITH_MAJORITY,
+            RAISE_LEVEL;
 
             static Verb of(int ordinal) {
                 if (ordinal >= values().length) {

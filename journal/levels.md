@@ -1,0 +1,18 @@
+# Upgrades with no stop
+
+## The problem
+
+Every release so far had raised the wire version, and so needed a full stop. So did new keys.
+
+## Choices
+
+| question | chosen | not chosen, and why |
+| --- | --- | --- |
+| what two releases agree on | One level for the cluster, which an operator raises | A version for each connection. Records travel on through other nodes and into their logs, so what one link can carry says nothing of who will read it |
+| how members learn it | With each grant | In the view. Every member can read the new level before it is raised, so nothing depends on the order in which they hear |
+| who checks before it rises | The members in the replicated step, so no old one joins in between. The controllers by their beats | An old controller that starts afterwards is refused at its first look at the state |
+| new keys | Three steps, each of which works with its neighbours. Processes read keys only at their start | Reloading them would need new contexts in Netty and Ratis, and would leave connections of the old keys open |
+| the key of monitors' names | It stays through those steps | It was the cluster's secret. Two names for one monitor would let a re-entry deadlock, and names are in every call chain |
+
+There is one level so far, so no code of the product asks for it. `bin/test-upgrade` builds a second release to show that the mechanism works.
+Nothing checks that a change to a message has raised the level: that needs the last release's build in that test.

@@ -33,17 +33,33 @@ A booking takes a vehicle, a dock and a charge. One kill left 14,219, 14,220 and
 
 ## Measured
 
-`weft bench plan` at 600 plans a second, on 3 nodes with 100,000 objects. All processes shared two cores. Each row is one run of 15 s after 30 s of warming up. **The highest rate of either has not been measured.**
+`weft bench plan` at 600 plans a second, on 3 nodes with 100,000 objects. All processes shared two cores. Each row is one run of 15 s after 30 s of warming up.
 
 | plans | CPU a plan, ms | p50, ms | p99, ms |
 | --- | --- | --- | --- |
 | plain | 1.31 | 1.9 | 26 |
 | `--atomic` | 1.79 | 11.9 | 37 |
 
+**The goal of 70% of plain `plan`'s rate is missed.** On 4 nodes with 300,000 objects and 6 cores, with a disk that others used too, each rate ran for 8 s:
+
+| plans | highest rate held | most that got through |
+| --- | --- | --- |
+| plain, three runs | 6,000 each time; 7,500 or 9,000 was the next tried | 11,000, in one run |
+| `--atomic`, two runs | 2,000 in one and none in the other; 4,000 was late in both | 5,400, in one run |
+
+Both end with the four carriers full. At 4,000 a second, a profile of the carriers gave 686 µs a plan against 504. Of the difference, the record that replaces each intent took 55 on the primaries and about 40 on the backups.
+The rest is spread over the decision, the messages of the end, and frames that keep their stacks. So the next design must write one record for each object, as by leaving a committed intent in place until the next write.
+
+**Wrong guess: that the limit was the hot monitors,** which are kept through two saves. [Passing them on with the unsaved decision](attempts/early-release.patch) is safe in 600 seeds, and has two mutants.
+It got 5,300 plans through. At 4,000 its p99 was 65 ms, against 63 and 241. On `hot --atomic` at 700 a second it was 8.3 s and 0.8 s, against 32 ms and 1.7 s. That is no gain that these runs can show, for one more guest in each owner's log.
+
 The scenario `transfers` caught nine mutants, the rarest at seed 105. It did not catch a borrower that drops its intent in 67 seeds, so that has a unit test.
 Seven more mutants, of the sweeper, the settler and the backup's reader, were caught by seed 13 or a unit test. One that lets threads into an object in doubt only crashes, so it is not kept.
 
 ## What a second pair of eyes found
+
+A program of its own ran 10,700 transactions with IDs, timers, deletions, callbacks and swallowed errors, from clients and from nodes, in two runs; the second had the patch above. It met kills, pauses, drains, lost clients,
+old and empty disks and full stops, and some of its backups were restored. Nothing was lost, doubled or seen in part. Reading the code and a longer simulation found these:
 
 - **A repeat ran again if its ID's node had a wall clock a day ahead,** though a clock's jump may only cost time. No check had both a jump and a repeat in one window. A member whose clock had once jumped
   also kept the youngest transactions, since their numbers never fall. Both now go by the median of the controllers' clocks. Counting only monotonic time would have started the 24 hours again at each failover.

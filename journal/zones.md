@@ -27,3 +27,5 @@ Losing three nodes of nine left up to 22% of objects unserved. Copies were kept 
 ## Checked
 
 The scenario `zones_lost_in_turn` loses a zone, lets the third copies crowd into the other two, stalls one zone's disks and wipes the other's. It catches a save by two machines of one zone at seed 0.
+
+A rolling update of three zones by `deploy/kubernetes.yaml`'s command lines, as plain processes, failed none of 2,125 transactions.

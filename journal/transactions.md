@@ -44,7 +44,7 @@ A booking takes a vehicle, a dock and a charge. One kill left 14,219, 14,220 and
 
 | plans | highest rate held | most that got through |
 | --- | --- | --- |
-| plain, three runs | 6,000 each time; 7,500 or 9,000 was the next tried | 11,000, in one run |
+| plain, three runs | 6,000, 6,000 and 7,500; 9,000 was late in the one run that tried it | 11,000, in one run |
 | `--atomic`, two runs | 2,000 in one and none in the other; 4,000 was late in both | 5,400, in one run |
 
 Both end with the four carriers full. At 4,000 a second, a profile of the carriers gave 686 µs a plan against 504. Of the difference, the record that replaces each intent took 55 on the primaries and about 40 on the backups.

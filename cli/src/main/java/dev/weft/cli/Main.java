@@ -1,6 +1,5 @@
 package dev.weft.cli;
 
-import dev.weft.cli.admin.UpgradeCommand;
 import dev.weft.bench.BenchCommand;
 import dev.weft.bench.BenchSumCommand;
 import dev.weft.check.CheckCommand;
@@ -13,6 +12,7 @@ import dev.weft.cli.admin.GetCommand;
 import dev.weft.cli.admin.MigrateCommand;
 import dev.weft.cli.admin.RestoreCommand;
 import dev.weft.cli.admin.StatusCommand;
+import dev.weft.cli.admin.UpgradeCommand;
 import dev.weft.cli.common.Console;
 import dev.weft.cli.process.ConsoleCommand;
 import dev.weft.cli.process.ControllerCommand;

@@ -26,8 +26,11 @@ public final class UpgradeCommand {
                 throw new UserError("the cluster's level is not known now: " + String.join("; ", status.whyNotReady()));
             }
             Map<String, Integer> newest = new LinkedHashMap<>();
-            status.controllers().forEach(it -> newest.put(Names.ofController(it.index()), it.reachable() ? it.newestLevel() : 0));
-            status.members().forEach(it -> newest.merge(it.profile().title(), it.profile().levels().newest(), Math::min));
+            status.controllers()
+                    .forEach(it -> newest.put(Names.ofController(it.index()), it.reachable() ? it.newestLevel() : 0));
+            status.members()
+                    .forEach(it -> newest.merge(
+                            it.profile().title(), it.profile().levels().newest(), Math::min));
             // It may come back on the old release, and would then be refused.
             status.absentNodes().forEach(it -> newest.put(it.title(), 0));
             return new Progress(status.level(), newest);
@@ -54,19 +57,24 @@ public final class UpgradeCommand {
             if (progress.goal() == progress.level()) {
                 System.out.println("No process can speak a later one.");
             } else if (progress.laggards().isEmpty()) {
-                System.out.println("Every process can speak level " + progress.goal() + ". Until `weft upgrade finalize`, they can go back.");
+                System.out.println("Every process can speak level " + progress.goal()
+                        + ". Until `weft upgrade finalize`, they can go back.");
             } else {
-                System.out.println("These cannot speak level " + progress.goal() + " yet: " + progress.laggards() + ".");
+                System.out.println(
+                        "These cannot speak level " + progress.goal() + " yet: " + progress.laggards() + ".");
             }
         }
     }
 
-    @Command(name = "finalize", description = "Raises the cluster's level to the new release's. The old one is then refused.")
+    @Command(
+            name = "finalize",
+            description = "Raises the cluster's level to the new release's. The old one is then refused.")
     void raise(@Mixin DirOption dir) {
         try (Admin admin = Admin.connect(dir.config())) {
             Progress progress = Progress.of(admin);
             if (progress.goal() == progress.level()) {
-                System.out.println("The cluster speaks level " + progress.level() + ", and no process can speak a later one.");
+                System.out.println(
+                        "The cluster speaks level " + progress.level() + ", and no process can speak a later one.");
                 return;
             }
             if (!progress.laggards().isEmpty()) {

@@ -1,10 +1,10 @@
 package dev.weft.cli.setup;
 
-import dev.weft.local.UserError;
-import dev.weft.config.ClusterConfig;
-import java.util.List;
 import dev.weft.cli.common.DirOption;
+import dev.weft.config.ClusterConfig;
+import dev.weft.local.UserError;
 import java.nio.file.Path;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -43,7 +43,8 @@ public final class RekeyCommand implements Runnable {
         steps.get(1).saveWithoutTokens(out.resolve("2"));
         steps.get(2).save(out.resolve("3"));
         System.out.println("Wrote three steps to " + out + ". Nothing uses them yet.");
-        System.out.println("For each in turn, copy its files into the cluster's folder on every machine with `scp -p`, and"
-                + " restart the machines, consoles and clients one at a time. After step 3 the old keys and tokens are refused.");
+        System.out.println(
+                "For each in turn, copy its files into the cluster's folder on every machine with `scp -p`, and"
+                        + " restart the machines, consoles and clients one at a time. After step 3 the old keys and tokens are refused.");
     }
 }

@@ -1,6 +1,5 @@
 package dev.weft.controller.lease;
 
-import dev.weft.membership.Levels;
 import dev.weft.controller.quorum.PeerMessage.Beat;
 import dev.weft.controller.quorum.Peers;
 import dev.weft.controller.quorum.Ticks;
@@ -8,6 +7,7 @@ import dev.weft.controller.state.Applied;
 import dev.weft.controller.state.ClusterState;
 import dev.weft.controller.state.Command;
 import dev.weft.controller.state.Registration;
+import dev.weft.membership.Levels;
 import dev.weft.membership.Restoration;
 import dev.weft.membership.protocol.ClusterStatus;
 import dev.weft.membership.protocol.ClusterStatus.ControllerInfo;
@@ -97,7 +97,8 @@ final class AdminDesk {
             Beat beat = peers.hears(index) ? peers.lastBeat(index) : null;
             Levels levels = index == peers.self() ? Levels.OWN : beat == null ? null : beat.levels();
             if (levels == null || !levels.has(level)) {
-                return "controller-" + (index + 1) + (levels == null ? " does not answer" : " cannot speak level " + level)
+                return "controller-" + (index + 1)
+                        + (levels == null ? " does not answer" : " cannot speak level " + level)
                         + ": run it on the new release";
             }
         }
@@ -192,7 +193,8 @@ final class AdminDesk {
                 index,
                 address,
                 location.machine(),
-                location.zone(), beat == null ? 0 : beat.levels().newest(),
+                location.zone(),
+                beat == null ? 0 : beat.levels().newest(),
                 beat == null ? 0 : beat.pid(),
                 reachable,
                 caughtUp);

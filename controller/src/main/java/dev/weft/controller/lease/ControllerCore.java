@@ -1,6 +1,5 @@
 package dev.weft.controller.lease;
 
-import dev.weft.membership.Levels;
 import dev.weft.controller.quorum.Consensus;
 import dev.weft.controller.quorum.InstanceLifecycle;
 import dev.weft.controller.quorum.PeerMessage;
@@ -13,6 +12,7 @@ import dev.weft.controller.state.ClusterState;
 import dev.weft.controller.state.Command;
 import dev.weft.controller.state.Registration;
 import dev.weft.loop.Loop;
+import dev.weft.membership.Levels;
 import dev.weft.membership.process.ProcessId;
 import dev.weft.membership.process.Processes;
 import dev.weft.membership.protocol.ClusterStatus;

@@ -1,10 +1,10 @@
 package dev.weft.controller.quorum;
 
-import dev.weft.membership.Levels;
 import dev.weft.controller.quorum.Consensus.Group;
 import dev.weft.controller.quorum.Consensus.Position;
 import dev.weft.controller.quorum.Consensus.RaftInstance;
 import dev.weft.controller.state.Command;
+import dev.weft.membership.Levels;
 import dev.weft.membership.protocol.Encodings;
 import dev.weft.membership.protocol.ToController;
 import dev.weft.placement.Location;
@@ -43,14 +43,21 @@ public sealed interface PeerMessage extends Writable {
      *
      * @param hears the indexes of the controllers whose beats reach it
      */
-    record Beat(int index, Location location, Levels levels, long pid, List<Long> hears, Post post, SuspicionReport suspicionReport)
+    record Beat(
+            int index,
+            Location location,
+            Levels levels,
+            long pid,
+            List<Long> hears,
+            Post post,
+            SuspicionReport suspicionReport)
             implements PeerMessage {
         @Override
         public void write(Out out) {
             levels.write(Encodings.tag(out, FIRST_TAG)
-                            .varint(index)
-                            .string(location.machine())
-                            .string(location.zone()));
+                    .varint(index)
+                    .string(location.machine())
+                    .string(location.zone()));
             Encodings.numbers(out.varint(pid), hears);
             post.write(out);
             suspicionReport.write(out);

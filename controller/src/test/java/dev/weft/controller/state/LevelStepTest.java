@@ -22,16 +22,30 @@ class LevelStepTest {
     /** Returns the refusals. The command goes through the log's format. */
     private Collection<String> join(int oldest, int newest) {
         joins++;
-        Profile profile = new Profile("n" + joins, "m", "", true, new Address("m", joins), "app", new ProcessId("m", joins, 1), new Levels(oldest, newest));
-        return apply(new Command.Admit(new ToController.Join(new Ticket(joins, 0), profile, 0, new byte[0], List.of()), "")).refusals().values();
+        Profile profile = new Profile(
+                "n" + joins,
+                "m",
+                "",
+                true,
+                new Address("m", joins),
+                "app",
+                new ProcessId("m", joins, 1),
+                new Levels(oldest, newest));
+        return apply(new Command.Admit(
+                        new ToController.Join(new Ticket(joins, 0), profile, 0, new byte[0], List.of()), ""))
+                .refusals()
+                .values();
     }
 
     private Applied apply(Command command) {
-        return state.apply(((LogEntry.Batch) LogEntry.read(Encodings.bytes(new LogEntry.Batch(List.of(command))))).commands());
+        return state.apply(
+                ((LogEntry.Batch) LogEntry.read(Encodings.bytes(new LogEntry.Batch(List.of(command))))).commands());
     }
 
     private Collection<String> raise(int level) {
-        return apply(new Command.Receipt(1, new Command.RaiseLevel(level))).receipts().values();
+        return apply(new Command.Receipt(1, new Command.RaiseLevel(level)))
+                .receipts()
+                .values();
     }
 
     @Test

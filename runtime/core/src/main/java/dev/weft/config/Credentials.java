@@ -1,7 +1,5 @@
 package dev.weft.config;
 
-import java.util.stream.Stream;
-import java.util.List;
 import java.io.ByteArrayInputStream;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
@@ -13,6 +11,8 @@ import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * What proves that a process belongs to the cluster. All processes share one certificate, good for both ends of a
@@ -32,7 +32,9 @@ public record Credentials(String secretHex, String authorityPem, String certific
 
     /** This process's own comes first. */
     public List<byte[]> acceptedSecrets() {
-        return Stream.concat(Stream.of(ownSecret()), secrets(ACCEPT)).map(HexFormat.of()::parseHex).toList();
+        return Stream.concat(Stream.of(ownSecret()), secrets(ACCEPT))
+                .map(HexFormat.of()::parseHex)
+                .toList();
     }
 
     /** The key of monitors' names. All members must have the same, so it changes only with a full stop. */
@@ -55,7 +57,8 @@ public record Credentials(String secretHex, String authorityPem, String certific
     /** The three steps to those keys. A process works with those of its own step, the one before and the one after. */
     List<Credentials> stepsTo(Credentials next) {
         if (acceptedSecrets().size() > 1) {
-            throw new ConfigException("the cluster's keys are being replaced already; go on to that replacement's step 3 first");
+            throw new ConfigException(
+                    "the cluster's keys are being replaced already; go on to that replacement's step 3 first");
         }
         String names = "\n" + NAMES + namingHex();
         return List.of(
@@ -74,7 +77,9 @@ public record Credentials(String secretHex, String authorityPem, String certific
 
     /** All that it trusts. The first has signed its own certificate. */
     public List<X509Certificate> authorities() {
-        return Stream.of(authorityPem.strip().split("(?=-----BEGIN)")).map(Credentials::parse).toList();
+        return Stream.of(authorityPem.strip().split("(?=-----BEGIN)"))
+                .map(Credentials::parse)
+                .toList();
     }
 
     public X509Certificate authority() {

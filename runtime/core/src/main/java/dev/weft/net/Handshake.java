@@ -54,7 +54,9 @@ final class Handshake {
 
         Keys(ClusterConfig config) {
             cluster = config.id();
-            macs = config.credentials().acceptedSecrets().stream().map(Keys::macOf).toList();
+            macs = config.credentials().acceptedSecrets().stream()
+                    .map(Keys::macOf)
+                    .toList();
         }
 
         private static Mac macOf(byte[] secret) {

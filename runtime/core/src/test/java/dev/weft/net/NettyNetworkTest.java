@@ -116,7 +116,9 @@ class NettyNetworkTest {
     void eachStepOfNewKeysWorksWithItsNeighboursAndTheLastShutsTheOldKeysOut() throws Exception {
         List<ClusterConfig> steps = new ArrayList<>(CLUSTER.stepsToNewKeys());
         steps.addFirst(CLUSTER);
-        assertThat(steps).allMatch(step -> Arrays.equals(step.credentials().namingSecret(), CLUSTER.credentials().secret()));
+        assertThat(steps)
+                .allMatch(step -> Arrays.equals(
+                        step.credentials().namingSecret(), CLUSTER.credentials().secret()));
         for (String host : List.of("127.0.0.1", ownHost())) {
             for (int listener = 0; listener < steps.size(); listener++) {
                 serverConfig = steps.get(listener);

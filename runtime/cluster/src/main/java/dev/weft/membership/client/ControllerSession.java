@@ -1,7 +1,7 @@
 package dev.weft.membership.client;
 
-import dev.weft.membership.Levels;
 import dev.weft.loop.Loop;
+import dev.weft.membership.Levels;
 import dev.weft.membership.Timing;
 import dev.weft.membership.protocol.ClusterView;
 import dev.weft.membership.protocol.FromController;

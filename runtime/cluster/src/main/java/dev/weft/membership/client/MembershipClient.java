@@ -1,8 +1,8 @@
 package dev.weft.membership.client;
 
-import dev.weft.membership.Levels;
 import dev.weft.loop.Loop;
 import dev.weft.loop.log.LoopLog;
+import dev.weft.membership.Levels;
 import dev.weft.membership.Membership;
 import dev.weft.membership.Timing;
 import dev.weft.membership.View;

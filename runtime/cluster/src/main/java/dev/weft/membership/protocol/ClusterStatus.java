@@ -124,17 +124,36 @@ public record ClusterStatus(
 
     /** A controller. The machine and the zone are empty and the numbers 0, if it has not been heard from. */
     public record ControllerInfo(
-            int index, Address address, String machine, String zone, int newestLevel, long pid, boolean reachable, boolean caughtUp)
+            int index,
+            Address address,
+            String machine,
+            String zone,
+            int newestLevel,
+            long pid,
+            boolean reachable,
+            boolean caughtUp)
             implements Writable {
         static ControllerInfo read(In in) {
             return new ControllerInfo(
-                    in.count(), Encodings.address(in), in.string(), in.string(), in.count(), in.varint(), in.bool(), in.bool());
+                    in.count(),
+                    Encodings.address(in),
+                    in.string(),
+                    in.string(),
+                    in.count(),
+                    in.varint(),
+                    in.bool(),
+                    in.bool());
         }
 
         @Override
         public void write(Out out) {
             Encodings.address(out.varint(index), address);
-            out.string(machine).string(zone).varint(newestLevel).varint(pid).bool(reachable).bool(caughtUp);
+            out.string(machine)
+                    .string(zone)
+                    .varint(newestLevel)
+                    .varint(pid)
+                    .bool(reachable)
+                    .bool(caughtUp);
         }
     }
 

@@ -28,9 +28,9 @@ public sealed interface FromController extends Writable {
                         in.bool(),
                         in.bool(),
                         in.bool(),
- in.count(),
- in.count(),
- new Horizon(in.varint(), new IntOpenHashSet(Encodings.counts(in))));
+                        in.count(),
+                        in.count(),
+                        new Horizon(in.varint(), new IntOpenHashSet(Encodings.counts(in))));
             case 5 -> new Evicted(in.string());
             case 6 -> new Whole(in.bytes());
             case 7 -> new Changes(Encodings.list(in, In::bytes));

@@ -16,7 +16,14 @@ import dev.weft.wire.Writable;
  * @param digest identifies the application's code; empty for a client whose class path is not the nodes' jars
  */
 public record Profile(
-        String name, String machine, String zone, boolean isNode, Address address, String digest, ProcessId process, Levels levels)
+        String name,
+        String machine,
+        String zone,
+        boolean isNode,
+        Address address,
+        String digest,
+        ProcessId process,
+        Levels levels)
         implements Writable {
     // The controllers' logs up to format 4 have only the first of these bits.
     private static final int IS_NODE = 1;
@@ -24,7 +31,14 @@ public record Profile(
     private static final int HAS_LEVELS = 4;
 
     /** Of a process of this build. */
-    public Profile(String name, String machine, String zone, boolean isNode, Address address, String digest, ProcessId process) {
+    public Profile(
+            String name,
+            String machine,
+            String zone,
+            boolean isNode,
+            Address address,
+            String digest,
+            ProcessId process) {
         this(name, machine, zone, isNode, address, digest, process, Levels.OWN);
     }
 
@@ -34,7 +48,14 @@ public record Profile(
         int bits = in.u8();
         String zone = (bits & HAS_ZONE) == 0 ? "" : in.string();
         return new Profile(
-                name, machine, zone, (bits & IS_NODE) != 0, Encodings.address(in), in.string(), ProcessId.read(in), (bits & HAS_LEVELS) == 0 ? new Levels(Levels.FIRST, Levels.FIRST) : Levels.read(in));
+                name,
+                machine,
+                zone,
+                (bits & IS_NODE) != 0,
+                Encodings.address(in),
+                in.string(),
+                ProcessId.read(in),
+                (bits & HAS_LEVELS) == 0 ? new Levels(Levels.FIRST, Levels.FIRST) : Levels.read(in));
     }
 
     @Override

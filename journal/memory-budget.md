@@ -35,4 +35,6 @@ No order of waiting is free of deadlock, since the open calls may wait for any l
 to make a call wait there, it would have to keep the bytes.
 
 The room was at first a fifth of the heap, and twice that inside a call. With 48 threads that each sent their own array of 1 MB from a heap of 256 MB, the sender sometimes ran out of memory.
-By arithmetic, each array and each copy takes a region of 2 MB, so they filled 192 MB while the heap looked under half full, and so never tight. The room is now an eighth.
+By arithmetic, each array and each copy takes a region of 2 MB, so they filled 192 MB while the heap looked under half full, and so never tight. An eighth did not mend that.
+The collector's log then showed allocations failing in the first burst, with 171 to 180 MB in use, and one of them was of 2 MB: the bytes after the array had doubled each encoder's buffer,
+which then needed two free regions in a row. The buffer now leaves a little room after a large value. The room is always a sixteenth, since the heap looks tight only once the burst is over.

@@ -118,8 +118,9 @@ public final class Out {
     /** Longer than the 35 bytecodes that the compiler inlines at a rare call, so the methods above stay small. */
     private byte[] grow(int more) {
         int needed = Math.addExact(size, more);
-        int doubled = (int) Math.min(2L * bytes.length, LARGEST_ARRAY);
-        byte[] larger = Arrays.copyOf(bytes, Math.max(needed, doubled));
+        // A few bytes nearly always follow a large value, and would double the buffer that it has just filled.
+        int roomy = (int) Math.min(Math.max(2L * bytes.length, (long) needed + needed / 64), LARGEST_ARRAY);
+        byte[] larger = Arrays.copyOf(bytes, Math.max(needed, roomy));
         bytes = larger;
         return larger;
     }

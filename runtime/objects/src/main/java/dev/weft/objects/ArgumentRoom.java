@@ -1,13 +1,11 @@
 package dev.weft.objects;
 
 import dev.weft.RefusedError;
-import dev.weft.thread.jvm.HeapUse;
 import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.LongSupplier;
 
 /**
  * Bounds the bytes of the sizeable arguments that a process's open calls have. A caller keeps its copy until the call returns, since
@@ -20,17 +18,16 @@ import java.util.function.LongSupplier;
 public final class ArgumentRoom {
     private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
-    /** Awaited threads may fill a quarter of the heap. Their originals take as much again, in regions that look half empty. */
-    public static final ArgumentRoom OF_PROCESS =
-            new ArgumentRoom(() -> HEAP_BYTES / (HeapUse.isTight() ? 16 : 8), Duration.ofSeconds(30));
+    /** The originals take at least as much again, and a burst of them fills the heap before any collection could tell. */
+    public static final ArgumentRoom OF_PROCESS = new ArgumentRoom(HEAP_BYTES / 16, Duration.ofSeconds(30));
 
-    private final LongSupplier bound;
+    private final long bound;
     private final Duration patience;
     private final AtomicLong bytes = new AtomicLong();
     private final Queue<Thread> waiting = new ConcurrentLinkedQueue<>();
     private volatile long givenBackNanos = System.nanoTime();
 
-    ArgumentRoom(LongSupplier bound, Duration patience) {
+    ArgumentRoom(long bound, Duration patience) {
         this.bound = bound;
         this.patience = patience;
     }
@@ -45,7 +42,7 @@ public final class ArgumentRoom {
         if (!isAwaited && first != null && !first.equals(Thread.currentThread())) {
             return false;
         }
-        long most = bound.getAsLong() * (isAwaited ? 2 : 1);
+        long most = bound * (isAwaited ? 2 : 1);
         return bytes.getAndUpdate(taken -> taken < most ? taken + size : taken) < most;
     }
 

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 class ArgumentRoomTest {
     @Test
     void waitersGoInOrderButOneThatTheOpenCallsMayAwaitGoesAhead() throws InterruptedException {
-        ArgumentRoom room = new ArgumentRoom(() -> 100, Duration.ofMinutes(1));
+        ArgumentRoom room = new ArgumentRoom(100, Duration.ofMinutes(1));
         assertThat(room.tryTake(150, false)).isTrue();
         Thread waiter = Thread.ofPlatform().start(() -> room.take(120, false, () -> {}));
         while (waiter.getState() != Thread.State.TIMED_WAITING) {
@@ -26,7 +26,7 @@ class ArgumentRoomTest {
 
     @Test
     void aWaitInWhichNoCallReturnsIsRefusedAndKeepsItsInterrupt() {
-        ArgumentRoom room = new ArgumentRoom(() -> 100, Duration.ofMillis(20));
+        ArgumentRoom room = new ArgumentRoom(100, Duration.ofMillis(20));
         assertThat(room.tryTake(100, false)).isTrue();
         Thread.currentThread().interrupt();
         assertThatThrownBy(() -> room.take(10, false, () -> {}))

@@ -60,7 +60,7 @@ public abstract class Signals {
     }
 
     /** The outermost comes first. */
-    private final List<Scope> scopes = new ArrayList<>(1);
+    private final List<Scope> scopes = new ArrayList<>();
 
     private final List<Child> children = new ArrayList<>();
     private int childrenAfterPruning;
@@ -172,6 +172,11 @@ public abstract class Signals {
     }
 
     // Monitors
+
+    /** Under the lock: false if {@link #endsEntry} would be, unless a limit has passed since the last {@link #refresh}. */
+    protected final boolean mayEndEntry() {
+        return shown || (!scopes.isEmpty() && scopes.getLast().kind == Kind.TRY_LOCK);
+    }
 
     /** Whether an entry of that monitor must end now. If a signal is the reason, it is used up, unless {@code tryLock} is to do that. */
     public final boolean endsEntry(long monitor, boolean isTaken) {
@@ -336,14 +341,15 @@ public abstract class Signals {
         return false;
     }
 
-    // Travelling, under the lock. A limit travels as the time that is left.
+    // Travelling, under the lock. Limits travel as differences from a base, which the subclass moves from clock to
+    // clock.
 
     /**
      * Empty if there is nothing to remember.
      *
      * @param mayRestore whether {@link #restoreSince} may follow, which needs the count of uses
      */
-    protected final long[] pack(boolean mayRestore) {
+    protected final long[] pack(boolean mayRestore, long baseNanos) {
         pruneChildren();
         if (scopes.isEmpty() && children.isEmpty() && !cancelled && !cancelledByParent && (uses == 0 || !mayRestore)) {
             return new long[0];
@@ -355,7 +361,7 @@ public abstract class Signals {
             out.put(scope.kind.ordinal())
                     .put(scope.monitor)
                     .put(scope.name)
-                    .put(Math.max(0, scope.dueNanos - nowNanos()))
+                    .put(Math.max(0, scope.dueNanos - baseNanos))
                     .put(scope.use);
             out.put((scope.passed ? 1 : 0) | (scope.pending ? 2 : 0) | (scope.sawUse ? 4 : 0));
         }
@@ -364,7 +370,7 @@ public abstract class Signals {
     }
 
     /** A member that knows a scope keeps its own time for it, so that short journeys count too. */
-    protected final void unpack(long[] packed, long journeyNanos) {
+    protected final void unpack(long[] packed, long baseNanos) {
         LongBuffer in = LongBuffer.wrap(packed);
         long flags = in.get();
         interrupted = (flags & 1) != 0;
@@ -377,7 +383,7 @@ public abstract class Signals {
         scopes.clear();
         for (long left = in.get(); left > 0; left--) {
             Scope scope = new Scope(Kind.values()[(int) in.get()], in.get(), in.get());
-            scope.dueNanos = nowNanos() + in.get() - journeyNanos;
+            scope.dueNanos = baseNanos + in.get();
             if (scopes.size() < known.size() && known.get(scopes.size()).name == scope.name) {
                 scope.dueNanos = known.get(scopes.size()).dueNanos;
             }

@@ -1,24 +1,18 @@
 package dev.weft.console;
 
 import dev.weft.Action;
-import dev.weft.Exposed;
 import dev.weft.Weft;
 import java.lang.reflect.InvocationTargetException;
-import java.lang.reflect.Method;
-import java.lang.reflect.Modifier;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -26,8 +20,6 @@ import tools.jackson.core.JsonToken;
 import tools.jackson.databind.JavaType;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.cfg.JsonNodeFeature;
-import tools.jackson.databind.type.TypeBindings;
-import tools.jackson.databind.type.TypeFactory;
 
 /**
  * A request for a call, checked and ready to run.
@@ -37,10 +29,9 @@ import tools.jackson.databind.type.TypeFactory;
  * @param weight about how many bytes of the heap its arguments take
  */
 record Invocation(
-        Class<?> type,
+        ExposedMethod target,
         String key,
         boolean mustExist,
-        Method method,
         @Nullable Duration timeout,
         long weight,
         @Nullable Object[] arguments) {
@@ -70,12 +61,12 @@ record Invocation(
             throw new HttpError(
                     400, "timeoutMs is at most " + longest.toMillis() + " here; start a longer call with /v1/calls");
         }
-        return new Invocation(type, key, mustExist, method, timeout == null ? longest : timeout, weight, arguments);
+        return new Invocation(target, key, mustExist, timeout == null ? longest : timeout, weight, arguments);
     }
 
     /** Runs their constructors. */
     Invocation withArguments(byte[] body) {
-        return new Invocation(type, key, mustExist, method, timeout, weight, arguments(type, method, body));
+        return new Invocation(target, key, mustExist, timeout, weight, arguments(target.parameterTypes(), body));
     }
 
     private static <T> T withTree(byte[] body, Function<JsonNode, T> reader) throws InterruptedException {
@@ -105,16 +96,13 @@ record Invocation(
         }
         String className = request.get("class").stringValue();
         String key = request.get("key").stringValue();
-        Class<?> type = sharedClass(className, application);
-        Method method = exposed(type, className, request.get("method").stringValue(), args.size());
-        Weft.get(Objects.requireNonNull(type), key); // refuses a bad key or class now, and makes nothing
+        ExposedMethod target =
+                ExposedMethod.find(application, className, request.get("method").stringValue(), args.size());
+        Weft.get(target.type(), key); // refuses a bad key or class now, and makes nothing
         return new Invocation(
-                type,
+                target,
                 key,
-                mustExist.asBoolean(false)
-                        || Objects.requireNonNull(method.getAnnotation(Exposed.class))
-                                .mustExist(),
-                method,
+                mustExist.asBoolean(false) || target.mustExist(),
                 request.has("timeoutMs")
                         ? Duration.ofMillis(request.get("timeoutMs").longValue())
                         : null,
@@ -165,16 +153,16 @@ record Invocation(
     }
 
     String name() {
-        return objectName() + "." + method.getName();
+        return objectName() + "." + target.method().getName();
     }
 
     String objectName() {
-        return type.getSimpleName() + "[" + key + "]";
+        return target.type().getSimpleName() + "[" + key + "]";
     }
 
     /** Asks the cluster, if the object must exist. */
     boolean lacksItsObject() {
-        return mustExist && !Weft.exists(type, key);
+        return mustExist && !Weft.exists(target.type(), key);
     }
 
     /** The call has ended by its own deadline, and not by a {@link TimeoutException} of the method's. */
@@ -190,7 +178,7 @@ record Invocation(
     @Nullable
     Object run() throws Throwable {
         Action<@Nullable Object, ReflectiveOperationException> call =
-                () -> method.invoke(Weft.get(type, key), arguments);
+                () -> target.method().invoke(Weft.get(target.type(), key), arguments);
         try {
             return timeout == null
                     ? call.run()
@@ -204,49 +192,12 @@ record Invocation(
         }
     }
 
-    private static @Nullable Class<?> sharedClass(String name, ClassLoader application) {
-        try {
-            Class<?> type = Class.forName(name, false, application);
-            return AppJson.isShared(type) ? type : null;
-        } catch (ClassNotFoundException | NoClassDefFoundError _) {
-            return null;
-        }
-    }
-
-    /** A caller learns nothing of what is not exposed. */
-    private static Method exposed(@Nullable Class<?> type, String className, String name, int count) {
-        List<Method> named = Stream.of(type == null ? new Method[0] : type.getMethods())
-                .filter(method -> method.getName().equals(name) && method.isAnnotationPresent(Exposed.class))
-                .filter(method -> !Modifier.isStatic(method.getModifiers()))
-                .toList();
-        if (named.isEmpty()) {
-            throw new HttpError(
-                    404,
-                    className + "." + name + " is not exposed; give the full name of a @Shared class,"
-                            + " and a public method of it that has @Exposed");
-        }
-        List<Method> fitting = named.stream()
-                .filter(method -> method.getParameterCount() == count)
-                .toList();
-        // A bridge repeats a method that is there too, unless it makes public one of a class that is not.
-        boolean onlyBridges = fitting.stream().allMatch(Method::isBridge);
-        fitting = fitting.stream()
-                .filter(method -> onlyBridges ? declared(method).isPresent() : !method.isBridge())
-                .toList();
-        if (fitting.size() != 1) {
-            throw new HttpError(
-                    400,
-                    (fitting.isEmpty() ? "no" : "more than one") + " exposed method of that name takes " + count
-                            + " arguments; there are " + named);
-        }
-        fitting.getFirst().setAccessible(true); // its class need not be public
-        return fitting.getFirst();
-    }
-
     /** Reads them from the body's text, since its tree has already turned each number into one kind. */
-    private static @Nullable Object[] arguments(Class<?> type, Method method, byte[] body) {
-        List<JavaType> types = parameterTypes(type, method);
+    private static @Nullable Object[] arguments(List<JavaType> types, byte[] body) {
         @Nullable Object[] arguments = new Object[types.size()];
+        if (types.isEmpty()) {
+            return arguments;
+        }
         try (JsonParser in = AppJson.MAPPER.createParser(body)) {
             in.nextToken();
             for (String field; (field = in.nextName()) != null; in.skipChildren()) {
@@ -267,32 +218,6 @@ record Invocation(
             throw new HttpError(
                     400, name + " is not a " + type.toCanonical() + ": " + place + e.getOriginalMessage(), e);
         }
-    }
-
-    /** With the type arguments that the shared class gives to the method's own class. */
-    private static List<JavaType> parameterTypes(Class<?> type, Method method) {
-        Method declared = declared(method).orElseThrow();
-        TypeFactory factory = AppJson.MAPPER.getTypeFactory();
-        TypeBindings bindings = factory.constructType(type)
-                .findSuperType(declared.getDeclaringClass())
-                .getBindings();
-        return Stream.of(declared.getGenericParameterTypes())
-                .map(parameter -> factory.resolveMemberType(parameter, bindings))
-                .toList();
-    }
-
-    /** The method itself, or the one that a bridge makes public. A bridge has no generic types of its own. */
-    private static Optional<Method> declared(Method method) {
-        if (!method.isBridge()) {
-            return Optional.of(method);
-        }
-        Class<?> above = Objects.requireNonNullElse(method.getDeclaringClass().getSuperclass(), Object.class);
-        return Stream.of(above.getMethods())
-                .filter(other -> other.getName().equals(method.getName())
-                        && Arrays.equals(other.getParameterTypes(), method.getParameterTypes())
-                        && other.isAnnotationPresent(Exposed.class))
-                .flatMap(other -> declared(other).stream())
-                .findFirst();
     }
 
     private static String digest(JsonNode request) {

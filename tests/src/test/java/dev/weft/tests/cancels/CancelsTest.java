@@ -171,6 +171,16 @@ class CancelsTest {
         assertThatThrownBy(() -> Weft.within(SHORT, dock::park))
                 .isInstanceOf(TimeoutException.class)
                 .hasCauseInstanceOf(InterruptedException.class);
+        Dock next = Dock.apartFrom(dock);
+        assertThatThrownBy(() -> Weft.within(
+                        SHORT,
+                        () -> dock.call(() -> {
+                            while (true) {
+                                next.book(); // no one stay on a node is long enough
+                            }
+                        })))
+                .isInstanceOf(TimeoutException.class)
+                .hasCauseInstanceOf(CancellationException.class);
         assertThatThrownBy(() -> dock.call(() -> Weft.within(SHORT, dock::park)))
                 .isInstanceOf(TimeoutException.class);
         assertThatThrownBy(() -> Weft.within(Duration.ZERO, () -> Integer.parseInt(dock.node())))

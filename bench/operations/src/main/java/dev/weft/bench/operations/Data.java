@@ -29,7 +29,7 @@ final class Data {
                 console,
                 Files.readString(cluster.dir().resolve("dispatcher.token")).strip(),
                 PARCELS)) {
-            for (int round = 0; round < 6; round++) {
+            for (int round = 0; round < 8; round++) {
                 Lab.print("HTTP reads that store nothing", load.rate() + " a second");
             }
         }

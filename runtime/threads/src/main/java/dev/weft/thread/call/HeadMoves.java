@@ -82,7 +82,7 @@ public final class HeadMoves {
     private Baggage depart(ThreadSegment segment, boolean returning) {
         segment.endSaveWait(); // enough of the records may have been saved before the rest
         SegmentSignals signals = segment.signals();
-        leaving.setSignals(signals == null ? Baggage.NONE : signals.depart());
+        leaving.setSignals(signals == null ? Reply.EMPTY : signals.depart());
         segment.headLeaves();
         interrupts.reports.left(segment);
         int progressMillis = heartbeats.leaving(segment);

@@ -67,7 +67,7 @@ public final class Baggage implements Writable {
     private byte[] transaction = Reply.EMPTY;
 
     /** Empty for most threads; see {@code SegmentSignals}. */
-    private long[] signals = NONE;
+    private byte[] signals = Bytes.NONE;
 
     /** Whether the thread is one of the application's own. */
     private boolean ordinary;
@@ -168,11 +168,11 @@ public final class Baggage implements Writable {
         ordinary = isOrdinary;
     }
 
-    public long[] signals() {
+    public byte[] signals() {
         return signals;
     }
 
-    public void setSignals(long[] packed) {
+    public void setSignals(byte[] packed) {
         signals = packed;
     }
 
@@ -212,7 +212,7 @@ public final class Baggage implements Writable {
         anchors = readNumbers(in);
         context = (flags & HAS_CONTEXT) != 0 ? in.bytes() : Reply.EMPTY;
         vouchedUntil = in.i64();
-        signals = (flags & HAS_SIGNALS) != 0 ? readNumbers(in) : NONE;
+        signals = (flags & HAS_SIGNALS) != 0 ? in.bytes() : Bytes.NONE;
         transaction = (flags & IN_TRANSACTION) != 0 ? in.bytes() : Reply.EMPTY;
         binding = (flags & BOUND) != 0 ? in.varint() : 0;
         return this;
@@ -240,7 +240,7 @@ public final class Baggage implements Writable {
         }
         out.i64(vouchedUntil);
         if (signals.length > 0) {
-            writeNumbers(out, signals);
+            out.bytes(signals);
         }
         if (transaction.length > 0) {
             out.bytes(transaction);

@@ -4,6 +4,10 @@ import dev.weft.loop.HiddenInterrupts;
 import dev.weft.loop.Loop;
 import dev.weft.model.ThreadId;
 import dev.weft.spi.Signals;
+import dev.weft.thread.message.Baggage;
+import dev.weft.wire.Bytes;
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
 import java.util.Arrays;
 import java.util.concurrent.CancellationException;
 import java.util.function.Supplier;
@@ -17,9 +21,25 @@ public final class SegmentSignals extends Signals {
     /** Cluster times make a journey seem longer than it was. So this much of it is not counted, lest a deadline come early. */
     private static final long CLOCK_ERROR_NANOS = 100_000_000;
 
+    // The head's bytes have, in turn: the time that is left until the base, or 0 for none; the cluster time at which
+    // it left; whether an entry may have to end before that base; and what pack() gave.
+    private static final int LEFT = 0;
+    private static final int SENT = LEFT + Long.BYTES;
+    private static final int URGENT = SENT + Long.BYTES;
+    private static final int REST = URGENT + 1;
+
+    /** What the head has brought, until something here needs it. On most hops nothing does, and it goes on as it came. */
+    private byte @Nullable [] unopened;
+
+    /** The times in that count from this one, which is when the next limit is due. */
+    private long baseNanos = NEVER;
+
     private ThreadSegment segment;
     private Loop.@Nullable Timer timer;
     private long timerNanos = NEVER;
+
+    /** The clock is read once for each use of this part, since a hop needs the time in many places. */
+    private long nowNanos;
 
     private SegmentSignals(ThreadSegment segment) {
         this.segment = segment;
@@ -48,37 +68,79 @@ public final class SegmentSignals extends Signals {
         }
     }
 
-    /** Comes before the head leaves. */
-    public long[] depart() {
-        refresh();
-        refreshAt(NEVER);
-        long[] packed = pack(segment.transaction() != null);
-        if (packed.length == 0) {
-            return packed;
+    /** Comes before the head leaves. Empty if it has nothing to take along. */
+    public byte[] depart() {
+        byte[] packed = unopened;
+        if (packed == null) {
+            packed = close();
+        } else {
+            nowNanos = segment.loop().nanoTime();
         }
-        long[] withTime = Arrays.copyOf(packed, packed.length + 1);
-        withTime[packed.length] = segment.local.membership.toClusterTime(nowNanos());
-        return withTime;
+        refreshAt(NEVER);
+        if (packed.length > 0) {
+            Bytes.setI64(packed, LEFT, baseNanos == NEVER ? 0 : Math.max(1, baseNanos - nowNanos));
+            Bytes.setI64(packed, SENT, segment.local.membership.toClusterTime(nowNanos));
+        }
+        return packed;
+    }
+
+    private byte[] close() {
+        refresh();
+        baseNanos = timerNanos;
+        long[] numbers = pack(segment.transaction() != null, baseNanos == NEVER ? nowNanos : baseNanos);
+        if (numbers.length == 0) {
+            return Bytes.NONE;
+        }
+        Out out = new Out().i64(0).i64(0).bool(mayEndEntry());
+        Baggage.writeNumbers(out, numbers);
+        return out.toBytes();
     }
 
     /** Comes once the segment has the head and its status. */
-    public static void arrive(ThreadSegment segment, long[] packed) {
+    public static void arrive(ThreadSegment segment, byte[] packed) {
         if (segment.isDead()) {
             return;
         }
         if (packed.length == 0) {
             segment.signals = null;
+        } else if (segment.signals == null) {
+            segment.signals = new SegmentSignals(segment);
+            segment.signals.take(packed, true);
         } else {
-            SegmentSignals part = of(segment);
-            long since = -segment.local.membership.nanosUntil(packed[packed.length - 1], part.nowNanos());
-            part.unpack(Arrays.copyOf(packed, packed.length - 1), Math.max(0, since - CLOCK_ERROR_NANOS));
-            part.refresh();
+            segment.signals.take(packed, false);
+        }
+    }
+
+    /** A member that has known the limits keeps its own time for them, so that short journeys count too. */
+    private void take(byte[] packed, boolean isNew) {
+        nowNanos = segment.loop().nanoTime();
+        if (unopened == null || !Arrays.equals(unopened, URGENT, unopened.length, packed, URGENT, packed.length)) {
+            open();
+            long journey = -segment.local.membership.nanosUntil(Bytes.i64(packed, SENT), nowNanos);
+            long left = Bytes.i64(packed, LEFT);
+            baseNanos = left == 0 ? NEVER : nowNanos + left - Math.max(0, journey - CLOCK_ERROR_NANOS);
+            unopened = packed;
+            if (!isNew || packed[URGENT] != 0) {
+                refresh();
+                return;
+            }
+        }
+        refreshAt(baseNanos);
+    }
+
+    private void open() {
+        if (unopened != null) {
+            unpack(
+                    Baggage.readNumbers(new In(unopened, REST, unopened.length - REST)),
+                    baseNanos == NEVER ? nowNanos : baseNanos);
+            unopened = null;
         }
     }
 
     /** Comes before each try to take the monitor. A load is not the thread's own work, so no signal ends it. */
     public void checkEntry(ResidentObject resident, boolean isTaken) {
-        if (!segment.isInsideLoad() && endsEntry(segment.monitorName(resident), isTaken)) {
+        boolean isDue = timerNanos != NEVER && segment.loop().heldNanos() - timerNanos >= 0;
+        if ((isDue || mayEndEntry()) && !segment.isInsideLoad() && endsEntry(segment.monitorName(resident), isTaken)) {
             throw new CancellationException(
                     "thread " + segment.id + " was cancelled before it had the monitor of " + resident.ref);
         }
@@ -87,13 +149,15 @@ public final class SegmentSignals extends Signals {
     @Override
     protected <T> T locked(Supplier<T> action) {
         try (var _ = segment.loop().lock()) {
+            nowNanos = segment.loop().nanoTime();
+            open();
             return action.get();
         }
     }
 
     @Override
     protected long nowNanos() {
-        return segment.loop().nanoTime();
+        return nowNanos;
     }
 
     /** A dead thread is woken by an interrupt, which is no signal. */

@@ -12,6 +12,7 @@ import dev.weft.sim.fault.Weather;
 import dev.weft.sim.load.Workload;
 import dev.weft.sim.world.Timeline;
 import dev.weft.spi.Signals;
+import dev.weft.thread.ObjectViews;
 import dev.weft.thread.api.Application;
 import dev.weft.thread.change.TransactionKeys;
 import dev.weft.thread.state.FrameReports;
@@ -21,6 +22,7 @@ import dev.weft.wire.Out;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -141,6 +143,7 @@ public final class Bank {
             case 4 -> cancelInQueue();
             default -> transfer();
         }
+        look(timeline.any(ACCOUNTS));
     }
 
     /** So many accounts, in random order. The chance of the nth is about 1/n. */
@@ -192,6 +195,7 @@ public final class Bank {
                 });
                 books.require(!wasCancelled[0], transfer + " lost its cancel when it began again");
                 books.committed(transfer);
+                look(timeline.any(accounts));
             } catch (InterruptedException | CancellationException _) {
                 books.undone(transfer);
             }
@@ -211,6 +215,7 @@ public final class Bank {
             });
             books.require(new In(result).varint() == transfer.number(), transfer + " got another's result");
             books.committed(transfer);
+            look(timeline.any(transfer.accounts()));
         });
     }
 
@@ -328,6 +333,19 @@ public final class Bank {
                     seen.values().stream().mapToLong(account -> account.balance).sum();
             books.require(sum == 0, "the balances add up to " + sum);
             hasAudited = true;
+        });
+    }
+
+    /** Reads a saved state, as a scan does. That takes no monitor, so it cannot tell how a transfer that has failed will end. */
+    private void look(Ref ref) {
+        Books.Known known = books.known();
+        Books.Known before = new Books.Known(known.committed(), Set.of(), known.notes());
+        start("a look", () -> {}, stack -> {
+            Account account = new ObjectViews(stack.threads)
+                    .one(ref.type(), ref.key())
+                    .map(line -> Account.read(HexFormat.of().parseHex(line.json())))
+                    .orElseGet(Account::new);
+            books.audit(before, Map.of(ref, account));
         });
     }
 

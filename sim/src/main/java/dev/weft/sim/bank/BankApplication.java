@@ -10,11 +10,14 @@ import dev.weft.thread.api.Encoding;
 import dev.weft.thread.api.Invoking;
 import dev.weft.thread.api.Lifecycle;
 import dev.weft.thread.api.Undoing;
+import dev.weft.thread.api.Viewer;
 import dev.weft.thread.base.Retention;
 import dev.weft.thread.state.Frame;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
@@ -83,6 +86,17 @@ final class BankApplication implements Invoking, Lifecycle, Encoding, Undoing {
     @Override
     public boolean isSynchronized(Ref ref, byte[] request) {
         return !isAccount(ref) && rest.invoking().isSynchronized(ref, request);
+    }
+
+    @Override
+    public Map<String, String> storedNames() {
+        return Map.of(TYPE, TYPE);
+    }
+
+    /** In place of JSON, a line has the state in hexadecimal. */
+    @Override
+    public Viewer viewer(String type, byte[] request) {
+        return (_, state) -> ("+" + HexFormat.of().formatHex(state)).getBytes(StandardCharsets.UTF_8);
     }
 
     @Override

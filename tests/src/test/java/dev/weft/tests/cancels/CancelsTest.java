@@ -219,6 +219,28 @@ class CancelsTest {
     }
 
     @Test
+    void aTransactionThatBeginsAgainMeetsItsCancelAgain() throws Exception {
+        Dock first = Dock.fresh();
+        Dock second = Dock.fresh();
+        CountDownLatch hasSecond = new CountDownLatch(1);
+        LogicalThread<Integer> cancelled;
+        synchronized (first) {
+            cancelled = Weft.start(() -> Weft.atomically(() -> {
+                if (hasSecond.getCount() > 0) {
+                    Weft.currentThread().cancel();
+                    assertThatThrownBy(second::book).isInstanceOf(CancellationException.class);
+                }
+                second.book();
+                hasSecond.countDown();
+                return first.book();
+            }));
+            hasSecond.await();
+            assertThat(second.book()).isEqualTo(1); // it closes a cycle, which undoes the transaction
+        }
+        assertEndsWith(CancellationException.class, cancelled);
+    }
+
+    @Test
     void childrenEndWithTheirParentOrTheirScope() throws Exception {
         Dock dock = Dock.fresh();
         Code<LogicalThread<Integer>> fork = () -> Weft.fork(CancelsTest::sleep);

@@ -52,6 +52,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Zones](zones.md)
 - [Upgrades and new keys with no stop](levels.md)
 - [Cancels and deadlines](cancels.md)
+- [Scans, and calls that store nothing](scans.md)
 
 ## The cluster
 

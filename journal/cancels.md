@@ -20,4 +20,25 @@ What this cannot see: JDK code that takes the status off for a while and puts it
 
 **Children** travel with the parent's head, which cancels them. The head can be lost, so a child's origin also asks for the parent's end, once for each parent. Both can happen, so the child counts only the first.
 
-**Plain objects.** No wait for a JVM monitor can be ended. Refusing `cancel` and `within` there would refuse most unit tests, so only `tryLock` is.
+**What a deadline costs.** The goal is under 3% of `peak`'s CPU. The shares are of profiles at 2,000 plans a second on starved cores, so they are rough.
+
+| design | cost |
+| --- | --- |
+| unpack, update twice and pack at each hop, with timers in a tree | 1.074 against 1.049 and 1.022 CPU seconds for 1,000 plans, at 4,000 a second |
+| one reading of the clock for each update, no update at an entry with nothing pending, timers in a heap | 3.6% of all samples, spread over twenty methods |
+| a hop that needs nothing passes the packed numbers on unopened | 3.0% of the nodes' samples. A fifth was varints, and a fifth the timer |
+| the same as bytes, with two fixed fields for the time (chosen) | 0.721 and 0.735 against 0.706, at 7,700 a second in overload |
+
+So the goal is not shown to be met. The runs with deadlines also fell further behind, at 7,165 and 7,528 plans a second against 7,737. The next step is to set no timer for a far deadline until the head has stayed a while:
+of a plan's dozen stays only one is long.
+
+**Plain objects.** No wait for a JVM monitor can be ended. Refusing `cancel` and `within` there would refuse most unit tests, so only `tryLock` always is. The others are refused
+when they find the thread queueing for a shared object, and it still is 200 ms later. A shorter wait is one that a cancel on a cluster might have missed too.
+
+**What a review of the first draft found.**
+
+- An ordinary thread that failed inside `within` went on under a new ID, without its deadline.
+- `firstOf`'s tasks were not woven as tasks, so nothing would have saved a child's write to its parent's object.
+- A cancelled entry ran the object's constructor before it threw.
+- The loop lock takes the status off a thread that parks for it, and a holder of the lock would have taken a cancel for used up (`HiddenInterrupts`).
+- A thread with no scope dropped its count of used signals at a hop, so a transaction that began again could lose its cancel. Random faults seldom get there, so `CancelsTest` builds the case.

@@ -265,8 +265,11 @@ class ReliableLinksTest {
         joiner.links.connectAhead();
         joiner.membership.expel();
         joiner.membership.self = 42;
-        world.runMillis(200);
-        assertThat(world.openConnections()).isZero();
+        joiner.joinClusterOf(42);
+        List<Long> met = new ArrayList<>();
+        joiner.links.onMeeting(met::add);
+        world.runMillis(5_000);
+        assertThat(met).isEmpty();
     }
 
     private List<Side> clusterOf(int size) {

@@ -290,10 +290,72 @@ The run of 4,000 nodes on 1,000 machines was to wait until 400 nodes held their 
 
 ## The seventh round: records travel with threads
 
-**Questions that one machine cannot answer.** Do 400 nodes on 100 machines of 2 cores now stay within twice the floor, where a packet costs 0.1 ms? Does clearing, which must hear
-every node, end in time when a machine of that cluster is lost? Four machines rehearse the scripts first.
+Three sets of 100 machines ran, each for a question that one machine cannot answer, and each after a rehearsal on four.
 
-**After the first of those runs:** does the first loss of a machine still overload every other, with no trap in compiled code, fewer epochs and paced handshakes?
-Do the hot machines' other shards move, and stay moved?
-And on the same machines, with the same nodes: is the tail any worse if no shard makes way?
-Last: does the code that is to be released do as well, and on which machines are the heads of the late interrupts?
+1. Do 400 nodes now stay within twice the floor, where a packet costs 0.1 ms? Does clearing, which must hear every node, end in time?
+2. Does the first loss of a machine still overload every other? Do a hot machine's other shards move, stay moved, and help?
+3. Does the code that is to be released do as well, and where are the heads of the late interrupts?
+
+| build | p50, p99, p99.9 in ms | floor | CPU a plan; the floor's | healthy nodes evicted: at the start, later | violations |
+| --- | --- | --- | --- | --- | --- |
+| 4c2560c3 | 56, 24,871, 44,106 | 31, 104, 172 | 13.1 ms before the faults; 10.7 | 129, 4 | 19,970 |
+| d0c23fbe with the changes below | 50, 199, 398 | 36, 154, 271 | 13.4; 10.5 | 0, 0 | 228 late interrupts, half in the warm-up |
+
+Clearing was no trouble. Once the first fault was past, the barrier ended 0.5 to 5 s after an eviction in the first run, and 0.5 to 2 s in the second.
+
+### The first fault overloaded every machine
+
+Before it, the first run's 5 s samples had a median p50 of 50 ms and p99 of 155. Then one machine lost power, and for 30 s the others used 160 cores where they had used 100.
+The compilers took 37 of those, up from 2. We take the cause to be that all 400 processes threw their compiled code away at once, since the fault took branches that had never run. Later faults were mild.
+
+Everything else followed. Nearly every node listed its ten or so dead threads as stuck, and the leader made 20 epochs a second, which we put down to those lists. A slow machine's node lost its lease. It rejoined, was dialled by
+all the others at once, and lost it again. A hot object on another slow machine gathered 10,000 threads, and took 170 s to serve them.
+
+[Trap limits of 0](compiling.md), fewer lists, fewer epochs and paced handshakes all came before the second run, so it cannot say what each gained. There the same fault cost 2 s of barrier and 7 epochs.
+
+### Handshakes
+
+`Introductions` opens four connections at a time, but `ClassLists` had since made that void: every node wrote to each joiner, and the joiner to all. So a machine began 1,600 handshakes at once, with cold code.
+The list now rides on the first connection that something else opens. The cluster was ready after 21 s in place of 40, and no node was evicted.
+
+Sending the list only to a node's partners was weighed. It would leave a node that learns from another empty one without it.
+
+### Placement by load
+
+A hand-over under load leaves each object that is never idle on loan for good. After the first run's six faults that was 1,800 writes a second, each with two more round trips.
+So the hot shard is the one that must not move, and the quietest go first.
+
+The planner has no clock, and shards report at different times. With one rate for each shard, those that reported a rising load first would look hot. So each reports a range: the median is of the upper ends,
+and a machine gives shards away only by the lower.
+
+Both rows ran on the second set, one after the other, with the same keys on the same machines. The times are medians of the 5 s samples of the same two minutes, before any fault.
+
+| | busiest machine, packets a second | all machines, cores | writes on loan a second | p50, p99 ms |
+| --- | --- | --- | --- | --- |
+| nothing makes way | 5,470 | 100 | 0 | 50, 202 |
+| a hot machine's other shards do | 4,620 | 102 | 950 | 49, 231 |
+
+**So it bought no latency.** Later in the same runs the order was the other way, 212 against 172 to 182. The hottest machines went from 32 primaries to 8, no node's count changed in the next 100 s, and no thread failed.
+It stays for the slack: the two machines that fell over in the first run were both hot and slow.
+
+Our guess had been that hot keys make the busiest machines. Mostly slow processors do: one used 1.5 cores for 3,000 packets a second, and another 1.2 for 4,600. Placement does not see that.
+
+The row without it has no figures through a fault. Its power cut was scheduled late, came 57 s after the time that `bench` had been told, and so counted as 2,054 failures without a fault.
+
+### Where the time goes
+
+Of a plan's 13 ms, the nodes' carriers take 4.0, their logs' threads 0.5, the tunnel's process 2.8, and most of the rest is the kernel's work for the tunnel. A third of a carrier's time is in polling, system calls and TLS.
+A plan sends 27 frames: 9 calls, 9 returns, 5 for replication, 2 that tell trackers where heads are, and 2 for deadlines.
+
+One client's p50 would rise from 47 to 75 ms for half a minute while the others' did not. That was its host, which took back two of its four cores.
+
+### What grows with the cluster
+
+The simulation's figures are in `docs/scale.md`. A node's frames do not grow. Two things do.
+
+- **A controller's frames** are four a second for each member. At 400 members that is 0.4 cores of such a machine, so 4,000 need large machines for their controllers, or one renewal for each machine.
+- **A node's view** takes about 5 MB at 4,000 nodes, and each epoch had it look at every shard and member: 0.4 ms at 1,000 nodes, in a profile of the simulation. The three largest of those scans now skip
+  what has not changed. That was not timed again.
+
+Not done: a failover still waits for a silent client, since it may be inside a block whose monitor was on the lost node. Clients that never lock a remote object could be left out, if their first such block had to ask the controllers.
+Connections are still between nodes, and keys are still listed shard by shard.

@@ -1,5 +1,8 @@
 package dev.weft.store.log;
 
+import java.util.List;
+import java.util.Comparator;
+import java.util.ArrayList;
 import dev.weft.loop.Loop;
 import dev.weft.store.Store;
 import dev.weft.store.delta.Slice;
@@ -10,19 +13,30 @@ import org.jspecify.annotations.Nullable;
 /**
  * Bounds the log by appending a snapshot of whichever copy reaches furthest back, so that the oldest files can go.
  *
- * <p>A snapshot misses the processor's cache at every entry, so a busy log gets some <em>headroom</em>. Within that, the compactor
- * writes half as much as the others do. Past it, it writes twice as much and at least one chunk for each commit, in short steps
- * between the loop's other work. While nobody else writes, it goes on with commits of its own.
+ * <p>A snapshot misses the processor's cache at every entry, so a busy log is compacted as evenly as its <em>limit</em> allows. The
+ * compactor writes the least <em>share</em> of the others' bytes by which each copy has its snapshot in time, in short steps between
+ * the loop's other work. While nobody else writes, it goes on with commits of its own.
  */
 final class Compactor {
     private static final long LOOK_AGAIN_NANOS = 1_000_000_000;
 
     private static final int STEP_BYTES = 256 << 10;
 
-    /** The headroom is at most this many files, whose size follows the rate of writing. */
+    /** The limit is three times the live data, and as much again up to this many files, whose size follows the rate of writing. */
     private static final int HEADROOM_SEGMENTS = 32;
 
-    /** Within the headroom, the longest time between chunks. */
+    /** Less would save little, and leave a longer log for a restart to read. */
+    private static final double LEAST_SHARE = 0.5;
+
+    private static final double MOST_SHARE = 2;
+
+    /** Compaction begins early if it would need more than this. Copies that were filled together are all due together. */
+    private static final double EARLY_SHARE = 0.6;
+
+    /** An overloaded loop puts compaction off until it needs this much. */
+    private static final double PRESSING_SHARE = 1;
+
+    /** The longest time between chunks. */
     private static final long REST_NANOS = 250_000_000;
 
     private final Loop loop;
@@ -46,8 +60,13 @@ final class Compactor {
     private boolean stepDue;
     private boolean resting;
 
-    /** The log position at which the headroom is used up. */
-    private long headroomEnd;
+    private double neededShare;
+
+    /** The log position from which that is out of date. */
+    private long planAgainAt;
+
+    /** What the present snapshot has written. */
+    private long snapshotBytes;
 
     private record Snapshot(int shard, CopyState copy, Store.Scan scan, long base) {}
 
@@ -65,16 +84,23 @@ final class Compactor {
         if (seen < quietUntil && loop.nanoTime() - quietUntilNanos < 0) {
             return;
         }
-        boolean hasHeadroom = seen < headroomEnd;
-        creditBytes =
-                hasHeadroom ? Math.max(creditBytes, -chunkBytes) + others / 2 : Math.max(creditBytes, 0) + 2 * others;
+        if (seen >= planAgainAt) {
+            neededShare = neededShare();
+            planAgainAt = seen + chunkBytes;
+        }
+        creditBytes = Math.max(creditBytes, -chunkBytes) + (long) (others * share());
         if (others == 0) {
             stepAndCommit();
-        } else if (hasHeadroom && creditBytes < 0) {
+        } else if (creditBytes < 0) {
             rest();
         } else if (!stepDue) {
             step();
         }
+    }
+
+    private double share() {
+        boolean yields = neededShare < PRESSING_SHARE && loop.isOverloaded();
+        return yields ? 0 : Math.clamp(neededShare, LEAST_SHARE, MOST_SHARE);
     }
 
     /** The others may stop writing, and then no commit would come. */
@@ -108,6 +134,24 @@ final class Compactor {
         }
     }
 
+    /** Until a copy's snapshot ends, the log reaches back to that copy's base. By then all older copies have had theirs. */
+    private double neededShare() {
+        long floor = contents.floor(log.appended());
+        long image = contents.imageBytes();
+        long file = log.segments.segmentSize();
+        long limit = 3 * image + Math.min(image, HEADROOM_SEGMENTS * file) + 3 * file;
+        long room = limit - log.segments.closedFileBytesAfter(floor);
+        List<CopyState> oldestFirst = new ArrayList<>(contents.copies().values());
+        oldestFirst.sort(Comparator.comparingLong(copy -> copy.base));
+        long due = snapshot == null ? 0 : -snapshotBytes;
+        double most = 0;
+        for (CopyState copy : oldestFirst) {
+            due += copy.imageBytes();
+            most = Math.max(most, due / Math.max(1.0, room + (copy.base - floor) - due));
+        }
+        return most;
+    }
+
     private boolean owesMore() {
         return creditBytes > 0 && log.failure() == null && !log.full();
     }
@@ -134,11 +178,10 @@ final class Compactor {
     private @Nullable Snapshot maybeBegin() {
         long floor = contents.floor(log.appended());
         long image = contents.imageBytes();
-        long excess = log.segments.closedBytesAfter(floor) - image * 7 / 4 - 3 * log.segments.segmentSize();
-        if (excess <= 0) {
+        long length = log.segments.closedBytesAfter(floor) - 3 * log.segments.segmentSize();
+        if (length <= (neededShare > EARLY_SHARE ? image * 4 / 3 : image * 7 / 4)) {
             return null;
         }
-        headroomEnd = log.appended() - excess + Math.min(image, HEADROOM_SEGMENTS * log.segments.segmentSize());
         if (contents.metaBase() == floor) {
             contents.setMeta(contents.meta(), log.append(RecordType.NODE_META, 0, 0, Slice.of(contents.meta())));
             return maybeBegin();
@@ -147,6 +190,7 @@ final class Compactor {
             CopyState copy = entry.getValue();
             if (copy.base == floor) {
                 long base = log.append(RecordType.SNAPSHOT, entry.getKey(), 0, Slice.of(Bytes.NONE));
+                snapshotBytes = 0;
                 return new Snapshot(entry.getKey(), copy, copy.scan(), base);
             }
         }
@@ -159,6 +203,7 @@ final class Compactor {
         chunk.truncate(0);
         boolean more = running.scan.next(chunk, chunkBytes);
         log.append(RecordType.SNAPSHOT_CHUNK, running.shard, 0, Slice.of(chunk));
+        snapshotBytes += chunk.size();
         if (!more) {
             log.append(RecordType.SNAPSHOT_END, running.shard, 0, Slice.of(running.copy.meta));
             contents.rebase(running.copy, running.base);

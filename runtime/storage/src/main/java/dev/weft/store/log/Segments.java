@@ -91,6 +91,15 @@ final class Segments {
         return bytes;
     }
 
+    /** What those files take on the disk. */
+    long closedFileBytesAfter(long position) {
+        long bytes = 0;
+        for (Segment segment : closed) {
+            bytes += segment.end > position ? segment.size : 0;
+        }
+        return bytes;
+    }
+
     /** The log before this position is not needed, by what is on disk. */
     void release(long durableFloor) {
         floor = durableFloor;

@@ -1,5 +1,6 @@
 package dev.weft.store.log;
 
+import java.util.stream.IntStream;
 import static dev.weft.store.log.Rig.bytes;
 import static dev.weft.store.log.Rig.put;
 import static dev.weft.store.log.Rig.ref;
@@ -304,6 +305,43 @@ class RecoveryTest {
         }
         rig.settle();
         assertThat(state(new Rig(rig.disk).store)).isEqualTo(state(rig.store));
+    }
+
+    @Test
+    void aBusyLogIsCompactedEvenly() throws IOException {
+        assertThat(sharesOfCompaction(false)).allMatch(share -> share < 1).anyMatch(share -> share > 0.4);
+    }
+
+    @Test
+    void anOverloadedLoopPutsCompactionOffButStillBoundsTheDisk() throws IOException {
+        List<Double> shares = sharesOfCompaction(true);
+        assertThat(shares.subList(0, 3)).allMatch(share -> share < 0.1);
+        assertThat(shares).anyMatch(share -> share > 0.4);
+    }
+
+    /** Fills eight copies together and then changes them without pause. Gives the compactor's bytes over the others' in each period. */
+    private static List<Double> sharesOfCompaction(boolean overloaded) throws IOException {
+        Random random = new Random(1);
+        Rig rig = new Rig(new MemoryDisk(), new LogStore.Sizes(64 << 10, 64 << 10, 4 << 10, 8 << 20));
+        rig.isOverloaded = overloaded;
+        List<Store.Copy> copies = IntStream.range(0, 8).mapToObj(rig.store::create).toList();
+        List<Double> shares = new ArrayList<>();
+        for (int period = 0, key = 0; period < 60; period++) {
+            long start = rig.store.appended();
+            long others = 0;
+            for (int commit = 0; commit < 50; commit++, key++) {
+                others -= rig.store.appended();
+                for (Store.Copy copy : copies) {
+                    put(copy, ref(key % 200), bytes(random, 1000));
+                }
+                others += rig.store.appended();
+                rig.commitOnce();
+                long live = copies.stream().mapToLong(Store.Copy::bytes).sum();
+                assertThat(rig.disk.bytes()).isLessThan(4 * live + (10 << 16));
+            }
+            shares.add((rig.store.appended() - start - others) / (double) others);
+        }
+        return shares.subList(4, shares.size());
     }
 
     @Test

@@ -33,6 +33,7 @@ public final class Rig implements ThreadlessLoop {
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
     private final ArrayDeque<Runnable> timers = new ArrayDeque<>();
     private long now;
+    boolean isOverloaded;
 
     public Rig(MemoryDisk disk) throws IOException {
         this(disk, LogStore.Sizes.SMALL);
@@ -144,12 +145,28 @@ public final class Rig implements ThreadlessLoop {
         }
     }
 
+    /** One commit and what follows it, while no timer fires. */
+    void commitOnce() {
+        store.sync();
+        for (var queue : List.of(tasks, writer, janitor, tasks)) {
+            for (int due = queue.size(); due > 0; due--) {
+                now += 10_000_000;
+                queue.remove().run();
+            }
+        }
+    }
+
     /** Runs the loop alone, as when the disk hangs. */
     void stall(long nanos) {
         while (!tasks.isEmpty()) {
             tasks.remove().run();
         }
         now += nanos;
+    }
+
+    @Override
+    public boolean isOverloaded() {
+        return isOverloaded;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.weft.sim.check;
 
+import java.util.HashMap;
 import dev.weft.membership.Timing;
 import dev.weft.sim.fault.Weather;
 import dev.weft.sim.load.Observer;
@@ -18,13 +19,17 @@ import java.util.Set;
  * P6. A started thread with a frame on a process that dies or stays out of reach is over within 5 s, for any origin that
  * keeps running. Further faults give it no more time.
  *
- * <p>A pause or cut that is too brief to cost a lease owes no error. If the process dies after it, the 5 s run from the death.
+ * <p>A pause or cut that is too brief to cost a lease owes no error, and nor does one after which the same incarnation serves with a lease.
+ * If the process dies after it, the 5 s run from the death.
  */
 public final class FailuresAreReportedInTime implements Observer {
     private final Timeline timeline;
     private final Weather weather;
     private final Map<Step, Place> frames = new LinkedHashMap<>();
     private final Set<Step> returned = new HashSet<>();
+
+    /** When a step last began in each incarnation, while it had its lease. */
+    private final Map<Long, Long> lastServed = new HashMap<>();
 
     public FailuresAreReportedInTime(Timeline timeline, Weather weather) {
         this.timeline = timeline;
@@ -34,6 +39,9 @@ public final class FailuresAreReportedInTime implements Observer {
 
     @Override
     public void began(Step step, Place place) {
+        if (place.isLive()) {
+            lastServed.put(place.incarnation(), timeline.now());
+        }
         if (!step.plan.ordinary) {
             frames.put(step, place);
         }
@@ -65,9 +73,9 @@ public final class FailuresAreReportedInTime implements Observer {
     /** If so, that time is started here, since not every fault that kills a process starts one. */
     private boolean isTimedFromDeath(Step step, Place lost, Weather.Storm storm) {
         SimProcess process = lost.stack().process;
-        if (storm.fault.kills()
-                || process.isAlive()
-                || storm.lastsUntil(Math.min(process.diedAt(), storm.start + Timing.LEASE - Timing.RENEW))) {
+        boolean wasBrief = !storm.lastsUntil(Math.min(process.diedAt(), storm.start + Timing.LEASE - Timing.RENEW));
+        boolean servedAgain = !storm.lastsUntil(lastServed.getOrDefault(lost.incarnation(), 0L));
+        if (storm.fault.kills() || process.isAlive() || !(wasBrief || servedAgain)) {
             return false;
         }
         ErrorDeadline.since(

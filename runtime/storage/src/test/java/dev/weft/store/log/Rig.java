@@ -98,9 +98,7 @@ public final class Rig implements ThreadlessLoop {
     /** The patch that turns one value into the other. */
     public static byte[] patch(byte[] from, byte[] to) {
         if (Patch.lineUp(from, to)) {
-            Patch patch = new Patch(to.length);
-            patch.changeInPlace(from, to);
-            return patch.finish();
+            return Patch.inPlace(from, to, 0);
         }
         Out steps = new Out().varint(to.length);
         new Delta().write(from, 0, from.length, to, steps, Integer.MAX_VALUE);

@@ -23,12 +23,6 @@ public final class StoredValue {
 
     /** What turns one state's stored value into another's. Null if that takes a search, which is then left to the store. */
     public static byte @Nullable [] patch(byte[] before, byte[] after) {
-        if (!Patch.lineUp(before, after)) {
-            return null;
-        }
-        Patch patch = new Patch(after.length + Integer.BYTES);
-        patch.changeInPlace(before, after);
-        patch.addI32(0);
-        return patch.finish();
+        return Patch.lineUp(before, after) ? Patch.inPlace(before, after, Integer.BYTES) : null;
     }
 }

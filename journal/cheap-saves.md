@@ -49,3 +49,56 @@ The headroom in these runs was 2 and 1.5 times the live data. Both broke the tes
 
 - **The waits at 1 KB were to be the cause.** Ending them alone made sets larger, and gained nothing: those waits had been pruning the sets.
 - **Huge pages for the tables** were to shorten the misses. With glibc's switch for them a miss took as long. Whether the pages were granted was not checked.
+
+# What saving costs on full cores
+
+**Problem.** In `peak` at 7,700 plans a second on 8 cores, saving took 221 of the nodes' 709 µs a plan, against a budget of 82.
+
+**The roofline is memory's latency.** On that Intel guest a miss that waits for the last took 450 to 500 ns, and 115 to 135 ns in a tight loop. With 25 instructions between
+them misses hardly overlapped. Eight nodes share the cores, so each batch starts with cold caches, and meets each shard's fifty or so objects about once.
+No method had over a tenth of any row below. Each column is one profile of 10 to 20 s, on a machine whose other cores were full.
+
+| µs a plan | before | backups apply in batches | and fewer cold objects |
+| --- | --- | --- | --- |
+| sets of records | 51 | 49 | 51 |
+| the primary: reads and writes | 41 | 40 | 44 |
+| its guests | 10 | 11 | 9 |
+| flushes, acknowledgements and patches | 20 | 23 | 20 |
+| backups | 59 | **39** | 40 |
+| the log's thread | 29 | 37 | 29 |
+| zeros for new files | 10 | 17 | 4 |
+| compaction | not begun | 15 | 9 |
+| calls, which did not change | 307 | 277 | 326 |
+
+The last column also had less inlining. The three rows before the last depend on where compaction stands.
+
+| change | gain |
+| --- | --- |
+| A backup leaves small patches and guests in its tail, and applies 32 KB at once | 20 µs. The price is that a change which does not fit is found after it is logged |
+| One cursor for all tables; a key's newest record found by hash; a shard's newest stamp before the cache of records; one walk for each save | none that shows |
+| Tails grow only to their limit, which is a third lower | 40 MB of a node's live heap become at most 17, by calculation |
+| A patch ends with a run over the stored value's trailer | a write logs 92 bytes of guests for 107 |
+| Compaction is paced by its deadlines | see below |
+
+## Even compaction
+
+Copies that are filled together are due together, so no file is freed until nearly all have had their snapshot. The compactor wrote half as much as the others, used up its headroom, and then wrote twice as much.
+In `peak` that took it from 9 to 26 µs a plan, and a commit from 30 KB to 74. At full size that falls into the minute after the warm-up.
+
+It now asks of each copy how much must be written before its snapshot ends, and how much room is left until then. The highest of those ratios is its share.
+In `RecoveryTest`'s model of that load, the highest share of any period fell from 2.17 to 0.87, and later rounds from up to 1.14 to 0.5. An overloaded loop, as after a kill, writes next to nothing while the share is under 1.
+
+## Tried, and not kept
+
+| tried | result |
+| --- | --- |
+| `O_DIRECT` for the log's files | The log's thread took 43 µs for 37, and the zeros 6 for 17. That does not repay a second way to write |
+| Patching a cell in place, with no draft | 390 to 440 ns a patch either way |
+| [Huge pages for the cells](attempts/huge-pages-for-cells.patch), aligned and known to be granted by the same call in C | In C they halved an overlapped fetch. In Java they took about a tenth off it, which is under 3 µs a plan |
+| A bound of 2, 4 or 16 KB for a set that leaves, in place of 1 KB | With saves of 4.5 ms, waits a plan fell from 2.08 to 2.01, guests grew by 9%, and the p99 stayed at 60 to 96 ms, in 16 windows of 10 s. With saves of 10 ms, 4 KB gave 2.03 for 2.26, and a third more guests |
+| A bound of 0.5 KB | A third fewer guests, but 2.63 waits |
+
+## `hot` does not wait for saves
+
+Counted at about 5,900 plans a second on 12 busy cores: a hop carried 560 bytes, and eight times a second a set was over 16 KB. Sets, guests and the store took about a sixth of the nodes' CPU.
+Lifting that bound, commits 0.5 or 8 ms apart, or no flushes for large sets did not raise the rate. The hottest lock is held for about 2 ms, across a dozen hops, and that is the ceiling.

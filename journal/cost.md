@@ -16,10 +16,10 @@ The budget is a guess, from throwaway patches that left out fencing, leases and 
 | parking and thawing | 42 | [14, from 50 in the same run](flat-calls.md) | 8 |
 | exceptions | 22 | 4 to 5, on 3 nodes | 8 |
 | codecs | 42 | 27 to 30, on 3 nodes | 15 |
-| dependencies, notices and undo versions; now sets of records | 110 | | 11 |
-| the store, as primary | 38 | | 22 |
-| the store, as backup | 49 | | 24 |
-| log threads | 42 | | 25 |
+| dependencies, notices and undo versions; now sets of records | 110 | [51, and 10 for guests](cheap-saves.md#what-saving-costs-on-full-cores) | 11 |
+| the store, as primary | 38 | 42, and 20 for flushes | 22 |
+| the store, as backup | 49 | 40, from 59 | 24 |
+| log threads | 42 | 33 to 54, and 9 to 15 for compaction | 25 |
 | the collector and the compiler | 88 | | 14 |
 | not attributed | 47 | | |
 | **nodes** | **821** | | **270** |

@@ -240,6 +240,36 @@ Compaction can more than double both. If that shows, number the classes in keys 
 
 ### Against the design before
 
+bdbeb7dc (without) and 0d2bf9e5 (with) ran three times each in turn, on a 32-vCPU AMD EPYC guest. Four loads ran side by side on one disk: `peak` with no kill on 8 cores, `plan` on 11, `hot` on 10,
+and the large changes on 3. Each cluster had 600,000 objects. `peak` was timed for 25 s, with the crowded options on both sides, and the other rates for 5 s each. Runs were cut off after 122 s,
+so not every one read its counters. None that was timed had a violation.
+
+| run | without | with | without | with | without | with |
+| --- | --- | --- | --- | --- | --- | --- |
+| CPUs waited for the host, s | 295 | 14 | 10 | 3 | 2 | 1 |
+| `peak`: CPU a plan, µs | 939 | 887 | 956 | 913 | 963 | 925 |
+| its p50 and p99, ms | 311, 954 | 52, 149 | 84, 306 | 46, 558 | 67, 290 | 47, 666 |
+| its disk, GB | 1.3 | 2.0 | 1.5 | 2.1 | 1.6 | 2.1 |
+| `plan`: rate held | none | 24,000 | 20,000 | 20,000 | 20,000 | 20,000 |
+| plans ended a second, of 34,000 | not reached | 29,500 | 29,500 | 32,800 | 32,000 | 33,800 |
+| `hot`: rate held | none | 4,500 | none | none | 4,500 | 4,500 |
+| its p99 at 6,000, ms | 3,531 | 1,015 | 1,292 | 62 | 440 | 102 |
+| plans ended a second, of 9,000 | 4,200 | 6,500 | 6,000 | 6,200 | 6,300 | 5,400 |
+| change in a 10 MB array, ms | 101 | 11.0 | 11.1 | 9.7 | 9.8 | 8.8 |
+| change in a 10 MB map, ms | 292 | 70 | 240 | 176 | 75 | 75 |
+
+**So it stays, but it missed its goal for CPU.** `peak` takes 4 to 6% less, and not 15%. Its p50 is a third lower, `plan` and `hot` are level or a little better, and large changes are level.
+The two worst p99s of `peak` are on this side. In those runs the other clusters had a late window too, so the shared disk is the likely cause, and this design writes more to it. That was not traced.
+`peak` was held by neither. Failover and a restart were not timed again.
+
+**Much else differs between the two commits,** which are over 150 apart: frames that wait without a stack, cheaper exceptions and codecs, another rhythm of the loop, smaller heaps, and another rule for admission, which lets
+`hot`'s backlog into the nodes. Most of that should favour the later one, so this design's own gain in CPU may be nothing. What it surely gives is fewer messages, no undoing, and no wait at each hop among many nodes.
+
+On full cores a plan of `peak` waited for a save 2.07 to 2.26 times. The workload's own floor is about 2.01, since the thread that answers the quote waits too. So the plan's own thread waits 1.06 to 1.25 times.
+[The costs](cheap-saves.md#what-saving-costs-on-full-cores) have their own page.
+
+### The first build against the design before
+
 bdbeb7dc (without) and 5839f76b (with) ran three times each in turn, on a 32-vCPU AMD EPYC guest. `peak` through a kill had 8 cores, `plan` 12 and `hot` 11, side by side.
 The host was so busy during the first three runs that only the last three say much.
 
@@ -263,7 +293,7 @@ One of those tells other nodes of saves after all, but only as a hint that rides
 ### On a cluster
 
 These are the [metrics](../docs/operations.md#metrics) of a local cluster of 8 nodes with 20,000 objects, divided by the plans that ended. Each is one run of 15 or 20 s.
-All processes shared two cores of a busy machine, so the rates are low and the times mean nothing. **Nothing has been counted at a full rate, or on many machines.**
+All processes shared two cores of a busy machine, so the rates are low and the times mean nothing. **Nothing here was counted at a full rate, or on many machines.**
 
 | load, plans a second | messages | waits for a save | own records, bytes | guests, bytes | carried, bytes |
 | --- | --- | --- | --- | --- | --- |

@@ -1,6 +1,5 @@
 package dev.weft.sim.check;
 
-import java.util.HashMap;
 import dev.weft.membership.Timing;
 import dev.weft.sim.fault.Weather;
 import dev.weft.sim.load.Observer;
@@ -9,6 +8,7 @@ import dev.weft.sim.load.Plan;
 import dev.weft.sim.load.Step;
 import dev.weft.sim.world.SimProcess;
 import dev.weft.sim.world.Timeline;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;

@@ -1,13 +1,13 @@
 package dev.weft.store.log;
 
-import java.util.List;
-import java.util.Comparator;
-import java.util.ArrayList;
 import dev.weft.loop.Loop;
 import dev.weft.store.Store;
 import dev.weft.store.delta.Slice;
 import dev.weft.wire.Bytes;
 import dev.weft.wire.Out;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,5 @@
 package dev.weft.store.log;
 
-import java.util.stream.IntStream;
 import static dev.weft.store.log.Rig.bytes;
 import static dev.weft.store.log.Rig.put;
 import static dev.weft.store.log.Rig.ref;
@@ -20,6 +19,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class RecoveryTest {
@@ -324,7 +324,8 @@ class RecoveryTest {
         Random random = new Random(1);
         Rig rig = new Rig(new MemoryDisk(), new LogStore.Sizes(64 << 10, 64 << 10, 4 << 10, 8 << 20));
         rig.isOverloaded = overloaded;
-        List<Store.Copy> copies = IntStream.range(0, 8).mapToObj(rig.store::create).toList();
+        List<Store.Copy> copies =
+                IntStream.range(0, 8).mapToObj(rig.store::create).toList();
         List<Double> shares = new ArrayList<>();
         for (int period = 0, key = 0; period < 60; period++) {
             long start = rig.store.appended();

@@ -31,7 +31,9 @@ public record Node(
         /** Its memory has no room for another copy. Those that it has still count. */
         NO_ROOM,
         /** Its disk is full, fails or hangs, so its copies do not count. */
-        DISK_FAILED;
+        DISK_FAILED,
+        /** Its process is frozen for most of the time. Its copies count, but it should lead no shard. */
+        STALLING;
 
         static Condition of(long ordinal) {
             if (ordinal >= values().length) {
@@ -56,7 +58,7 @@ public record Node(
 
     /** Whether it may be given copies and primaries. */
     boolean open() {
-        return sound() && !draining;
+        return sound() && !draining && condition != Condition.STALLING;
     }
 
     Node joined(Location location, long newIncarnation, long newSince) {

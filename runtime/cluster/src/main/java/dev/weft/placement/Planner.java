@@ -155,7 +155,8 @@ final class Planner {
         IntList storing = those(sound, Node::sound);
         boolean needsTwoZones = domain == Domain.ZONE && spread(voters) > 1;
         boolean canSave = needsTwoZones ? spread(storing) > 1 : storing.size() >= Entry.quorum(voters.size());
-        if (canSave && !nodes.get(entry.primary()).sound() && entry.serving() && handOver(shard)) {
+        Node primary = nodes.get(entry.primary());
+        if (canSave && (!primary.sound() || primary.is(Node.Condition.STALLING)) && entry.serving() && handOver(shard)) {
             return;
         }
         if (!canSave && needsTwoZones) {

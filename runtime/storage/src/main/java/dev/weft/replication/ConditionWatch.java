@@ -23,6 +23,7 @@ final class ConditionWatch {
     private final Loop loop;
     private final Store store;
     private final Consumer<Report> reports;
+    private final StallWatch stalls;
 
     /** As the map has it; null while this node is no member. */
     private Node.@Nullable Condition known;
@@ -36,6 +37,10 @@ final class ConditionWatch {
         this.loop = loop;
         this.store = store;
         this.reports = reports;
+        stalls = new StallWatch(loop, () -> {
+            report();
+            lookSoon();
+        });
     }
 
     void mapSays(Node.@Nullable Condition condition) {
@@ -54,6 +59,7 @@ final class ConditionWatch {
 
     /** Something may have been added to the log. */
     void lookSoon() {
+        stalls.keepWatching();
         if (!lookDue && (store.durable() < store.appended() || noRoomLooks > 0 || isNews())) {
             lookDue = true;
             durable = store.durable();
@@ -82,6 +88,9 @@ final class ConditionWatch {
     private Node.Condition condition() {
         if (stalledLooks >= (store.failure() == null ? STALL_LOOKS : 1)) {
             return Node.Condition.DISK_FAILED;
+        }
+        if (stalls.stalls()) {
+            return Node.Condition.STALLING;
         }
         return noRoomLooks > 0 ? Node.Condition.NO_ROOM : Node.Condition.SOUND;
     }

@@ -45,6 +45,7 @@ final class FakeNode extends InertMembership implements ThreadlessLoop, Links {
 
     long bulkBytes;
     boolean overloaded;
+    private long timersHeldUntil;
 
     /** Counts the pieces of work that it has run, the disk's included. */
     long runs;
@@ -227,8 +228,20 @@ final class FakeNode extends InertMembership implements ThreadlessLoop, Links {
     @Override
     public Timer schedule(long delayNanos, Runnable task) {
         boolean[] cancelled = {false};
-        time.after(delayNanos, () -> run(cancelled[0] ? () -> {} : task));
+        time.after(delayNanos, () -> {
+            Runnable due = () -> run(cancelled[0] ? () -> {} : task);
+            if (timersHeldUntil > time.now()) {
+                time.after(timersHeldUntil - time.now(), due);
+            } else {
+                due.run();
+            }
+        });
         return () -> cancelled[0] = true;
+    }
+
+    /** To its own timers, the process is frozen for that long. */
+    void holdTimers(long nanos) {
+        timersHeldUntil = time.now() + nanos;
     }
 
     @Override

@@ -51,3 +51,5 @@ The starts that queued in the first seconds of overload still waited up to 7.2 s
 
 The first census paused only for as long as its scan had taken. We blamed that when `peak` took 1.17 CPU-seconds for 1,000 plans, but with far longer pauses it took 1.26.
 They stay, since they bound the cost.
+
+Two checks of the older rule hold for this one too, in `InFlightTest`: one slow node holds nobody back, and retries after a failure are paced. The second [did not at first](surviving-a-kill.md#a-collapse-on-full-cores).

@@ -97,3 +97,55 @@ With 600,000 objects, nine runs each, the slowest error was 1.0 to 4.7 s with th
 
 The 18 times lie in groups near 1, 2, 3.5 and 5 s. That suggests a thread which waits out `ExpectedNotices.LATE_NANOS`, 1.5 s, up to three times. An outside check's
 one late error also had 1.5 s that nothing explained. This is not confirmed.
+
+## A collapse on full cores
+
+**Problem.** Once records travelled with the thread, a kill at `peak` on 8 cores gave 4,042 to 29,019 late errors, and shards stayed closed for 7 to 10 s.
+Clearing was blamed, since it was new. **That was wrong.** A trace of each member showed the shards cleared after 1.6 s. The barrier was what took 7 s.
+
+| s after the kill | on a survivor |
+| --- | --- |
+| 0.1 to 0.4 | The view and the look for records to rescue stall the loop for 60 to 160 ms each. |
+| 0.2 to 2.4 | The search for the dead gets 2 ms of each batch, and a batch takes 60 to 100 ms. The carrier has a third of a core. |
+| 1.7 to 2.2 | The quicker nodes are idle, each with 9,000 dead threads that wait until the slowest has noticed the fence. |
+| 2.2 on | Those are listed as stuck. Each change of a list is a view, and each view has every member go through all its dead: 60 views a second, at 10 to 50 ms each. Leases lapse. |
+| 3 on | The retries find the shards closed, and fail after 3 s in their turn. |
+
+So any change that made the slowest node need 2 s would have done this. The runs below are single ones, in the order tried, on 8 cores of a busy machine and with a profiler.
+They are not comparable in CPU, which varied by a third with the machine's other load.
+
+| | barrier ends, s | slowest error, s | late errors | most listed on a node |
+| --- | --- | --- | --- | --- |
+| before | 7.4 | 14.2 | 8,722 | 7,186 |
+| the search goes ahead of ready threads; lists are paced; those that wait for others get their 2 s from the fence's being noticed | 11.4 | 12.2 | 19,921 | 10,302 |
+| nobody is listed while the crowd moves, and a changed list has only its own threads looked at | 3.5 | 4.8 | 0 | 195 |
+| a lone dead holder's object is dropped; the rescue is sliced; [thrifty compiling](compiling.md) | 2.5 | 2.2 | 0 | 1 |
+
+The second row taught that a few dozen listed threads are enough for a storm of views. An earlier attempt gave every thread 20 s while more than 512 unwound.
+`Crowd` has no such size: each thread that stops earns the rest 4 ms, so the wait is bounded by the work done, and a stuck thread is listed 0.6 s after its crowd has gone.
+
+**Retries passed for idle threads.** The origin took the failed off its live threads, but not off the nodes' counts of idle ones. So all 19,000 retries were let in at once.
+
+**Undoing cost more than dying.** Restoring 19,000 shipments took 3.1 s of CPU, at 160 µs each in cold code. Nobody else was in them, and they would have left the heap a moment later.
+Dropping them leaves 0.8 s, for the quotes that have other waiters.
+
+### What a kill still costs
+
+The cluster must do 77,000 plans and 19,000 retries in the 10 s. About 3.5 s go to the failure itself, so it needs 1.8 times the usual rate afterwards. Each half second less would save 7% of the cores.
+
+| in the first 4.5 s, on 8 cores | CPU, s |
+| --- | --- |
+| the quick compiler: 1,400 methods on each node, nearly all for the first time, and 45% of them twice | 4.7 |
+| the optimising compiler, at its low rank | 5 |
+| running 70,000 dead segments out of their frames | 2.2 |
+| declaring them dead, at 14 µs each | 1.0 |
+| polling them, and the notices and answers | 1.8 |
+| undoing | 0.8 |
+| new copies | 0.7 |
+
+Not built: taking unwound frames without handlers off their objects with no Java thread. It would save about 1.5 s of the 2.2, but repeats what five layers of the call path do on their way out.
+
+### Interrupts around the kill
+
+Runs with the changes above had 0 to 3 late ones, all in the first second, at up to 425 ms. A trace of one at 214 ms had no single cause: its head was on its way between two nodes, and each hop waited 20 to 120 ms
+for a carrier that shared its core with the quick compiler. The slices that go first no longer grow with their pass's age, for that reason.

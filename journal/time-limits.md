@@ -106,6 +106,27 @@ That exposed the other: heartbeats that an origin read just after its own pause,
 
 Seeds 684 and 1212 were the check's. It timed an error from a pause of under 50 ms, though the node died seconds later.
 
+### No slack for a cut-off origin
+
+Seed 52 of `transfers` had an error 5.03 s after an origin was cut off. Its voucher ran for 4.5 s from when the next renewal was due, which can be 0.5 s after the cut. It now runs for 0.2 s less.
+
+### An interrupt behind a stalled log
+
+A save turns to another log after 250 ms, which is too late for an interrupt that waits for it. Such a save now tries three other logs, 40 ms apart. Doing that for all saves would double the logs' load just when they are slow.
+
+## A node that hardly runs
+
+A node that is frozen for 0.92 s of each second keeps its lease, and held a cluster to a fifth or a half of its rate.
+
+| option | verdict |
+| --- | --- |
+| The controllers evict a member whose renewals keep coming late | Not built. It fails all its threads, and the process joins again at once, so it needs a ban as well |
+| Peers compare how long each node takes to answer | Not built. Load makes some node the slowest, so it needs a margin that nobody can name |
+| **The node times its own loop, and tells the map** | Built (`StallWatch`). It is one more condition beside a failed disk. Its shards are handed over, no thread fails, and it stays a backup |
+
+Only gaps of over 0.5 s count, so load alone moves nothing. For the same reason a node that shares its core with fifteen spinners is not found: its loop turns many times a second.
+Nor is one whose shards are only read, since the watch runs while the log has work.
+
 ## A complaint from the past
 
 Simulation seed 50850 evicted a healthy node 5 s after the last fault had healed, on complaints that had only just arrived.

@@ -11,5 +11,8 @@ An object's call of its own method has no frame of its own, so the mark lasts un
 **Why it is open.** No fix was tried. One must show that no iterator, entry or view is left, and a nested method can return one. Taking f12baaa0 out
 would again lose acknowledged writes to map entries, which is worse than an error.
 
+**A way that was not built.** The weaver knows the live locals at each call of another object, since it saves them to unwind. If none can be a part, and the frame is not exposed, the call could clear `walked`.
+Clearing it only when a frame really unwinds is simpler, but misses a callee on the same node.
+
 **Test.** `UndoingTest.alsoOneWhoseWalkThroughItIsOver`, expected to fail. It passes on the parent of f12baaa0, and fails with that commit.
 In `aRefusalSparesAThreadThatHasAskedForACollectionsSize` the same thread only asks for the size, and goes on.

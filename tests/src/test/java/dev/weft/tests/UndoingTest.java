@@ -986,6 +986,27 @@ class UndoingTest {
             return kinds;
         }
 
+        int reportFromCopy(Box gate) throws InterruptedException {
+            List<Integer> copy;
+            synchronized (this) {
+                copy = List.copyOf(coins.values());
+            }
+            gate.awaitCount(gate.add(1) + 1);
+            return copy.size();
+        }
+
+        int raiseFirst(Box gate) throws InterruptedException {
+            kinds(true);
+            gate.add(1);
+            Map.Entry<String, Integer> first = coins.entrySet().iterator().next();
+            gate.awaitCount(gate.add(1) + 1);
+            return first.setValue(99);
+        }
+
+        synchronized int first() {
+            return coins.getOrDefault("a", 0);
+        }
+
         synchronized int kinds(boolean walks) {
             return walks ? List.copyOf(coins.values()).size() : coins.size();
         }
@@ -1012,8 +1033,30 @@ class UndoingTest {
     }
 
     @Test
-    @KnownBug(value = "walker-fails", failsWith = "ThreadFailedError: .* when writes there were undone")
     void alsoOneWhoseWalkThroughItIsOver() throws Exception {
         assertThat(reportBesideARefusal(true)).isEqualTo(2);
+    }
+
+    @Test
+    @KnownBug(value = "walker-fails", failsWith = "ThreadFailedError: .* when writes there were undone")
+    void alsoOneThatHasKeptOnlyACopy() throws Exception {
+        Purse purse = Weft.get(Purse.class, UUID.randomUUID().toString());
+        Box gate = Box.fresh();
+        LogicalThread<Integer> reporter = Weft.start(() -> purse.reportFromCopy(gate));
+        gate.awaitCount(1);
+        assertThatThrownBy(purse::spoil).isInstanceOf(RefusedError.class);
+        gate.add(1);
+        assertThat(reporter.join(EVENTUALLY)).isEqualTo(2);
+    }
+
+    @Test
+    void butNotOneThatHasBegunAnotherWalk() throws Exception {
+        Purse purse = Weft.get(Purse.class, UUID.randomUUID().toString());
+        Box gate = Box.fresh();
+        LogicalThread<Integer> raiser = Weft.start(() -> purse.raiseFirst(gate));
+        gate.awaitCount(2);
+        assertThatThrownBy(purse::spoil).isInstanceOf(RefusedError.class);
+        gate.add(1);
+        assertThat(outcome(raiser) + " " + purse.first()).isIn("1 99", "failed 1");
     }
 }

@@ -86,6 +86,10 @@ final class SavedValues {
         });
     }
 
+    boolean areAllObjects(Predicate<ClassDesc> ofType) {
+        return objects.stream().allMatch(value -> ofType.test(((ObjectVerificationTypeInfo) value.type).classSymbol()));
+    }
+
     int count() {
         return locals.size() + operands.size();
     }

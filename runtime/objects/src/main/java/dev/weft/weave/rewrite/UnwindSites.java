@@ -45,7 +45,8 @@ import java.util.stream.IntStream;
  * after: if (unwinding) { save the values; return a blank; }
  * </pre>
  *
- * <p>Each site begins as one that {@link FramePath#NEEDS_STACK}. Only those that get this code lose that bit.
+ * <p>Each site begins as one that {@link FramePath#NEEDS_STACK}. Only those that get this code lose that bit, and they lose
+ * {@link FramePath#MAY_HOLD_PART} too if the types of their values rule that out.
  */
 final class UnwindSites {
     /** The JVM compiles no method of over 8,000 bytes. */
@@ -190,7 +191,9 @@ final class UnwindSites {
             CodeElement element = listing.elements.get(i);
             Site site = sites.get(Math.min(next, sites.size() - 1));
             if (i == site.number) {
-                code.loadConstant((long) ((ConstantInstruction) element).constantValue() & ~FramePath.NEEDS_STACK);
+                long lost = FramePath.NEEDS_STACK
+                        | (site.values.areAllObjects(hierarchy::isImmutable) ? FramePath.MAY_HOLD_PART : 0);
+                code.loadConstant((long) ((ConstantInstruction) element).constantValue() & ~lost);
             } else if (!(element instanceof StackMapTableAttribute)) {
                 code.with(element);
             }

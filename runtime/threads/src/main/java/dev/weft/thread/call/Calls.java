@@ -13,6 +13,7 @@ import dev.weft.thread.message.CallChain;
 import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.state.Death;
+import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.StreamStep;
 import dev.weft.thread.state.TaskGroup;
 import dev.weft.thread.state.ThreadSegment;
@@ -144,7 +145,11 @@ public final class Calls {
     /** As {@link #perform}, for a frame that can unwind. It may give {@link Reply#UNWOUND}, and {@link #resume} then goes on with the call. */
     public Reply performOrUnwind(ThreadSegment segment, Op op, Ref ref, byte[] payload) {
         Outgoing call = begin(segment, op, ref, payload);
-        call.canUnwind = !Objects.requireNonNull(segment.frame()).isTiedToThread();
+        Frame frame = Objects.requireNonNull(segment.frame());
+        call.canUnwind = !frame.isTiedToThread();
+        if (call.canUnwind) {
+            frame.endWalks();
+        }
         return proceed(call);
     }
 

@@ -17,7 +17,7 @@ public abstract sealed class FrameMarks extends FrameTimes permits FramePath {
     /** The fields whose mutable contents were reached since then. A transient field may lead into all. */
     public long reached;
 
-    /** The fields of whose collections the call may have an iterator, an entry or a view. No save clears them. */
+    /** The fields of whose collections the call may have an iterator, an entry or a view. No save clears them; see {@link FrameStack#endWalks}. */
     public long walked;
 
     /** The fields that hold an array of primitives which was stored into, and to which no local variable leads. */

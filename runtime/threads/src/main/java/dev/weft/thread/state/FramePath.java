@@ -22,8 +22,11 @@ public abstract sealed class FramePath extends FrameMarks permits FrameStack {
     /** The bit of a path on which some method cannot be {@linkplain FrameStack unwound}. */
     public static final long NEEDS_STACK = 4;
 
+    /** The bit of a path on which some method's locals or operands may lead to a part of the state. */
+    public static final long MAY_HOLD_PART = 8;
+
     /** A path has each of these bits if any of its sites has. */
-    public static final long FLAGS = HAS_HANDLER | NEEDS_STACK;
+    public static final long FLAGS = HAS_HANDLER | NEEDS_STACK | MAY_HOLD_PART;
 
     private long path;
     private int callee;

@@ -60,6 +60,16 @@ public abstract sealed class FrameStack extends FramePath permits Frame {
         return operation != null && isPathUnwindable() && !segment.keepsThread() && segment.transaction() == null;
     }
 
+    /**
+     * For a frame that may unwind at its present call. Nothing outside it has been given a part, so if its methods hold none either, and
+     * it has no unsaved field to keep one in, it has no iterator, entry or view left.
+     */
+    public final void endWalks() {
+        if (walked != 0 && isPathUnwindable() && (path() & MAY_HOLD_PART) == 0 && fresh() == 0) {
+            walked = 0;
+        }
+    }
+
     /** Where it has last unwound. */
     public final CallSite callSite() {
         return Objects.requireNonNull(site);
@@ -70,6 +80,7 @@ public abstract sealed class FrameStack extends FramePath permits Frame {
     public final void beginUnwinding(CallSite from) {
         site = from;
         unwinding = true;
+        endWalks(); // a waiter has only now saved
     }
 
     public final boolean isUnwinding() {

@@ -56,7 +56,11 @@ public record Health(int served, int fullyCopied, List<String> troubles, List<St
         name(nodes, node -> !node.live() && !node.draining(), ABSENT, unfit);
         name(nodes, node -> node.is(Node.Condition.DISK_FAILED), "nodes whose disks are full or fail", unfit);
         name(nodes, node -> node.is(Node.Condition.NO_ROOM), "nodes with no memory for more copies", unfit);
-        name(nodes, node -> node.is(Node.Condition.STALLING), "nodes that have been frozen for most of the time", unfit);
+        name(
+                nodes,
+                node -> node.is(Node.Condition.STALLING),
+                "nodes that have been frozen for most of the time",
+                unfit);
         if (!troubles.isEmpty()) {
             troubles.addAll(unfit);
             AwaitedNodes.advice(layout).ifPresent(troubles::add);

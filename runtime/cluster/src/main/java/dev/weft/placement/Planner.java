@@ -156,7 +156,10 @@ final class Planner {
         boolean needsTwoZones = domain == Domain.ZONE && spread(voters) > 1;
         boolean canSave = needsTwoZones ? spread(storing) > 1 : storing.size() >= Entry.quorum(voters.size());
         Node primary = nodes.get(entry.primary());
-        if (canSave && (!primary.sound() || primary.is(Node.Condition.STALLING)) && entry.serving() && handOver(shard)) {
+        if (canSave
+                && (!primary.sound() || primary.is(Node.Condition.STALLING))
+                && entry.serving()
+                && handOver(shard)) {
             return;
         }
         if (!canSave && needsTwoZones) {

@@ -58,7 +58,7 @@ Seven more mutants, of the sweeper, the settler and the backup's reader, were ca
 
 ## What a second pair of eyes found
 
-A program of its own ran 10,700 transactions with IDs, timers, deletions, callbacks and swallowed errors, from clients and from nodes, in two runs; the second had the patch above. It met kills, pauses, drains, lost clients,
+A program of its own ran 16,300 transactions with IDs, timers, deletions, callbacks and swallowed errors, from clients and from nodes, in three runs with 79 faults and backups; the second had the patch above. It met kills, pauses, drains, lost clients,
 old and empty disks and full stops, and some of its backups were restored. Nothing was lost, doubled or seen in part. Reading the code and a longer simulation found these:
 
 - **A repeat ran again if its ID's node had a wall clock a day ahead,** though a clock's jump may only cost time. No check had both a jump and a repeat in one window. A member whose clock had once jumped

@@ -28,4 +28,7 @@ Losing three nodes of nine left up to 22% of objects unserved. Copies were kept 
 
 The scenario `zones_lost_in_turn` loses a zone, lets the third copies crowd into the other two, stalls one zone's disks and wipes the other's. It catches a save by two machines of one zone at seed 0.
 
+`weft check --root --zones 3 --nodes 6 --rate 300 --live 300` ran twice, with 14 and 27 faults on 8 and 6 cores. Nothing was lost or wrong, and each run failed for one late interrupt during a recovery, at 438 and 238 ms.
+In the second, the last probe that failed had begun 2.8 s after its zone's loss. The first judged no outage: its load began 40 s late, and the judge then passed over a loss that came within 5 s of an earlier fault's end.
+
 A rolling update of three zones by `deploy/kubernetes.yaml`'s command lines, as plain processes, failed none of 2,125 transactions.

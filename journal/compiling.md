@@ -55,3 +55,13 @@ We sought a way to keep the intrinsics and still lose no code to a kill. The cou
 
 Limits of 0 were chosen because on few cores nothing is spare just after a kill, when the other choices fall back to profiling code and wait for the compiler.
 Tier-4 thresholds four times higher saved a fifth of the compiler's time, but keep a slow node cold for longer. Switching off escape analysis or splitting of ifs saved nothing.
+
+With lambdas mended, a second such run gave 546 µs as chosen, 566 without the mend, 524 with inlining of 6, 60, 1000, and 474 with the defaults. That inlining takes a quarter more compiling, and was not taken.
+What the remaining 15% consists of is not known. One suspect: half of the hot methods are compiled while the objects are made, and are never compiled again with a better profile.
+
+## What is left after a kill
+
+A node's compilers take about 1 s in the 6 s after a kill, half of it the quick one's, for some 1,400 methods that had never been hot. Skipping the tier without profiles, higher thresholds for
+either compiler, and staying in that tier longer each saved at most 0.25 s. Linking the lambdas that only a failure needs takes 0.3 to 1 ms each, for about 50.
+
+In all, the optimising compilers of a run on 8 cores take 72 core-seconds, 8 of them after the kill. Before, they took 184 and 35.

@@ -109,7 +109,28 @@ A node at `peak` on few cores grew to 1.6 GB, though a dump showed 87 MB live: 4
 A cycle on full cores lasts seconds, all that is allocated meanwhile is left over, and `HeapKeeper` took that for live data and let it double. It now subtracts what was allocated.
 
 Memory is also dearer than was thought. In these guests the first touch of 2 MB takes 5.4 ms, and a later one 0.25, so each gigabyte costs the carriers 2.7 s.
-The growth in a rest is therefore 256 MB again. It is 768 MB only for a process that would otherwise collect more often than every 2.5 s.
+
+So the growth in a rest was cut to 256 MB, and that was the old mistake again. `peak` through a kill, clusters side by side on an AMD guest:
+
+| growth | cores | the nodes' collectors, µs a plan | all processes resident, GB | p99 before the kill, ms | back to full rate, s |
+| --- | --- | --- | --- | --- | --- |
+| 128 MB | 8 | 71 | 10.8 | about 140 | 6.8 |
+| 256 MB, beside it | 8 | 44 | 11.0 | about 115 | 7.5 |
+| 256 MB, on a busy host | 10 | 48 to 51 | 10.8 to 11.1 | about 110 at best | 26, 21, 24 |
+| 768 MB, beside those | 10 | 32 to 43 | 13.3 to 14.2 | the same | 22, 17, 21 |
+
+No growth reaches 8 GB, since the copies take 2.4 and the thirteen JVMs 1.8 before any heap, and the burst after a kill sets the heaps' sizes. It is now 512 MB, which was chosen between the rows and not by a run of its own.
+
+The slowest plans meet a node's cycle, but not its pauses, which take 1 ms at the median and 7 at p90. By a profile, each cycle costs the carrier:
+
+| | ms |
+| --- | --- |
+| entering each compiled method anew, twice | 11 to 16 |
+| load barriers while objects move | 5 to 14 |
+| the marking barrier's queue, for as long as marking lasts | 3 to 13 |
+| touching new pages, since the heap is at its largest just then | 4 to 65, early in a run |
+
+Not unloading classes saved none of it. At its normal priority the collector ended sooner, and p99 was the same.
 
 A cycle costs about 0.5 µs for each live object, whatever their size. These gained nothing, each on single nodes of one cluster:
 

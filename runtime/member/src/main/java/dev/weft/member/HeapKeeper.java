@@ -23,13 +23,8 @@ public final class HeapKeeper {
 
     private static final long LONGEST_REST_NANOS = 12_000_000_000L;
 
-    /** In a rest the heap may grow by this much, however little is live. */
-    private static final long REST_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() / 8, 192 << 20, 256 << 20);
-
-    /** This early in a rest it may grow further, where there is memory, so that a process that allocates fast is not always collecting. */
-    private static final long EARLY_REST_NANOS = 2_500_000_000L;
-
-    private static final long EARLY_REST_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() / 8, 192 << 20, 768 << 20);
+    /** In a rest the heap may grow by this much, however little is live. Each cycle slows the calls that meet it. */
+    private static final long REST_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() / 8, 192 << 20, 512 << 20);
 
     /** Starting up makes more garbage than an idle process will ever hold, so for this long it collects sooner. */
     private static final long START_NANOS = 5_000_000_000L;
@@ -74,8 +69,8 @@ public final class HeapKeeper {
             LockSupport.parkNanos(lookNanos);
             long used = used();
             live = Math.min(live, used);
-            double room =
-                    live + spread * Math.max(live, growth((System.nanoTime() - start) / spread, restNanos)) - used;
+            boolean resting = System.nanoTime() - start < spread * restNanos;
+            double room = live + spread * Math.max(live, resting ? REST_BYTES : LEAST_GROWTH_BYTES) - used;
             if (room <= 0) {
                 return;
             }
@@ -83,14 +78,6 @@ public final class HeapKeeper {
             lookNanos = Math.clamp((long) (untilFullNanos / 2), SHORTEST_LOOK_NANOS, LONGEST_LOOK_NANOS);
             before = used;
         }
-    }
-
-    /** What the heap may have grown by, this long into a rest. */
-    private static long growth(double nanos, long restNanos) {
-        if (nanos >= restNanos) {
-            return LEAST_GROWTH_BYTES;
-        }
-        return nanos < EARLY_REST_NANOS ? EARLY_REST_BYTES : REST_BYTES;
     }
 
     /** Returns what was live. All that is allocated during a cycle is left too, and on busy cores that can be most of it. */

@@ -97,6 +97,7 @@ In `RecoveryTest`'s model of that load, the highest share of any period fell fro
 | [Huge pages for the cells](attempts/huge-pages-for-cells.patch), aligned and known to be granted by the same call in C | In C they halved an overlapped fetch. In Java they took about a tenth off it, which is under 3 µs a plan |
 | A bound of 2, 4 or 16 KB for a set that leaves, in place of 1 KB | With saves of 4.5 ms, waits a plan fell from 2.08 to 2.01, guests grew by 9%, and the p99 stayed at 60 to 96 ms, in 16 windows of 10 s. With saves of 10 ms, 4 KB gave 2.03 for 2.26, and a third more guests |
 | A bound of 0.5 KB | A third fewer guests, but 2.63 waits |
+| Commits 8 or 16 of the loop's gaps apart, in place of 4 | With 16 there were under half as many commits, but a save took 14 to 18 ms for 10 to 12, and a write logged 30% more guests. CPU and the p99 stayed within the noise of nine windows, at 4,800 plans a second on 6 cores. So a cap near 3 ms, which would double the commits, was not built either |
 
 ## `hot` does not wait for saves
 

@@ -147,7 +147,7 @@ final class Compactor {
         double most = 0;
         for (CopyState copy : oldestFirst) {
             due += copy.imageBytes();
-            most = Math.max(most, due / Math.max(1.0, room + (copy.base - floor) - due));
+            most = Math.max(most, (double) due / Math.max(1, room + (copy.base - floor) - due));
         }
         return most;
     }

@@ -120,6 +120,9 @@ They are not comparable in CPU, which varied by a third with the machine's other
 | the search goes ahead of ready threads; lists are paced; those that wait for others get their 2 s from the fence's being noticed | 11.4 | 12.2 | 19,921 | 10,302 |
 | nobody is listed while the crowd moves, and a changed list has only its own threads looked at | 3.5 | 4.8 | 0 | 195 |
 | a lone dead holder's object is dropped; the rescue is sliced; [thrifty compiling](compiling.md) | 2.5 | 2.2 | 0 | 1 |
+| with slices that do not grow, other speed work, and no profiler | 2.2 | 1.9 | 0 | 0 |
+
+That last run had no violation, but did not hold the rate. Its p99 was 150 to 300 ms before the kill, and the backlog was not gone 24 s after it. Every node's carrier ran or waited for a core all that time, so admission was not the limit.
 
 The second row taught that a few dozen listed threads are enough for a storm of views. An earlier attempt gave every thread 20 s while more than 512 unwound.
 `Crowd` has no such size: each thread that stops earns the rest 4 ms, so the wait is bounded by the work done, and a stuck thread is listed 0.6 s after its crowd has gone.

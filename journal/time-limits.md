@@ -124,6 +124,9 @@ A node that is frozen for 0.92 s of each second keeps its lease, and held a clus
 | Peers compare how long each node takes to answer | Not built. Load makes some node the slowest, so it needs a margin that nobody can name |
 | **The node times its own loop, and tells the map** | Built (`StallWatch`). It is one more condition beside a failed disk. Its shards are handed over, no thread fails, and it stays a backup |
 
+Five nodes ran 1,500 plans a second on 6 cores of a busy machine, and one was frozen so for 30 s. In one run its shards moved, and the last 15 s served 2,487 a second, backlog included.
+In another it lost its lease first, and they served 1,590. **Errors were still late** while it had its shards: 760 of 2,499, and 193 of 4,015. We did not trace those.
+
 Only gaps of over 0.5 s count, so load alone moves nothing. For the same reason a node that shares its core with fifteen spinners is not found: its loop turns many times a second.
 Nor is one whose shards are only read, since the watch runs while the log has work.
 

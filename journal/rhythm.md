@@ -26,6 +26,50 @@ So the guess that the gap should be capped near 0.7 ms was wrong: it costs a ten
 
 No gain in the model: `SCHED_BATCH`, longer or shorter slices, and yielding in place of a gap. With no gap at all the p50 was 42 ms, in one run.
 
+### On the real system
+
+`peak` on a quiet AMD EPYC guest, with switches that changed every 5 s in a running cluster. Each figure is the median of six windows from three runs, before the store's and the call path's
+gains. CPU is in µs a plan, without the compiler. The last four rows have commits at least 1.5 ms apart.
+
+| | 8 cores, 7,700 a second: CPU, p50, p99 | 6 cores, 5,000 a second |
+| --- | --- | --- |
+| `Pacer`, as before | 809, 32, 70 | 934, 34, 73 |
+| `Pacer`, reading again | 821, 29, 70 | 934, 32, 69 |
+| no gap | 887, 30, 83 | 1,027, 30, 73 |
+| 0.3 ms | 864, 25, 69 | 1,051, 27, 81 |
+| 0.7 ms | 809, 26, 60 | 984, 26, 69 |
+| 1.5 ms | 738, 33, 65 | 845, 30, 75 |
+
+Reading again gains about 2 ms here, which is less than in the model and near the noise. On an Intel guest whose other cores were full it gained no latency, and saved 8 to 16% of the nodes' writes.
+
+**The gap does not decide the p99.** On that Intel guest, 13 of the 14 tenths of a second with most slow plans lay in a node's concurrent collection. Its carrier then spent up to 49 ms of CPU on one batch,
+and nearly every plan passes every node. Pauses were not the cause. A carrier that is busy for half the time also queues by itself, so cheaper calls shorten the tail more than any policy here.
+
+| also tried | result |
+| --- | --- |
+| Writing every 3 ms during a long round (`attempts/writes-in-long-rounds.patch`) | p50 70 against 71 ms, in seven windows each on the full Intel guest |
+| Commits two gaps apart, in place of four | a flush took 8.3 ms for 9.1, and the log's threads 12 µs a plan more; no change in p50 |
+| A gap of 0.5 ms for clients only, where `Pacer` gives them 1.5 | 11 µs a plan more, and no change in p50 |
+| Blaming BBR's pacing for the latency that no gap removes | wrong: its rate on loopback was over 200 Gbit/s. Seventeen hops and two flushes of 4 ms explain it |
+
+## Where the rest goes
+
+One profile at 4,800 plans a second on 6 cores of that Intel guest, where a plan cost 1,000 µs and batches were 1.5 ms apart, in µs a plan:
+
+| part | nodes | clients |
+| --- | --- | --- |
+| writes and reads, in the kernel | 66 | 12 |
+| the gap's sleep, and epoll | 31 | 7 |
+| framing and links | 32 | 4 |
+| writing and reading calls and returns | 22 | 2 |
+| heartbeats and vouchers | 11 | 4 |
+| reports to trackers, and interrupts | 10 | 1 |
+| timers, as a tree; the heap that replaced it was not timed alone | 8 | |
+| the benchmark's own driver | | 21 |
+
+No method in the rows of Java code took over 3.3 µs. `Census` took 1, but 15 to 20 under overload, when origins ask all the time and it scans every segment to find the heads.
+The three controllers take 0.13 cores at any load, in many small wake-ups of their ticks, Ratis and gRPC.
+
 ## The kernel's share
 
 Ten C processes that each wrote to nine others once a millisecond paid 5.3 to 8.5 µs for a write and its read. IPv4 or dual-stack sockets, BBR, CUBIC or Reno, and edge-triggered epoll all lay within that noise.

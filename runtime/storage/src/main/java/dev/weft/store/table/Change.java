@@ -131,8 +131,7 @@ public final class Change {
         head.varint(highestRound).raw(set, 0, length);
         table.guests.add(stamp, head.array(), body, head.size() - body);
         if (head.size() > Bytes.HUGE) {
-            // The buffer was at most a quarter of this size, so it has grown to fit exactly.
-            rest = head.array();
+            rest = head.toBytes();
             head = new Out();
         }
     }

@@ -148,9 +148,11 @@ public final class Main {
             SurveyCommand.warmUp();
         }
         (named.isEmpty() ? COMMANDS : named).forEach(weft::addSubcommand);
+        weft.registerConverter(String.class, Main::text);
         CommandLine run = weft.getSubcommands().get("run");
         if (run != null) {
-            run.setStopAtPositional(true);
+            // A program gets its arguments as it would from `java`.
+            run.setStopAtPositional(true).registerConverter(String.class, text -> text);
         }
         return weft.setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
@@ -165,11 +167,23 @@ public final class Main {
     private static Path path(String text) {
         String whole = text.startsWith("/") ? text : System.getProperty("user.dir") + "/" + text;
         if (whole.contains("\uFFFD")) {
-            throw new CommandLine.TypeConversionException(
-                    whole + " has characters that the locale's encoding, " + System.getProperty("native.encoding")
-                            + ", lacks; set LC_ALL to one that has them, such as C.UTF-8");
+            throw undecoded(whole);
         }
         return Path.of(text);
+    }
+
+    /** It would likewise look for an object of another key. In UTF-8, a key may really have that character. */
+    private static String text(String text) {
+        if (text.contains("\uFFFD") && !"UTF-8".equals(System.getProperty("native.encoding"))) {
+            throw undecoded(text);
+        }
+        return text;
+    }
+
+    private static CommandLine.TypeConversionException undecoded(String text) {
+        return new CommandLine.TypeConversionException(
+                text + " has characters that the locale's encoding, " + System.getProperty("native.encoding")
+                        + ", lacks; set LC_ALL to one that has them, such as C.UTF-8");
     }
 
     private static Address address(String text) {

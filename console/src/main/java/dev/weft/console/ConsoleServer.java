@@ -235,7 +235,7 @@ public final class ConsoleServer implements AutoCloseable {
     }
 
     private void routeCalls(Router router) {
-        router.route(Access.DISPATCHER, "POST", "/v1/run", request -> gateway().run(request.body(), context(request)));
+        router.route(Access.DISPATCHER, "POST", "/v1/run", this::run);
         router.route(Access.DISPATCHER, "POST", "/v1/calls", this::start, "wait");
         router.route(
                 Access.DISPATCHER,
@@ -249,6 +249,14 @@ public final class ConsoleServer implements AutoCloseable {
                 "/v1/calls/{id}/cancel",
                 request -> gateway().cancel(request.id(), wait(request)),
                 "wait");
+    }
+
+    private Response run(Request request) throws InterruptedException {
+        if (request.header("Idempotency-Key") != null) {
+            throw new HttpError(
+                    400, "a repeat of a run would run again, whatever its Idempotency-Key; send it to /v1/calls");
+        }
+        return gateway().run(request.body(), context(request));
     }
 
     private Response start(Request request) throws InterruptedException {

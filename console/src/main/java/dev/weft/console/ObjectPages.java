@@ -25,8 +25,8 @@ final class ObjectPages {
     }
 
     private Response one(Request request) throws InterruptedException {
-        String type = request.text("class");
-        String key = request.text("key");
+        String type = request.required("class");
+        String key = request.required("key");
         return json(views().one(type, key)
                 .orElseThrow(() -> new HttpError(404, "there is no " + type + "[" + key + "]"))
                 .json());
@@ -34,7 +34,7 @@ final class ObjectPages {
 
     private Response some(Request request) throws InterruptedException {
         int left = request.number("limit", 20, MAX_LIMIT);
-        Scan scan = views().all(request.text("class"));
+        Scan scan = views().all(request.required("class"));
         StringJoiner objects = new StringJoiner(",");
         while (left-- > 0 && objects.length() < MAX_CHARS && scan.hasNext()) {
             objects.add(ObjectViews.Line.of(scan.next()).json());

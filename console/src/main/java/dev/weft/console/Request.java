@@ -57,6 +57,15 @@ final class Request {
         return parameters.getOrDefault(name, "");
     }
 
+    /** It may be empty. */
+    String required(String name) {
+        String text = parameters.get(name);
+        if (text == null) {
+            throw new HttpError(400, "give the parameter " + name);
+        }
+        return text;
+    }
+
     int number(String name, int absent, int most) {
         String text = text(name);
         if (text.isEmpty()) {

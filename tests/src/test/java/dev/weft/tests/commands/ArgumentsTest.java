@@ -58,6 +58,18 @@ class ArgumentsTest {
     }
 
     @Test
+    void aKeyThatTheLocaleCannotSpellIsRefusedAndNoOtherIsLookedFor() throws InterruptedException {
+        for (List<String> words : List.of(List.of("get"), List.of("locks", "--object"))) {
+            ProcessBuilder look = Installation.current().command(Role.TOOL, List.of(), words);
+            String script = "LC_ALL=C \"$@\" \"$(printf 'Depot[Z\\303\\274rich]')\" --dir=none";
+            look.command().addAll(0, List.of("sh", "-c", script, "sh"));
+            Command command = Command.start(look);
+            assertThat(command.awaitExit()).isEqualTo(2);
+            assertThat(command.output()).contains("set LC_ALL");
+        }
+    }
+
+    @Test
     void rekeyKeepsTheClusterAndChangesEverySecret() throws Exception {
         Path fresh = dir.resolve("fresh");
         Command.weft("init", "--dir", dir, "--controllers", "a,b,c", "--nodes", 3)

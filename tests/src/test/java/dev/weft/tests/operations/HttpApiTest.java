@@ -191,6 +191,21 @@ class HttpApiTest {
     }
 
     @Test
+    void aRunWithAKeyIsRefusedSinceItsRepeatWouldRunAgain() throws Exception {
+        Web.Answer answer = web.postWithKey("v1/run", key, body("load", ""));
+
+        assertThat(answer.status()).isEqualTo(400);
+        assertThat(answer.field("error")).contains("/v1/calls");
+        assertThat(loads()).isZero();
+    }
+
+    @Test
+    void aMissingKeyIsNotTakenForTheEmptyOne() throws Exception {
+        assertThat(web.get("v1/object?class=operations.Yard").status()).isEqualTo(400);
+        assertThat(web.get("v1/object?class=operations.Yard&key=").status()).isEqualTo(404);
+    }
+
+    @Test
     void onlyOperatorsSeeSavedStatesAndLookingMakesNoObject() throws Exception {
         String object = "operations.Yard[" + key + "]";
         String path = "v1/object?class=operations.Yard&key=" + key;

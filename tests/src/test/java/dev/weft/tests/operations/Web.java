@@ -72,7 +72,11 @@ record Web(Command process, String url, String token) implements AutoCloseable {
     }
 
     Answer call(String idempotencyKey, int waitSeconds, String body) throws IOException, InterruptedException {
-        return send(request("v1/calls?wait=" + waitSeconds)
+        return postWithKey("v1/calls?wait=" + waitSeconds, idempotencyKey, body);
+    }
+
+    Answer postWithKey(String path, String idempotencyKey, String body) throws IOException, InterruptedException {
+        return send(request(path)
                 .header("Idempotency-Key", idempotencyKey)
                 .POST(HttpRequest.BodyPublishers.ofString(body)));
     }

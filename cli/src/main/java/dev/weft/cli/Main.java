@@ -181,9 +181,8 @@ public final class Main {
     }
 
     private static CommandLine.TypeConversionException undecoded(String text) {
-        return new CommandLine.TypeConversionException(
-                text + " has characters that the locale's encoding, " + System.getProperty("native.encoding")
-                        + ", lacks; set LC_ALL to one that has them, such as C.UTF-8");
+        return new CommandLine.TypeConversionException(text + " has characters that the locale's encoding, "
+                + System.getProperty("native.encoding") + ", lacks; set LC_ALL to one that has them, such as C.UTF-8");
     }
 
     private static Address address(String text) {

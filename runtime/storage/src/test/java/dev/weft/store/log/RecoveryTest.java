@@ -338,10 +338,12 @@ class RecoveryTest {
                 others += rig.store.appended();
                 rig.commitOnce();
                 long live = copies.stream().mapToLong(Store.Copy::bytes).sum();
-                assertThat(rig.disk.bytes()).isLessThan(4 * live + (10 << 16));
+                assertThat(rig.disk.bytes()).isLessThan(4 * live + (7 << 16));
             }
             shares.add((rig.store.appended() - start - others) / (double) others);
         }
+        rig.settle();
+        assertThat(state(new Rig(rig.disk).store)).isEqualTo(state(rig.store));
         return shares.subList(4, shares.size());
     }
 

@@ -6,7 +6,16 @@
 would miss library code. So `Signals` remembers how it left the status, and each of its methods first looks whether that has been cleared since. While one signal waits behind another, a timer looks every 10 ms.
 The class is in `api`, so plain threads and the cluster share it. A thread with no cancel, deadline or child has no instance, and pays a null check at each hop and entry.
 
-What this cannot see: JDK code that takes the status off for a while and puts it back, such as `CompletableFuture.join`. If another signal comes just then, the two merge.
+Some JDK code takes the status off for a while and puts it back, such as `CompletableFuture.join`. At first a second signal in such a wait was left to merge with the first. **That was no harmless merge.**
+A cancel and then an interrupt left only the interrupt, and the plan booked. An interrupt and then a deadline left nothing once `within` had ended.
+
+| option | flaw |
+| --- | --- |
+| weave those waits outside objects too | misses the JDK's own calls of them, as in a parallel stream |
+| take the signal for unused if the thread's stack shows such a wait | it may have been used up just before the wait, and would then count twice |
+| hold new signals back while the stack shows one (chosen) | They could not end that wait anyway, and afterwards the status tells. It misses a library's own loop of that kind, and a thread that goes from one such wait into the next during the look |
+
+The stack is read only when the status is found off beside a cancel or a scope. Plain threads still merge the two, since their reads of the status are not woven and a held signal would show late.
 
 **The route** is that of interrupts, with a kind. A later interrupt of one sender used to stand for all its earlier ones, and would have swallowed a cancel that it overtook. So numbers are compared within a kind.
 
@@ -34,6 +43,9 @@ of a plan's dozen stays only one is long.
 
 **Plain objects.** No wait for a JVM monitor can be ended. Refusing `cancel` and `within` there would refuse most unit tests, so only `tryLock` always is. The others are refused
 when they find the thread queueing for a shared object, and it still is 200 ms later. A shorter wait is one that a cancel on a cluster might have missed too.
+
+**What a second review found.** A deadline cancelled its children only when `within` ended, so a child booked late while its parent was in `toFuture().join()`. And the end of
+`uncancellable` cancelled the children that were forked in it, as if it were a `within`.
 
 **What a review of the first draft found.**
 

@@ -48,6 +48,8 @@ public abstract class Signals {
         /** Whether any signal has been used up since it began. */
         boolean sawUse;
 
+        boolean hasCancelledChild;
+
         /** The number of the last use of its signal, or 0. */
         long use;
 
@@ -56,6 +58,10 @@ public abstract class Signals {
             this.monitor = monitor;
             this.name = dueNanos;
             this.dueNanos = dueNanos;
+        }
+
+        boolean ownsChildren() {
+            return kind == Kind.WITHIN || kind == Kind.FIRST_OF;
         }
     }
 
@@ -67,6 +73,10 @@ public abstract class Signals {
     private boolean interrupted;
     private boolean cancelled;
     private boolean cancelledByParent;
+
+    // These two have come, and do not count yet; see deliver.
+    private boolean interruptArrived;
+    private boolean cancelArrived;
 
     /** The status as this class last left it. */
     private volatile boolean shown;
@@ -80,6 +90,11 @@ public abstract class Signals {
 
     /** The interrupt status, or {@code expected} if that says nothing of signals just now. */
     protected abstract boolean status(boolean expected);
+
+    /** Whether the thread is in a wait that no interrupt ends, which takes the status off and sets it again afterwards. False if unknown. */
+    protected boolean mayPutStatusBack() {
+        return false;
+    }
 
     /** Only the thread itself is asked to clear it. */
     protected abstract void setStatus(boolean set);
@@ -99,25 +114,25 @@ public abstract class Signals {
     // Any thread may call these four.
 
     public final void interrupt() {
-        change(() -> interrupted = true);
+        deliver(() -> interruptArrived = true);
     }
 
     public final void cancel() {
-        change(() -> cancelled = true);
+        deliver(() -> cancelArrived = true);
     }
 
     /** Counts once, however many reasons the parent gives. Returns whether this was the first. */
     public final boolean cancelAsChild() {
-        return update(() -> {
+        return locked(() -> {
             boolean isFirst = !cancelledByParent;
-            cancelled |= isFirst;
             cancelledByParent = true;
+            deliver(() -> cancelArrived |= isFirst);
             return isFirst;
         });
     }
 
     public final void refresh() {
-        change(() -> {});
+        deliver(() -> {});
     }
 
     /** False if {@link #refresh} cannot find a signal used up. It takes no lock. */
@@ -151,11 +166,17 @@ public abstract class Signals {
         });
     }
 
-    /** Discards the scope's signal, and cancels the children that were forked in it. */
+    /** Discards the scope's signal. The children that were forked in it are cancelled if it owns them, and otherwise pass outwards. */
     public final void end(int scope) {
         change(() -> {
-            scopes.subList(scope, scopes.size()).clear();
-            cancelChildren(scope + 1);
+            while (scopes.size() > scope) {
+                if (scopes.removeLast().ownsChildren()) {
+                    cancelChildren(scopes.size() + 1);
+                }
+            }
+            for (int i = children.size() - 1; i >= 0 && children.get(i).depth > scope; i--) {
+                children.set(i, new Child(children.get(i).origin, children.get(i).number, scope));
+            }
         });
     }
 
@@ -163,7 +184,7 @@ public abstract class Signals {
     final boolean wasUsed(int index, boolean endedByInterrupt) {
         return update(() -> {
             Scope scope = scopes.get(index);
-            return scope.use != 0 || (endedByInterrupt && scope.pending && !scope.sawUse);
+            return scope.use != 0 || scope.hasCancelledChild || (endedByInterrupt && scope.pending && !scope.sawUse);
         });
     }
 
@@ -185,6 +206,7 @@ public abstract class Signals {
             if (last != null && last.kind == Kind.TRY_LOCK && last.monitor == monitor) {
                 return count() > 0 || (last.passed && isTaken);
             }
+            cancelChildrenIfDue(); // before their reason is used up
             if (isCancelVisible()) {
                 useUp();
                 return true;
@@ -220,7 +242,7 @@ public abstract class Signals {
     /** Nothing ends the children of an ordinary thread but a scope, since a pool's thread outlives its task. */
     public final void requireScopeToFork() {
         if (locked(
-                () -> scopes.stream().noneMatch(scope -> scope.kind == Kind.WITHIN || scope.kind == Kind.FIRST_OF))) {
+                () -> scopes.stream().noneMatch(Scope::ownsChildren))) {
             throw new RefusedError(
                     "Weft.fork is refused on a thread that Weft did not start, since nothing would end the child. Put Weft.within around it, or use Weft.start.");
         }
@@ -245,6 +267,24 @@ public abstract class Signals {
         childrenAfterPruning = children.size();
     }
 
+    /** The children do not wait for their parent to notice its signal, since it may be in a wait that only they can end. */
+    private void cancelChildrenIfDue() {
+        if (children.isEmpty()) {
+            return;
+        }
+        int first = scopes.size() - visible().size();
+        if (first == 0 && (cancelled || cancelArrived)) {
+            cancelChildren(0);
+        }
+        for (int i = first; !children.isEmpty() && i < children.getLast().depth; i++) {
+            Scope scope = scopes.get(i);
+            if (scope.kind == Kind.WITHIN && (scope.passed ? scope.pending : scope.dueNanos <= nowNanos())) {
+                scope.hasCancelledChild = true;
+                cancelChildren(i + 1);
+            }
+        }
+    }
+
     /** The depths in the list never fall. */
     private void cancelChildren(int fromDepth) {
         while (!children.isEmpty() && children.getLast().depth >= fromDepth) {
@@ -262,26 +302,46 @@ public abstract class Signals {
     }
 
     private <T> T update(Supplier<T> action) {
-        return locked(() -> {
+        return locked(() -> update(status(shown), action));
+    }
+
+    /** For any thread. While the status is off but may be put back, nothing says whether a signal is used up, and so new ones wait. */
+    private void deliver(Runnable arrival) {
+        var _ = locked(() -> {
+            arrival.run();
             boolean status = status(shown);
-            if (shown && !status) {
-                useUp();
+            boolean areAllInterrupts = scopes.isEmpty() && !cancelled && !cancelArrived;
+            if (shown && !status && !areAllInterrupts) {
+                if (mayPutStatusBack()) {
+                    cancelChildrenIfDue();
+                    refreshAt(nowNanos() + LOOK_NANOS);
+                    return false;
+                }
+                status = status(shown); // it may just have been put back
             }
-            interrupted |= status && !shown;
-            markPassed();
-            T result = action.get();
-            long next = markPassed();
-            int count = count();
-            shown = count > 0;
-            if (shown != status) {
-                setStatus(shown);
-            }
-            refreshAt(count > 1 ? Math.min(next, nowNanos() + LOOK_NANOS) : next);
-            if (isCancelVisible()) {
-                cancelChildren(0);
-            }
-            return result;
+            return update(status, () -> true);
         });
+    }
+
+    private <T> T update(boolean status, Supplier<T> action) {
+        if (shown && !status) {
+            useUp();
+        }
+        interrupted |= interruptArrived || (status && !shown);
+        cancelled |= cancelArrived;
+        interruptArrived = false;
+        cancelArrived = false;
+        markPassed();
+        T result = action.get();
+        long next = markPassed();
+        int count = count();
+        shown = count > 0;
+        if (shown != status) {
+            setStatus(shown);
+        }
+        refreshAt(count > 1 ? Math.min(next, nowNanos() + LOOK_NANOS) : next);
+        cancelChildrenIfDue();
+        return result;
     }
 
     /** Returns when the next limit is due. */
@@ -363,7 +423,7 @@ public abstract class Signals {
                     .put(scope.name)
                     .put(Math.max(0, scope.dueNanos - baseNanos))
                     .put(scope.use);
-            out.put((scope.passed ? 1 : 0) | (scope.pending ? 2 : 0) | (scope.sawUse ? 4 : 0));
+            out.put((scope.passed ? 1 : 0) | (scope.pending ? 2 : 0) | (scope.sawUse ? 4 : 0) | (scope.hasCancelledChild ? 8 : 0));
         }
         children.forEach(child -> out.put(child.origin).put(child.number).put(child.depth));
         return out.array();
@@ -392,6 +452,7 @@ public abstract class Signals {
             scope.passed = (state & 1) != 0;
             scope.pending = (state & 2) != 0;
             scope.sawUse = (state & 4) != 0;
+            scope.hasCancelledChild = (state & 8) != 0;
             scopes.add(scope);
         }
         children.clear();

@@ -21,7 +21,14 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ForkJoinTask;
+import java.util.concurrent.Phaser;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.StampedLock;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -99,6 +106,97 @@ class CancelsTest {
 
     private static void assertEndsWith(Class<? extends Throwable> type, LogicalThread<?> thread) {
         assertThatThrownBy(() -> thread.join(FAILURE_LIMIT)).hasCauseInstanceOf(type);
+    }
+
+    /** The JDK takes the status off a thread in each of these waits, and puts it back afterwards. */
+    private static List<Runnable> uninterruptibleWaitsFor(CompletableFuture<?> gate) {
+        Semaphore permits = new Semaphore(0);
+        StampedLock lock = new StampedLock();
+        long stamp = lock.writeLock();
+        Phaser phaser = new Phaser(2);
+        ForkJoinTask<?> task = ForkJoinTask.adapt(() -> {});
+        var _ = gate.thenRun(() -> {
+            permits.release();
+            lock.unlock(stamp);
+            phaser.arrive();
+            task.quietlyComplete();
+        });
+        return List.of(gate::join, permits::acquireUninterruptibly, lock::readLock, phaser::arriveAndAwaitAdvance, task::join);
+    }
+
+    /** Starts the plan once for each such wait, signals the threads while they are in those, and lets them go on. */
+    private static <T> List<LogicalThread<T>> signalledInWaits(
+            Function<Runnable, Callable<T>> plan, List<Consumer<LogicalThread<?>>> signals) {
+        CompletableFuture<Boolean> gate = new CompletableFuture<>();
+        List<LogicalThread<T>> threads =
+                uninterruptibleWaitsFor(gate).stream().map(plan).map(Weft::start).toList();
+        for (Consumer<LogicalThread<?>> signal : signals) {
+            threads.forEach(signal);
+            threads.forEach(CancelsTest::assertRuns);
+        }
+        gate.complete(true);
+        return threads;
+    }
+
+    @Test
+    void aCancelOutlastsAnInterruptInAWaitThatNeitherEnds() {
+        Dock dock = Dock.fresh();
+        signalledInWaits(
+                        wait -> () -> {
+                            wait.run();
+                            return dock.book();
+                        },
+                        List.of(LogicalThread::cancel, LogicalThread::interrupt))
+                .forEach(thread -> assertEndsWith(CancellationException.class, thread));
+        assertThat(dock.book()).isEqualTo(1);
+    }
+
+    @Test
+    void andAnInterruptOutlastsADeadline() throws Exception {
+        for (LogicalThread<Boolean> thread : CancelsTest.<Boolean>signalledInWaits(
+                wait -> () -> {
+                    var _ = Weft.within(SHORT.multipliedBy(2), Executors.callable(wait)::call);
+                    return Thread.interrupted();
+                },
+                List.of(LogicalThread::interrupt))) {
+            assertThat(thread.join()).isTrue();
+        }
+    }
+
+    @Test
+    void butACancelThatWasUsedUpBeforeSuchAWaitDoesNotComeBack() throws Exception {
+        Dock dock = Dock.fresh();
+        for (LogicalThread<Boolean> thread : CancelsTest.<Boolean>signalledInWaits(
+                wait -> () -> {
+                    assertThatThrownBy(CancelsTest::sleep).isInstanceOf(InterruptedException.class);
+                    wait.run();
+                    return dock.book() > 0 && Thread.interrupted();
+                },
+                List.of(LogicalThread::cancel, LogicalThread::interrupt))) {
+            assertThat(thread.join()).isTrue();
+        }
+    }
+
+    @Test
+    void aDeadlineCancelsTheChildrenOfAParentThatItCannotWake() {
+        Dock held = Dock.fresh();
+        synchronized (held) {
+            assertEndsWith(
+                    TimeoutException.class,
+                    Weft.start(() -> Weft.within(SHORT, () -> Weft.fork(held::book).toFuture().join())));
+        }
+        assertThat(held.book()).isEqualTo(1);
+    }
+
+    @Test
+    void aChildOutlivesTheUncancellableBlockOfItsForkButNotTheDeadlineAroundThat() throws Exception {
+        LogicalThread<?> child = Weft.within(EVENTUALLY, () -> {
+            LogicalThread<?> forked = Weft.uncancellable(() -> Weft.fork(CancelsTest::sleep));
+            assertThat(Weft.within(EVENTUALLY, forked::isAlive)).isTrue();
+            assertRuns(forked);
+            return forked;
+        });
+        assertEndsWith(InterruptedException.class, child);
     }
 
     @Test

@@ -4,6 +4,7 @@ import dev.weft.loop.HiddenInterrupts;
 import dev.weft.loop.Loop;
 import dev.weft.model.ThreadId;
 import dev.weft.spi.Signals;
+import dev.weft.thread.jvm.UninterruptibleWaits;
 import dev.weft.thread.message.Baggage;
 import dev.weft.wire.Bytes;
 import dev.weft.wire.In;
@@ -167,6 +168,12 @@ public final class SegmentSignals extends Signals {
         return segment.isDead()
                 ? expected
                 : segment.isInterrupted() || (running != null && HiddenInterrupts.has(running));
+    }
+
+    @Override
+    protected boolean mayPutStatusBack() {
+        Thread running = segment.thread;
+        return running != null && !segment.isBlocked() && UninterruptibleWaits.has(running);
     }
 
     @Override

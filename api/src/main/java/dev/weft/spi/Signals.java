@@ -241,8 +241,7 @@ public abstract class Signals {
 
     /** Nothing ends the children of an ordinary thread but a scope, since a pool's thread outlives its task. */
     public final void requireScopeToFork() {
-        if (locked(
-                () -> scopes.stream().noneMatch(Scope::ownsChildren))) {
+        if (locked(() -> scopes.stream().noneMatch(Scope::ownsChildren))) {
             throw new RefusedError(
                     "Weft.fork is refused on a thread that Weft did not start, since nothing would end the child. Put Weft.within around it, or use Weft.start.");
         }
@@ -423,7 +422,10 @@ public abstract class Signals {
                     .put(scope.name)
                     .put(Math.max(0, scope.dueNanos - baseNanos))
                     .put(scope.use);
-            out.put((scope.passed ? 1 : 0) | (scope.pending ? 2 : 0) | (scope.sawUse ? 4 : 0) | (scope.hasCancelledChild ? 8 : 0));
+            out.put((scope.passed ? 1 : 0)
+                    | (scope.pending ? 2 : 0)
+                    | (scope.sawUse ? 4 : 0)
+                    | (scope.hasCancelledChild ? 8 : 0));
         }
         children.forEach(child -> out.put(child.origin).put(child.number).put(child.depth));
         return out.array();

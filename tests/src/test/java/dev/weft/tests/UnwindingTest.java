@@ -66,6 +66,16 @@ class UnwindingTest {
             return log;
         }
 
+        /** Its name has the same hash code as its callee's. */
+        synchronized long stepAa(Box box) {
+            log.add("once");
+            return stepBB(box);
+        }
+
+        long stepBB(Box box) {
+            return box.add(5);
+        }
+
         double half(long number) {
             return number / 2.0;
         }
@@ -492,6 +502,14 @@ class UnwindingTest {
 
         assertThat(hop.waitsFor("time", 50)).isEqualTo("time true true true");
         assertThat(hop.hasItsCalleeWait(hops.getLast())).isTrue();
+    }
+
+    @Test
+    void noMethodTakesThePathOfOneWithTheSameHashCode() {
+        List<Box> boxes = Box.apart(2);
+        Hop hop = Hop.beside(boxes.getFirst());
+        assertThat(hop.stepAa(boxes.getLast())).isEqualTo(5);
+        assertThat(hop.log()).containsExactly("once");
     }
 
     @Test

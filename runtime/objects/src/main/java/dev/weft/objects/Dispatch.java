@@ -17,6 +17,7 @@ import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FramePath;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
+import dev.weft.values.bytecode.Fingerprints;
 import dev.weft.values.lending.LentValues;
 import java.lang.invoke.MethodHandle;
 import java.util.Objects;
@@ -31,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Dispatch {
     /** The callee of a {@link FramePath} that leads to {@code Object.wait}. */
-    public static final int WAIT = "java/lang/Object.wait".hashCode();
+    public static final long WAIT = Fingerprints.hash("java/lang/Object.wait");
 
     private final Threads threads;
     private final Messages messages;

@@ -164,7 +164,7 @@ final class Traces {
             return recordedFrame(new Throwable());
         }
         // One site may call several classes, and the stack ends in the prologue of the method that it has called.
-        Long key = path + ((long) operation.keyHash << Integer.SIZE);
+        Long key = path + operation.keyHash;
         StackTraceElement[] frame = byPath.get(key);
         if (frame == null) {
             frame = recordedFrame(new Throwable());

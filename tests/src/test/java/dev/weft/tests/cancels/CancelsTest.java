@@ -26,10 +26,10 @@ import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -121,15 +121,18 @@ class CancelsTest {
             phaser.arrive();
             task.quietlyComplete();
         });
-        return List.of(gate::join, permits::acquireUninterruptibly, lock::readLock, phaser::arriveAndAwaitAdvance, task::join);
+        return List.of(
+                gate::join, permits::acquireUninterruptibly, lock::readLock, phaser::arriveAndAwaitAdvance, task::join);
     }
 
     /** Starts the plan once for each such wait, signals the threads while they are in those, and lets them go on. */
     private static <T> List<LogicalThread<T>> signalledInWaits(
             Function<Runnable, Callable<T>> plan, List<Consumer<LogicalThread<?>>> signals) {
         CompletableFuture<Boolean> gate = new CompletableFuture<>();
-        List<LogicalThread<T>> threads =
-                uninterruptibleWaitsFor(gate).stream().map(plan).map(Weft::start).toList();
+        List<LogicalThread<T>> threads = uninterruptibleWaitsFor(gate).stream()
+                .map(plan)
+                .map(Weft::start)
+                .toList();
         for (Consumer<LogicalThread<?>> signal : signals) {
             threads.forEach(signal);
             threads.forEach(CancelsTest::assertRuns);
@@ -183,7 +186,8 @@ class CancelsTest {
         synchronized (held) {
             assertEndsWith(
                     TimeoutException.class,
-                    Weft.start(() -> Weft.within(SHORT, () -> Weft.fork(held::book).toFuture().join())));
+                    Weft.start(() -> Weft.within(
+                            SHORT, () -> Weft.fork(held::book).toFuture().join())));
         }
         assertThat(held.book()).isEqualTo(1);
     }

@@ -36,10 +36,10 @@ public final class Operation {
     /** Names it in measurements and traces, by the shared class, which need not be the one that declares it. */
     public final MethodName method;
 
-    /** The hash codes of a method's {@link #methodKey} and of its signature. They name it as the callee of a path. */
-    public final int keyHash;
+    /** The fingerprints of a method's {@link #methodKey} and of its signature. They name it as the callee of a path. */
+    public final long keyHash;
 
-    public final int signatureHash;
+    public final long signatureHash;
 
     public final String argumentsName;
     public final String resultName;
@@ -74,9 +74,9 @@ public final class Operation {
         this.name = member.getDeclaringClass().getName() + "." + member.getName();
         this.method = new MethodName(shared.getName(), member.getName());
         String signature = member instanceof Method declared ? signatureOf(declared) : member.getName();
-        this.signatureHash = signature.hashCode();
-        this.keyHash = methodKey(member.getDeclaringClass().getName().replace('.', '/'), signature)
-                .hashCode();
+        this.signatureHash = Fingerprints.hash(signature);
+        this.keyHash =
+                Fingerprints.hash(methodKey(member.getDeclaringClass().getName().replace('.', '/'), signature));
         this.argumentsName = (isMethod() ? "the arguments of " : "the new value of ") + name;
         this.resultName = (isMethod() ? "the result of " : "the value of ") + name;
         long bit = isMethod() || Modifier.isTransient(member.getModifiers()) ? 0 : 1L << SharedType.bit((Field) member);

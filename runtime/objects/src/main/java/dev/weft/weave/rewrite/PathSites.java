@@ -118,7 +118,7 @@ final class PathSites {
             pathSlot = site.newLocal(TypeKind.LONG);
             frameSlot = site.newLocal(TypeKind.REFERENCE);
             site.hook("currentFrame");
-            site.code.astore(frameSlot).aload(frameSlot).loadConstant(key.hashCode());
+            site.code.astore(frameSlot).aload(frameSlot).loadConstant(Fingerprints.hash(key));
             site.hook("pathTo");
             site.code.lstore(pathSlot);
         }
@@ -171,14 +171,13 @@ final class PathSites {
                     .aload(frameSlot)
                     .lload(pathSlot)
                     .loadConstant(number)
-                    .loadConstant(signature(call).hashCode());
+                    .loadConstant(Fingerprints.hash(signature(call)));
             site.hook("callingShared");
             site.loadArguments(call.typeSymbol(), slots);
         } else {
-            int helper = waits(call)
+            long helper = waits(call)
                     ? Dispatch.WAIT
-                    : Operation.methodKey(site.owner.info.name(), signature(call))
-                            .hashCode();
+                    : Fingerprints.hash(Operation.methodKey(site.owner.info.name(), signature(call)));
             site.code.aload(frameSlot).lload(pathSlot).loadConstant(number).loadConstant(helper);
             site.hook("callingHelper");
         }

@@ -17,6 +17,7 @@ public final class UninterruptibleWaits {
         return !thread.equals(Thread.currentThread())
                 && Arrays.stream(thread.getStackTrace())
                         .takeWhile(frame -> "java.base".equals(frame.getModuleName()))
-                        .anyMatch(frame -> METHODS.matcher(frame.getClassName() + "." + frame.getMethodName()).matches());
+                        .anyMatch(frame -> METHODS.matcher(frame.getClassName() + "." + frame.getMethodName())
+                                .matches());
     }
 }

@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A call's <em>path</em>: a hash of the call sites that lead from its method to the shared object that it is now calling. Equal paths have equal
  * stack traces, so an exception that comes back needs no walk of the stack. Woven code hands a path from each method to the next. A path
- * goes with a hash of its callee, so it is lost if any other code comes between the two.
+ * goes with a 64-bit hash of its callee, so it is lost if any other code comes between the two.
  *
  * <p>This is a layer of every {@link Frame}. Only the frame's own thread uses it.
  */
@@ -29,7 +29,7 @@ public abstract sealed class FramePath extends FrameMarks permits FrameStack {
     public static final long FLAGS = HAS_HANDLER | NEEDS_STACK | MAY_HOLD_PART;
 
     private long path;
-    private int callee;
+    private long callee;
 
     /** The handle on which the callee is called. It is compared exactly, since keys are the application's data, and could share a hash. */
     private @Nullable Object handle;
@@ -45,25 +45,25 @@ public abstract sealed class FramePath extends FrameMarks permits FrameStack {
     }
 
     /** The thread's next step is to call that callee. */
-    public final void offerPath(long next, int to) {
+    public final void offerPath(long next, long to) {
         offerPath(next, to, null);
     }
 
     /** The same, for a method of a handle. */
-    public final void offerPath(long next, int to, @Nullable Object onHandle) {
+    public final void offerPath(long next, long to, @Nullable Object onHandle) {
         path = next;
         callee = to;
         handle = onHandle;
     }
 
     /** A method begins, and takes the path that leads to it. */
-    public final long takePath(int method) {
+    public final long takePath(long method) {
         confirmPath(method, null);
         return endPath();
     }
 
     /** A call of a shared object begins. The frame keeps its path until {@link #endPath}, if that was meant for this callee. */
-    public final void confirmPath(int called, @Nullable Object onHandle) {
+    public final void confirmPath(long called, @Nullable Object onHandle) {
         path = callee == called && handle == onHandle ? path : UNKNOWN_PATH;
         callee = 0;
         handle = null;

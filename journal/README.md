@@ -94,6 +94,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Testing in ten minutes](test-time.md)
 - [Simulating the whole product, and judging it from outside](simulation.md)
 - [Checking from outside](checking-from-outside.md)
+- [An independent check of stored data and operations](checking-stored-data.md)
 - [Stricter judges](stricter-judges.md)
 - [How `weft check` learns where an object was](whereabouts.md)
 

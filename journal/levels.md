@@ -16,4 +16,6 @@ Every release so far had raised the wire version, and so needed a full stop. So 
 
 There is one level so far, so no code of the product asks for it. `bin/test-upgrade` builds a second release to show that the mechanism works.
 It ran once, with 2,021 transactions and no failure. A rolling replacement of keys over TLS, with 18 restarts, failed only the calls that its client had open as it exited.
-Nothing checks that a change to a message has raised the level: that needs the last release's build in that test.
+
+Given a commit, that script rolls from it to the checkout. It failed for a commit with a new message and no new level: the receiving node died.
+It is run by hand, and sees only what its load uses, so nothing yet checks every message.

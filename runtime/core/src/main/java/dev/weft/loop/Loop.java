@@ -91,7 +91,7 @@ public interface Loop {
         return false;
     }
 
-    /** Runs a pre-empted thread soon, because it has just been interrupted or stopped. Needs no lock. */
+    /** Runs the thread ahead of any queue that it is in, because it has just been interrupted or stopped. Needs no lock. */
     default void hurry(Thread thread) {}
 
     /** Whether the thread waits for the loop lock. */

@@ -1,9 +1,7 @@
 package dev.weft.loop;
 
-import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -22,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Interrupted threads go first, even if the batch is over. Next come urgent ones, which hold a lock that others queue
  * for. Otherwise a lock would change hands once for each trip through the ready queue, and a backlog would feed itself.
+ *
+ * <p>A thread that is interrupted while it waits in another queue leaves its entry there. So whoever takes an entry must
+ * {@linkplain Task#claim claim} the task, and skips it if that fails.
  *
  * <p>No wake-up is lost: a submitter queues and then reads whether the leader sleeps, and the leader says that it sleeps
  * and then reads the queue.
@@ -77,11 +78,7 @@ final class Scheduler {
 
     final Backlog backlog = new Backlog(ready, urgent, interrupted);
 
-    /** May hold tasks that have since been hurried; {@link Task#claim} tells. */
     private final Queue<Task> preempted = new ConcurrentLinkedQueue<>();
-
-    /** Written only by carriers, for the reason in {@link CarrierPool}. */
-    private final Map<Thread, Task> preemptedByThread = new ConcurrentHashMap<>();
 
     private volatile @Nullable OsThread leaderOs;
 
@@ -123,15 +120,22 @@ final class Scheduler {
     }
 
     void submit(Task task) {
-        backlog.queued(task);
-        if (task.hurriedStretches > 0) {
-            interrupted.add(task);
-        } else if (task.gate.isUrgent()) {
-            urgent.add(task);
-        } else {
-            ready.add(task);
-        }
+        enqueue(task, task.gate.isUrgent() ? urgent : ready);
         wakeLeader();
+    }
+
+    /**
+     * Returns whether the task waits in that queue, and not among the interrupted. No hurry is missed: this marks the task and then
+     * reads its count, and {@link #hurry} writes the count and then claims.
+     */
+    private boolean enqueue(Task task, Queue<? super Task> queue) {
+        backlog.queued(task);
+        task.markWaiting();
+        if (task.hurriedStretches > 0) {
+            advance(task);
+            return false;
+        }
+        return queue.add(task);
     }
 
     void submit(BooleanSupplier body, Loop.Gate gate) {
@@ -225,29 +229,18 @@ final class Scheduler {
         return false;
     }
 
-    /** Looks at the carriers first, because a task enters the map before its carrier forgets it. */
     void hurry(Thread thread) {
-        for (Carrier carrier : pool.carriers) {
-            Task task = carrier.task;
-            if (task != null && task.thread == thread) {
-                hurry(task);
-                return;
-            }
+        if (VirtualThreads.scheduledOf(thread) instanceof Task task && task.scheduler == this) {
+            task.hurriedStretches = HURRIED_STRETCHES;
+            advance(task);
         }
-        Task task = preemptedByThread.get(thread);
-        if (task != null) {
-            hurry(task);
-        }
-    }
-
-    private void hurry(Task task) {
-        task.hurriedStretches = HURRIED_STRETCHES;
-        advance(task);
     }
 
     private void advance(Task task) {
         if (task.claim()) {
-            submit(task);
+            backlog.queued(task);
+            interrupted.add(task);
+            wakeLeader();
         }
     }
 
@@ -358,8 +351,11 @@ final class Scheduler {
     /** A job gets its thread now. */
     private @Nullable Task pollReady() {
         for (Ready next = ready.poll(); next != null; next = ready.poll()) {
-            if (next instanceof Task task) {
-                return task;
+            if (next instanceof Task waiting) {
+                if (waiting.claim()) {
+                    return waiting;
+                }
+                continue;
             }
             Task task = new JobRunner((Ready.Job) next).task;
             if (task.gate.adopt(task.thread)) {
@@ -368,6 +364,14 @@ final class Scheduler {
             }
         }
         return null;
+    }
+
+    private static @Nullable Task claimFirst(Queue<Task> queue) {
+        Task task = queue.poll();
+        while (task != null && !task.claim()) {
+            task = queue.poll();
+        }
+        return task;
     }
 
     /** False if the carrier lost its role meanwhile. */
@@ -406,8 +410,8 @@ final class Scheduler {
 
     private void help(Carrier carrier) {
         while (!pool.isStopped() && (!preempted.isEmpty() || needsReadyHelpers(pool.helpers()))) {
-            Task task = preempted.poll();
-            if (task != null && task.claim() && !run(carrier, task, System.nanoTime())) {
+            Task task = claimFirst(preempted);
+            if (task != null && !run(carrier, task, System.nanoTime())) {
                 return;
             }
             task = needsReadyHelpers(pool.helpers()) ? pollReady() : null;
@@ -425,7 +429,7 @@ final class Scheduler {
         if (!pool.hasRoom() || pool.isStopped()) {
             return null;
         }
-        Task task = urgentInARow < MOST_URGENT_IN_A_ROW || ready.isEmpty() ? urgent.poll() : null;
+        Task task = urgentInARow < MOST_URGENT_IN_A_ROW || ready.isEmpty() ? claimFirst(urgent) : null;
         urgentInARow = task == null ? 0 : urgentInARow + 1;
         if (task == null) {
             task = pollReady();
@@ -452,10 +456,6 @@ final class Scheduler {
         }
         carrier.task = task;
         carrier.begin(now);
-        if (task.listed) {
-            task.listed = false;
-            preemptedByThread.remove(task.thread);
-        }
         watchdog.noteWork();
         boolean again = task.run();
         long flags = carrier.end();
@@ -474,15 +474,7 @@ final class Scheduler {
         if (othersWait && carrier.role == Carrier.Role.LEADER) {
             watchdog.alert();
         }
-        task.listed = true;
-        preemptedByThread.put(task.thread, task);
-        task.markPreempted();
-        if (task.hurriedStretches > 0) {
-            advance(task);
-            return;
-        }
-        preempted.add(task);
-        if (othersWait || carrier.role != Carrier.Role.HELPER) {
+        if (enqueue(task, preempted) && (othersWait || carrier.role != Carrier.Role.HELPER)) {
             pool.recruitHelper();
         }
     }
@@ -499,7 +491,7 @@ final class Scheduler {
 
     private void readmitRefused() {
         for (Task task = refused.poll(); task != null; task = refused.poll()) {
-            ready.add(task);
+            enqueue(task, ready);
         }
     }
 }

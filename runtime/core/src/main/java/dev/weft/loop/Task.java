@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * MOUNTED   -> OFF         it parked or ended
  * MOUNTED   -> AGAIN       it yielded, or was woken before its carrier had let go
  * AGAIN     -> QUEUED      its carrier let go
- * QUEUED    -> PREEMPTED   that carrier put it in the pre-empted queue
- * PREEMPTED -> QUEUED      a helper or a hurry claimed it
+ * QUEUED    -> WAITING     it was put in the ready, urgent or pre-empted queue
+ * WAITING   -> QUEUED      a carrier or a hurry claimed it
  * </pre>
  *
  * Only the carrier requeues a thread that is still mounted, and a queued one is not queued again, so the calls to
@@ -24,7 +24,7 @@ final class Task extends VirtualThreads.Scheduled implements Ready {
     private static final int OFF = 0;
     private static final int MOUNTED = 1;
     private static final int AGAIN = 2;
-    private static final int PREEMPTED = 3;
+    private static final int WAITING = 3;
     private static final int QUEUED = 4;
     private static final VarHandle STATE;
 
@@ -36,11 +36,8 @@ final class Task extends VirtualThreads.Scheduled implements Ready {
         }
     }
 
-    /** While above 0, pre-emption leaves it in the ready queue. Each stretch takes one off. */
+    /** While above 0, it goes with the interrupted threads. Each stretch takes one off. */
     volatile int hurriedStretches;
-
-    /** In the scheduler's map of pre-empted threads. Belongs to the carrier that has the task. */
-    boolean listed;
 
     long queuedNanos;
 
@@ -48,7 +45,7 @@ final class Task extends VirtualThreads.Scheduled implements Ready {
     @Nullable
     Carrier leader;
 
-    private final Scheduler scheduler;
+    final Scheduler scheduler;
     private volatile int state;
 
     Task(Scheduler scheduler, Runnable body, Loop.Gate gate) {
@@ -94,12 +91,12 @@ final class Task extends VirtualThreads.Scheduled implements Ready {
         return true;
     }
 
-    void markPreempted() {
-        state = PREEMPTED;
+    void markWaiting() {
+        state = WAITING;
     }
 
-    /** True for exactly one caller after each {@link #markPreempted}. */
+    /** True for exactly one caller after each {@link #markWaiting}. */
     boolean claim() {
-        return STATE.compareAndSet(this, PREEMPTED, QUEUED);
+        return STATE.compareAndSet(this, WAITING, QUEUED);
     }
 }

@@ -79,11 +79,16 @@ public final class VirtualThreads {
 
     /** The gate that a loop was given for the thread, or null for any other thread. */
     public static Loop.@Nullable Gate gateOf(Thread thread) {
+        Scheduled own = scheduledOf(thread);
+        return own == null ? null : own.gate;
+    }
+
+    static @Nullable Scheduled scheduledOf(Thread thread) {
         Scheduled own =
                 Internals.VIRTUAL_THREAD.isInstance(thread) && Internals.SCHEDULER.get(thread) instanceof Relay relay
                         ? relay.owner
                         : null;
-        return own != null && own.thread == thread ? own.gate : null;
+        return own != null && own.thread == thread ? own : null;
     }
 
     /** One virtual thread, which its subclass schedules. */

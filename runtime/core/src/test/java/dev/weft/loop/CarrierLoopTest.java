@@ -200,6 +200,26 @@ class CarrierLoopTest {
         assertThat(bug).isNotDone();
     }
 
+    @Test
+    void aThreadThatIsInterruptedInTheReadyQueuePassesItAndRunsOnce() throws Exception {
+        int crowd = 5_000;
+        CountDownLatch left = new CountDownLatch(crowd);
+        CompletableFuture<Long> leftThen = new CompletableFuture<>();
+        Thread last = loop.newThread(() -> leftThen.complete(left.getCount()), OPEN);
+        loop.execute(() -> {
+            for (int i = 0; i < crowd; i++) {
+                loop.newThread(left::countDown, OPEN).start();
+            }
+            last.start();
+            last.interrupt();
+            loop.hurry(last);
+        });
+        assertThat(leftThen.get()).isGreaterThan(crowd / 2);
+        left.await();
+        start(() -> {}).join(); // it queues behind the entry that was left
+        assertThat(bug).isNotDone();
+    }
+
     /** A thread that a member has just interrupted. */
     private record InterruptedBy(long interrupter) implements Loop.Gate {
         @Override

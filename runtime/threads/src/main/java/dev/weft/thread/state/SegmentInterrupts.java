@@ -68,13 +68,14 @@ public abstract sealed class SegmentInterrupts extends SegmentDeps implements So
         }
     }
 
+    /** A thread goes first for as long as it has an interrupt to see, however often it waits in the runtime. */
     final boolean isHurried() {
-        return hurried;
+        return hurried || interrupted;
     }
 
     @Override
     public final boolean takeHurry() {
-        boolean was = hurried;
+        boolean was = isHurried();
         hurried = false;
         return was;
     }

@@ -88,6 +88,29 @@ A cold cluster that is short of CPU can still be late, as it could before. With 
 interrupts in 4,876, of up to 322 ms. All came in the first seconds of load, before any fault. Two 12 s runs with no faults had 1 and 5
 in about 690, and the broadcast design had 1 and 0. Those runs were too few and too noisy to rank the two.
 
+### Where the time went
+
+A probe logged each hop of each interrupt, and sampled any loop that had not begun a batch for 20 ms. The load was an outside check on 8 idle cores, in which one of 5 nodes is killed and returns cold, six times.
+
+- **The loop lacked a core.** In its gaps of over 50 ms it ran for 2.9 s and waited for 6.4. Both compilers had its own rank, since the optimising one was lowered only once the process was warm.
+  Now both are lowered from the start, and the thread that watched for warmth is gone.
+- **A thread that was already in the ready queue stayed there.** One had its status set after 20 ms, and ran after 243. It had just been woken from a wait for a save. Only running and pre-empted threads were hurried.
+  Now any queued thread is, and so is one whose status is kept aside while it waits in the runtime.
+
+| one run each; the changes were not measured apart | before | after |
+| --- | --- | --- |
+| gaps of over 50 ms in the nodes' loops | 144 | 56 |
+| slowest interrupt in the first 5 s, ms | 303 | 104 |
+| slowest of a parked head after a fault | 228 | 165 |
+| slowest with no fault | 111 | 34 |
+| late ones of heads that waited for a failover | 6 | 8 |
+
+The last row is what is left. Such a head has its status set within milliseconds, but is in a call to a lost node's object, and that waits out the lease: about 1.3 s more.
+To throw `InterruptedException` there would break Java's rules. To fail the thread would turn every interrupt during a failover into a failure, also one that is no cancel. Neither was built.
+
+We guessed that the 50 ms which ready threads may get after a slow turn were the cause. They only equal the turn's own time, so they were left.
+The longest gaps also link code under the loop lock, such as a record's first `hashCode`.
+
 ## What the mutants showed
 
 Taking out the copy that follows the calls went unnoticed in 5,000 seeds of `callers_out_of_reach`, since other routes make up for it.

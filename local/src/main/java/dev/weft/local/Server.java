@@ -71,10 +71,6 @@ public final class Server {
         if (coresEach < 2) {
             options.add("-Dweft.lowerCollector=true");
         }
-        // The loops cannot fill the machine, so cold code gets compiled with what they leave.
-        if (coresEach >= 1) {
-            options.add("-Dweft.lowerColdOptimiser=true");
-        }
         // They would take many minutes over the optimising compiler, and miss their time limits meanwhile.
         if (coresEach < 0.25) {
             options.add("-XX:TieredStopAtLevel=1");

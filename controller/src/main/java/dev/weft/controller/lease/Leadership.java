@@ -52,6 +52,7 @@ final class Leadership {
     private final Watch watch;
     private final Supplier<SuspicionQuorum> suspicions;
     private final Barrier barrier = new Barrier();
+    private final Stragglers stragglers = new Stragglers();
     private final Complaints complaints;
     private final Horizons horizons;
     private final Clearing clearing;
@@ -155,6 +156,7 @@ final class Leadership {
             }
         }
         batch.addAll(complaints.verdicts(state, now));
+        stragglers.verdict(state.placer().layout(), watch.now()).ifPresent(batch::add);
         if (isBetterLater(batch)) {
             // The verdicts are made afresh each time.
             batch.reversed().stream().filter(Leadership::canWait).forEach(queued::addFirst);

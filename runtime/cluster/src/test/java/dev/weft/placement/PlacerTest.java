@@ -119,6 +119,46 @@ class PlacerTest {
         assertThat(copiesMade).isZero();
     }
 
+    private void stall(int node) {
+        Out out = new Out();
+        Report.of(Node.Condition.STALLING).write(out);
+        placer.reported(Objects.requireNonNull(incarnations.get(node)), out.toBytes());
+    }
+
+    private long straggler() {
+        placer.commit(++epoch);
+        return Straggler.of(placer.layout());
+    }
+
+    @Test
+    void aStallingNodeStragglesWhileItLeadsAShard() {
+        start(5, 5, 32);
+        assertThat(straggler()).isZero();
+        stall(1);
+        assertThat(straggler()).isEqualTo(incarnations.get(1));
+
+        evict(1);
+        settle();
+        join(1);
+        stall(1);
+        settle();
+        assertThat(straggler()).isZero();
+    }
+
+    @Test
+    void nobodyStragglesIfTwoStallOrTheNodeIsNeeded() {
+        start(5, 5, 32);
+        stall(1);
+        stall(2);
+        assertThat(straggler()).isZero();
+
+        start(3, 3, 32);
+        evict(0);
+        settle();
+        stall(1);
+        assertThat(straggler()).isZero();
+    }
+
     private void startInZones(int nodes, int machineCount, int zones, int shards) {
         zoneOf = machine -> "z" + machine % zones;
         start(nodes, machineCount, shards);

@@ -16,7 +16,8 @@ final class StallWatch {
     /** One gap counts for at most this, so that a single pause is no stalling. */
     private static final long MOST_FOR_A_GAP_NANOS = 1_000_000_000;
 
-    private static final long TOO_MUCH_NANOS = 3_500_000_000L;
+    /** It leaves time for a failover before the calls that the first gap held up have had their 5 s. */
+    private static final long TOO_MUCH_NANOS = 2_500_000_000L;
 
     /** Running makes up for this many times as long frozen. */
     private static final int RUNNING_WEIGHT = 2;

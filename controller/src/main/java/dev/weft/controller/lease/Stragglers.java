@@ -1,0 +1,30 @@
+package dev.weft.controller.lease;
+
+import dev.weft.controller.quorum.Ticks;
+import dev.weft.controller.state.Command;
+import dev.weft.placement.Layout;
+import dev.weft.placement.Straggler;
+import java.util.Optional;
+
+/**
+ * Evicts a {@link Straggler}. Each step of a hand-over would wait for its next moment of running, and threads would go on failing meanwhile. A failover
+ * needs nothing from it. It joins again as a backup, and is then left alone.
+ */
+final class Stragglers {
+    /** Nodes that stall for one cause have all said so by then. */
+    private static final int GATHERING_TICKS = Ticks.ofMillis(300);
+
+    private long suspect;
+    private long sinceTick;
+
+    Optional<Command> verdict(Layout layout, long tick) {
+        long straggler = Straggler.of(layout);
+        if (straggler != suspect) {
+            suspect = straggler;
+            sinceTick = tick;
+        }
+        return straggler == 0 || tick - sinceTick < GATHERING_TICKS
+                ? Optional.empty()
+                : Optional.of(new Command.Evict(straggler, "it was frozen for most of the time"));
+    }
+}

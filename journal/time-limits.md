@@ -130,6 +130,31 @@ In another it lost its lease first, and they served 1,590. **Errors were still l
 Only gaps of over 0.5 s count, so load alone moves nothing. For the same reason a node that shares its core with fifteen spinners is not found: its loop turns many times a second.
 Nor is one whose shards are only read, since the watch runs while the log has work.
 
+### Evicting it after all
+
+On 8 idle cores 1,245 of 4,354 errors were late, at up to 21 s. Each step of a hand-over waits for the node's next 80 ms, and objects in use stay there on loan.
+So for 20 s threads queued for a lock, which is progress, and then failed at the node. No deadline can mend that, short of failing every thread in a queue.
+
+So the first option was right, and both objections to it were wrong. Its threads fail anyway, and the node's own report is the ban. The leader now evicts a node that says it stalls, 0.3 s later,
+if no other says so and every shard can save without it. The watch needs 2.5 s of gaps instead of 3.5, so that the failover ends within 5 s of the first.
+
+| one run each | errors | late | slowest | plans a second in the first 15 s, of 1,500 |
+| --- | --- | --- | --- | --- |
+| hand-over | 4,354 | 1,245 | 21.0 s | 512 |
+| eviction | 1,584 | 0 | 3.8 s | 1,394 |
+
+The price is that three pauses of 0.9 s in a row now fail the node's threads.
+
+## The last late seeds
+
+Nine of 40,000 seeds had a call that was neither over nor failed after 5 s. We traced seven, with a log of each report at the origin.
+
+| seeds | cause | change |
+| --- | --- | --- |
+| 4 | One wait at a drain's gate, of 70 to 590 ms, gave the call 4 s anew. A node that kept freezing then used them up. | A wait of under 0.5 s counts as any short wait does. A pace counts only after the call's first 1.25 s. |
+| 1 | The thread waited 0.6 s for its own member's lease, just before the call. | That wait counts towards the call. |
+| 2 | Lost packets made three steps slow, which passed for a slow link. | None. All steps were slow in one of them, so their times cannot tell. It needs the kernel's count of retransmissions, which nothing reads yet. |
+
 ## A complaint from the past
 
 Simulation seed 50850 evicted a healthy node 5 s after the last fault had healed, on complaints that had only just arrived.

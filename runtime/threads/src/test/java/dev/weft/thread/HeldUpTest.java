@@ -21,8 +21,10 @@ import dev.weft.thread.message.OutageLength;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.message.Return;
 import dev.weft.thread.state.Outcome;
+import dev.weft.thread.state.ThreadSegments;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Tag;
@@ -162,6 +164,46 @@ class HeldUpTest {
             calm.awaitTicks(25);
             assertThat(failed.thrown()).hasMessageContaining("held up");
             assertReturns(calm, spared);
+        }
+    }
+
+    @Test
+    void oneEarlyWaitAtAGateGainsACallNoTime() throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            node.handOver();
+            Outcome call = node.call();
+            node.awaitTicks(7);
+            node.hear(new Heartbeat(0, false, new long[] {-call.thread().number(), 0}, Baggage.NONE));
+            node.awaitTicks(36);
+            assertThat(node.hasSent(Dead.class)).isTrue();
+        }
+    }
+
+    @Test
+    void aWaitForTheLeaseCountsTowardsTheCallThatFollowsAtOnce() throws Exception {
+        assertThat(delayAfterALapse(0)).isGreaterThan(500);
+        assertThat(delayAfterALapse(500)).isZero();
+    }
+
+    private static int delayAfterALapse(long sleepMillis) throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            node.handOver();
+            node.threads.start(
+                    null,
+                    () -> {
+                        node.leased = false;
+                        Objects.requireNonNull(ThreadSegments.of(Thread.currentThread()))
+                                .holdAtPoll();
+                        Thread.sleep(sleepMillis);
+                        return node.threads.call(LoneNode.COUNTER, Reply.EMPTY);
+                    },
+                    _ -> Reply.EMPTY);
+            while (node.leased) {
+                node.awaitTicks(1);
+            }
+            node.awaitTicks(12);
+            node.leased = true;
+            return ((Call) node.next(Call.class)).delayMillis();
         }
     }
 

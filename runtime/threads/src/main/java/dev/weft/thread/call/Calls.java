@@ -64,8 +64,8 @@ public final class Calls {
         /** The call chain's size before this member's own entry was added for the call. */
         private int chainSizeBefore;
 
-        private Outgoing(ThreadSegment segment, Op op, Ref ref, byte[] payload) {
-            super(segment, op, ref, payload, local.loop.nanoTime(), segment.waitedMillis());
+        private Outgoing(ThreadSegment segment, Op op, Ref ref, byte[] payload, long now) {
+            super(segment, op, ref, payload, now, segment.waitedMillis(now));
         }
 
         /** Whether it is among its segment's outcalls. */
@@ -206,7 +206,7 @@ public final class Calls {
             StreamStep.operating(segment);
         }
         frames.pause(segment, op != Op.EXIT);
-        Outgoing call = new Outgoing(segment, op, ref, payload);
+        Outgoing call = new Outgoing(segment, op, ref, payload, local.loop.nanoTime());
         segment.beginCall(call);
         return call;
     }

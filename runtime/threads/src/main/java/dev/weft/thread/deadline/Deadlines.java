@@ -61,6 +61,9 @@ public final class Deadlines {
     /** A slow pace is judged this late, just before the call's first voucher lapses. */
     private static final long PACE_JUDGED_NANOS = Limits.FAULT_TIMEOUT_NANOS - 2 * Limits.TICK_NANOS;
 
+    /** No slow steps are reported sooner. One wait at a drain's gate can be, but it leaves the call time enough. */
+    private static final long EARLIEST_PACE_NANOS = 1_250 * Limits.MILLI;
+
     /** A stream's worker gets only what its call has. A shorter answer than this would bring the question straight back. */
     private static final long LEAST_VOUCHED_NANOS = 2 * Limits.TICK_NANOS;
 
@@ -175,7 +178,7 @@ public final class Deadlines {
         watch.reportedAt = now;
         if (hasWorked || watch.isLong || age(watch.call) > voucherNanos(0)) {
             madeProgress(watch, now);
-        } else {
+        } else if (age(watch.call) > EARLIEST_PACE_NANOS) {
             watch.paced = true;
         }
     }

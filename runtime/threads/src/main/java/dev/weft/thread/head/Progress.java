@@ -129,7 +129,8 @@ public class Progress {
             mayHaveWritten = false;
             endStep(now, thawedNanos, true);
         }
-        boolean passedGate = wasAtGate && !atGate;
+        // A short wait at the gate counts as any other.
+        boolean passedGate = wasAtGate && !atGate && now - sinceNanos > LONG_WAIT_NANOS;
         wasAtGate = atGate;
         long elapsed = passedGate ? 0 : now - sinceNanos;
         if (thawedNanos - sinceNanos > 0 || (activity == Activity.RUNTIME && elapsed > LONG_WAIT_NANOS)) {
@@ -233,6 +234,11 @@ public class Progress {
     /** The head waits for an owner, a lease or room to write. */
     public final void stallAt(long now) {
         stalledUntilNanos = now + STALLED_NANOS;
+    }
+
+    /** How long ago it last said so, or 0 if that wait is over. */
+    public final long stalledNanos(long now) {
+        return isStalled(now) ? now + STALLED_NANOS - stalledUntilNanos : 0;
     }
 
     public final void setAtGate(boolean keptOut) {

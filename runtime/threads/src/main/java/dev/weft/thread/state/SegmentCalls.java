@@ -26,6 +26,7 @@ public abstract sealed class SegmentCalls extends SegmentStack permits SegmentMo
     private @Nullable Outcall outcall;
     private @Nullable PendingCall incomingCall;
     private int waitedMillis;
+    private int leaseWaitMillis;
     private byte[] context = Reply.EMPTY;
 
     // Outgoing calls
@@ -35,8 +36,14 @@ public abstract sealed class SegmentCalls extends SegmentStack permits SegmentMo
         waitedMillis = millis;
     }
 
-    public final int waitedMillis() {
-        return waitedMillis;
+    /** The thread is held back between two calls. Comes before each {@link #stallAt} of that wait. */
+    final void waitsForLease(long now) {
+        leaseWaitMillis = isStalled(now) ? leaseWaitMillis + (int) (stalledNanos(now) / 1_000_000) : 0;
+    }
+
+    /** What a call that begins now has already waited for the cluster. A wait for the lease counts if it has only just ended. */
+    public final int waitedMillis(long now) {
+        return leaseWaitMillis != 0 && isStalled(now) ? waitedMillis + leaseWaitMillis : waitedMillis;
     }
 
     /** For the segment's own thread, without the lock. */
@@ -44,6 +51,7 @@ public abstract sealed class SegmentCalls extends SegmentStack permits SegmentMo
         pendingCall = call;
         latestTarget = call.ref;
         waitedMillis = 0;
+        leaseWaitMillis = 0;
     }
 
     /** For the segment's own thread, without the lock. */

@@ -35,6 +35,9 @@ public abstract sealed class SegmentLease extends SegmentVoucher permits Segment
         if (local.membership.leasedAt(local.loop.heldNanos())) {
             return true;
         }
+        if (segment().lifetime() != null && pendingCall() == null) {
+            waitsForLease(local.loop.heldNanos());
+        }
         stall();
         return false;
     }

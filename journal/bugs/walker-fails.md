@@ -12,6 +12,9 @@ An object's call of its own method has no frame of its own, so the mark lasted u
 If their types are all immutable or shared, the call clears `walked`. The frame must be able to unwind, so it has given nothing to a static or a thread-local, and must have nothing unsaved.
 Looking at the saved values themselves would spare more threads, but only once they have unwound, and a callee on the same node may run for long before that.
 
-**Open.** A frame that keeps any mutable value still fails, even a copy of its own. Taking f12baaa0 out would again lose acknowledged writes to map entries, which is worse than an error.
+That fix at first spared very few. The weaver's own locals counted as mutable values: the frame, in any method that goes on to use a field, and the hold, in any `synchronized` one and so at every `wait`.
+One dead holder failed all of 2,000 such parked frames. Those two locals no longer count.
 
-**Tests.** `UndoingTest.alsoOneWhoseWalkThroughItIsOver`, which failed before, and `butNotOneThatHasBegunAnotherWalk`. `alsoOneThatHasKeptOnlyACopy` is expected to fail.
+**Open.** A frame that keeps any mutable value still fails, even a copy of its own, and so does one that cannot unwind. Taking f12baaa0 out would again lose acknowledged writes to map entries, which is worse than an error.
+
+**Tests.** `UndoingTest.alsoOneWhoseWalkThroughItIsOver`, `alsoOneThatGoesOnToUseAField` and `alsoOneThatWaitsAfterItsWalk` failed before. `butNotOneThatHasBegunAnotherWalk` and `butNotAWaiterThatHasKeptAnEntry` guard the other side. `alsoOneThatHasKeptOnlyACopy` is expected to fail.

@@ -42,6 +42,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -995,6 +996,37 @@ class UndoingTest {
             return copy.size();
         }
 
+        int reportFromField(Box gate) throws InterruptedException {
+            int kinds = kinds(true);
+            gate.awaitCount(gate.add(1) + 1);
+            return Math.min(kinds, coins.size());
+        }
+
+        synchronized int reportAfterWait(Box gate) throws InterruptedException {
+            int kinds = kinds(true);
+            awaitGate(gate);
+            return kinds;
+        }
+
+        synchronized int raiseFirstAfterWait(Box gate) throws InterruptedException {
+            Object first = coins.entrySet().iterator().next();
+            awaitGate(gate);
+            @SuppressWarnings("unchecked") // it has the type that the weaver gives a hold
+            Map.Entry<String, Integer> entry = (Map.Entry<String, Integer>) first;
+            return entry.setValue(99);
+        }
+
+        private synchronized void awaitGate(Box gate) throws InterruptedException {
+            for (long count = gate.add(1); count < 2; count = gate.count()) {
+                wait();
+            }
+        }
+
+        synchronized void open(Box gate) {
+            gate.add(1);
+            notifyAll();
+        }
+
         int raiseFirst(Box gate) throws InterruptedException {
             kinds(true);
             gate.add(1);
@@ -1047,6 +1079,35 @@ class UndoingTest {
         assertThatThrownBy(purse::spoil).isInstanceOf(RefusedError.class);
         gate.add(1);
         assertThat(reporter.join(EVENTUALLY)).isEqualTo(2);
+    }
+
+    /** The outcome of a call that is at its gate during a refusal, and then the first coin. */
+    private static String besideARefusal(BiFunction<Purse, Box, Callable<Integer>> call) throws Exception {
+        Purse purse = Weft.get(Purse.class, UUID.randomUUID().toString());
+        Box gate = Box.fresh();
+        LogicalThread<Integer> caller = Weft.start(call.apply(purse, gate));
+        gate.awaitCount(1);
+        assertThatThrownBy(purse::spoil).isInstanceOf(RefusedError.class);
+        purse.open(gate);
+        return outcome(caller) + " " + purse.first();
+    }
+
+    @Test
+    void alsoOneThatGoesOnToUseAField() throws Exception {
+        assertThat(besideARefusal((purse, gate) -> () -> purse.reportFromField(gate)))
+                .isEqualTo("2 1");
+    }
+
+    @Test
+    void alsoOneThatWaitsAfterItsWalk() throws Exception {
+        assertThat(besideARefusal((purse, gate) -> () -> purse.reportAfterWait(gate)))
+                .isEqualTo("2 1");
+    }
+
+    @Test
+    void butNotAWaiterThatHasKeptAnEntry() throws Exception {
+        assertThat(besideARefusal((purse, gate) -> () -> purse.raiseFirstAfterWait(gate)))
+                .isIn("1 99", "failed 1");
     }
 
     @Test

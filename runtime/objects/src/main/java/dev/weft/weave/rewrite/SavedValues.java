@@ -86,8 +86,11 @@ final class SavedValues {
         });
     }
 
-    boolean areAllObjects(Predicate<ClassDesc> ofType) {
-        return objects.stream().allMatch(value -> ofType.test(((ObjectVerificationTypeInfo) value.type).classSymbol()));
+    /** Whether each object has such a type, unless it is in such a slot. */
+    boolean areAllObjects(Predicate<ClassDesc> ofType, IntPredicate orInSlot) {
+        return objects.stream()
+                .filter(value -> !(locals.contains(value) && orInSlot.test(value.slot)))
+                .allMatch(value -> ofType.test(((ObjectVerificationTypeInfo) value.type).classSymbol()));
     }
 
     int count() {

@@ -1,5 +1,6 @@
 package dev.weft.weave.rewrite;
 
+import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FramePath;
 import dev.weft.weave.analysis.LiveLocals;
 import dev.weft.weave.code.Boxing;
@@ -191,8 +192,7 @@ final class UnwindSites {
             CodeElement element = listing.elements.get(i);
             Site site = sites.get(Math.min(next, sites.size() - 1));
             if (i == site.number) {
-                long lost = FramePath.NEEDS_STACK
-                        | (site.values.areAllObjects(hierarchy::isImmutable) ? FramePath.MAY_HOLD_PART : 0);
+                long lost = FramePath.NEEDS_STACK | (holdsNoPart(site) ? FramePath.MAY_HOLD_PART : 0);
                 code.loadConstant((long) ((ConstantInstruction) element).constantValue() & ~lost);
             } else if (!(element instanceof StackMapTableAttribute)) {
                 code.with(element);
@@ -205,6 +205,20 @@ final class UnwindSites {
                 unwind(code, site, next++);
             }
         }
+    }
+
+    /** The weaver's own locals, which have the frame and the holds of shared monitors, give the application nothing. */
+    private boolean holdsNoPart(Site site) {
+        return site.values.areAllObjects(
+                type -> type.equals(Names.desc(Frame.class)) || hierarchy.isImmutable(type),
+                slot -> listing.loadsAfter(site.test, slot).stream().allMatch(this::leavesMonitor));
+    }
+
+    /** Whether the load begins one of the two exits that {@link MonitorSites} writes. */
+    private boolean leavesMonitor(int load) {
+        int next = listing.next(load);
+        return isHook(next, "exitedAbruptly")
+                || (listing.is(next, Opcode.DUP) && isHook(listing.next(next), "releasing"));
     }
 
     private void rewind(CodeBuilder code, List<Label> again) {

@@ -54,3 +54,6 @@ when they find the thread queueing for a shared object, and it still is 200 ms l
 - A cancelled entry ran the object's constructor before it threw.
 - The loop lock takes the status off a thread that parks for it, and a holder of the lock would have taken a cancel for used up (`HiddenInterrupts`).
 - A thread with no scope dropped its count of used signals at a hop, so a transaction that began again could lose its cancel. Random faults seldom get there, so `CancelsTest` builds the case.
+
+The loop lock also hid the status from another thread's `isInterrupted()`. With twelve threads at once, 78 of 1,490 that were interrupted at their start read as not interrupted for a while.
+Since that method asks `HiddenInterrupts` too, none of 3,144 has.

@@ -2,16 +2,25 @@ package dev.weft.loop;
 
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 
-/** The threads whose interrupt status is off only so that they can park for the loop lock. Its holder must not take that status for used up. */
+/** The threads whose interrupt status is off only so that they can park for the loop lock. No other thread may take that status for used up. */
 public final class HiddenInterrupts {
     private static final Set<Thread> THREADS = ConcurrentHashMap.newKeySet();
+    private static final AtomicLong RESTORED = new AtomicLong();
 
     private HiddenInterrupts() {}
 
-    /** Ask this after the thread's own status, and under the lock. */
-    public static boolean has(Thread thread) {
-        return THREADS.contains(thread);
+    /** The thread's status, whether it is hidden or not. Any thread may ask, with or without the lock. */
+    public static boolean isInterrupted(Thread thread) {
+        long restored;
+        do {
+            restored = RESTORED.get();
+            if (thread.isInterrupted() || THREADS.contains(thread)) {
+                return true;
+            }
+        } while (restored != RESTORED.get()); // it may have come back between the two looks
+        return false;
     }
 
     /** Returns whether the calling thread had its status set. {@link #restore} must then follow. */
@@ -25,6 +34,7 @@ public final class HiddenInterrupts {
 
     static void restore() {
         Thread.currentThread().interrupt();
+        RESTORED.incrementAndGet();
         THREADS.remove(Thread.currentThread());
     }
 }

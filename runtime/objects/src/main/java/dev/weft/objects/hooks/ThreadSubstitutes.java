@@ -1,5 +1,6 @@
 package dev.weft.objects.hooks;
 
+import dev.weft.loop.HiddenInterrupts;
 import dev.weft.thread.JavaThreads;
 import dev.weft.thread.jvm.ThreadStatus;
 import java.util.concurrent.locks.LockSupport;
@@ -29,7 +30,8 @@ public final class ThreadSubstitutes {
             return true;
         }
         ThreadStatus status = JavaThreads.status(thread);
-        return status != null && status.interrupted() && !overrides(thread, "isInterrupted");
+        return (status == null ? HiddenInterrupts.isInterrupted(thread) : status.interrupted())
+                && !overrides(thread, "isInterrupted");
     }
 
     public static void interrupt(Thread thread) {

@@ -1,6 +1,7 @@
 package dev.weft.thread.interrupt;
 
 import dev.weft.link.Links.Lane;
+import dev.weft.loop.HiddenInterrupts;
 import dev.weft.loop.Loop;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.interrupt.InterruptMessages.HeadStatus;
@@ -58,7 +59,7 @@ public final class HeadRequests {
             return CompletableFuture.completedFuture(statusOf(segment));
         }
         // The Java thread may not have woken yet to send its interrupt on.
-        boolean interrupted = segment.isInterrupted();
+        boolean interrupted = isInterrupted(segment);
         long number = ++lastNumber;
         HeadStatus unknown = new HeadStatus(
                 number, Thread.State.RUNNABLE, segment.interrupts().hasKept());
@@ -117,7 +118,12 @@ public final class HeadRequests {
     }
 
     private static ThreadStatus statusOf(ThreadSegment segment) {
-        return new ThreadStatus(stateOf(segment), segment.isInterrupted());
+        return new ThreadStatus(stateOf(segment), isInterrupted(segment));
+    }
+
+    private static boolean isInterrupted(ThreadSegment segment) {
+        Thread thread = segment.thread();
+        return segment.isInterrupted() || (thread != null && HiddenInterrupts.isInterrupted(thread));
     }
 
     /**

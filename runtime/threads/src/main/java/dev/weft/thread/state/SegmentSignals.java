@@ -167,7 +167,7 @@ public final class SegmentSignals extends Signals {
         Thread running = segment.thread;
         return segment.isDead()
                 ? expected
-                : segment.isInterrupted() || (running != null && HiddenInterrupts.has(running));
+                : segment.isInterrupted() || (running != null && HiddenInterrupts.isInterrupted(running));
     }
 
     @Override

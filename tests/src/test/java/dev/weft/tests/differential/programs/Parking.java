@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
@@ -141,6 +142,24 @@ public final class Parking {
             Weft.start(() -> started.complete(Thread.currentThread()) && box.count() == 0);
             return reach(started.get(), Thread.State.BLOCKED);
         }
+    }
+
+    /** So many threads make each other wait for the runtime's own lock. */
+    public static Object aStatusShowsThroughoutAThreadsCalls(Run run) throws Exception {
+        Box box = run.box(0);
+        AtomicInteger misses = new AtomicInteger();
+        Run.together(12, () -> {
+            for (int i = 0; i < 20; i++) {
+                Thread thread = new Thread(box::count);
+                thread.start();
+                thread.interrupt();
+                while (thread.isAlive()) {
+                    misses.addAndGet(thread.isInterrupted() ? 0 : 1);
+                    Thread.yield();
+                }
+            }
+        });
+        return misses.get();
     }
 
     public static Object aThreadShowsItsHeadsInterruptStatus(Run run) throws Exception {

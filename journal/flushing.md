@@ -56,3 +56,20 @@ The first version forgot a slow answer too slowly: after one stall of 500 ms it 
 twice as far apart, which by their count saves under one frame in 34; that was not timed alone.
 
 Moving primaries off full machines was not built. The fullest machines were as often slow ones as those with hot keys.
+
+## A busy node asks every copy
+
+A busy log commits at a fixed gap, whoever asks. So a save waited for the later of two unrelated commits, and for the whole of any slow batch on that one backup.
+The third copy was committing just as often, for other shards. Asking it too costs no sync, and the save then takes the middle one of three times.
+
+`peak` ran on 4 nodes and 4 cores of an AMD EPYC guest, at 3,850 plans a second, with a switch that changed every 5 s. Other cores and the disk were busy.
+These are a save's times in ms, in neighbouring windows, with commits 2.6 ms apart:
+
+| flush to | mean | p99 |
+| --- | --- | --- |
+| the faster backup | 4.5, 4.2, 3.7, 4.6 | 14, 8, 8, 12 |
+| **every copy** | 3.9, 4.0, 3.3, 2.9 | 9, 10, 6, 7 |
+| the faster backup, with all nodes' commits on one beat of 3 ms | 3.3, 7.4, 4.2, 4.2 | 7, 26, 10, 10 |
+
+With the usual gap, the medians of six windows were 6.7 and 16 against 3.8 and 9.5. But the loops were more crowded in the first set, and the worst window of all, with a p99 of 93, was in the second.
+A node that logs under 10,000 records a second, as in a cluster of 400, still asks one backup.

@@ -3,7 +3,7 @@ package dev.weft.replication;
 /**
  * Decides when one leader's records are <em>flushed</em>: sent to a backup, and synced there and here. A flush costs far
  * more than a record, so records gather until somebody waits for them or they have grown old. And two disks make a save,
- * so the third is hurried only if the others are slow.
+ * so the third is hurried only if the others are slow, or the node is busy.
  *
  * <pre>
  * SAVED     --a write--&gt;                                GATHERING

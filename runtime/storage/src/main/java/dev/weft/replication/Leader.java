@@ -415,11 +415,14 @@ final class Leader implements Flusher.Copies {
         return replica.stamp();
     }
 
-    /** The backup's answer takes longer than the local sync, so the loop is not woken for that. */
+    /**
+     * One backup's answer takes longer than the local sync, so the loop is not woken for that. Busy nodes commit all the time anyway,
+     * each at its own moments. So they ask every copy, and the first two to commit make the save.
+     */
     @Override
     public void flush(boolean all) {
         hedgedAt = all ? replica.stamp() : hedgedAt;
-        Feed first = firstBackup();
+        Feed first = site.store.isBusy() ? null : firstBackup();
         if (first != null && Math.min(first.acked(), replica.durable()) >= hedgedAt) {
             first.flush();
             site.store.commit();

@@ -50,6 +50,9 @@ public interface Store {
         awaitCommits();
     }
 
+    /** Whether changes come so fast that commits are spaced out, and so have to wait for their turn. */
+    boolean isBusy();
+
     /** The log position after the newest change. */
     long appended();
 

@@ -98,6 +98,25 @@ class FlushTest {
     }
 
     @Test
+    void aBusyNodeSavesOnWhicheverDisksCommitFirst() {
+        for (FakeNode slow : List.of(first, spare, primary)) {
+            for (int i = 0; i < 2_000; i++) {
+                write(true);
+                cluster.time.run(MILLI / 20);
+            }
+            slow.stallDisk(20 * MILLI);
+            write(true);
+            assertThat(savedWithin(6)).isTrue();
+        }
+
+        cluster.time.run(1_000 * MILLI);
+        long received = first.received + spare.received;
+        write(true);
+        assertThat(savedWithin(3)).isTrue();
+        assertThat(first.received + spare.received).isEqualTo(received + 1);
+    }
+
+    @Test
     void flushesGoToTheFasterBackup() {
         long slowSaves = 0;
         for (int i = 0; i < 200; i++) {

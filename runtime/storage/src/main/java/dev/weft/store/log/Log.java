@@ -188,6 +188,16 @@ final class Log {
         loop.atBatchEnd(flush);
     }
 
+    boolean isBusy() {
+        long now = loop.heldNanos();
+        if (now - windowStartNanos >= BUSY_WINDOW_NANOS) {
+            busy = windowRecords > BUSY_RECORDS * ((now - windowStartNanos) / BUSY_WINDOW_NANOS);
+            windowStartNanos = now;
+            windowRecords = 0;
+        }
+        return busy;
+    }
+
     long appended() {
         return appended;
     }
@@ -216,12 +226,7 @@ final class Log {
 
     private void flush() {
         long now = loop.nanoTime();
-        if (now - windowStartNanos >= BUSY_WINDOW_NANOS) {
-            busy = windowRecords > BUSY_RECORDS * ((now - windowStartNanos) / BUSY_WINDOW_NANOS);
-            windowStartNanos = now;
-            windowRecords = 0;
-        }
-        long gap = Math.max(busy ? BUSY_GAP_NANOS : 0, PACES_PER_COMMIT * loop.paceNanos());
+        long gap = Math.max(isBusy() ? BUSY_GAP_NANOS : 0, PACES_PER_COMMIT * loop.paceNanos());
         if (now - cutAtNanos < gap && gathering.size() < ampleBytes) {
             loop.schedule(cutAtNanos + gap - now, cut);
         } else {

@@ -184,6 +184,11 @@ public final class LogStore implements Store, Closeable {
     }
 
     @Override
+    public boolean isBusy() {
+        return log.isBusy();
+    }
+
+    @Override
     public long appended() {
         return log.appended();
     }

@@ -31,6 +31,10 @@ public final class Patch {
                 same += Long.BYTES;
             }
             same = same > length - Long.BYTES ? length : same;
+            // Each byte of a patch is logged about ten times, and a changed number mostly keeps its high bytes.
+            while (same > at && from[same - 1] == to[same - 1]) {
+                same--;
+            }
             int run = Arrays.mismatch(from, same, length, to, same, length);
             run = run < 0 ? length + more - same : run;
             out.varint(same - at).raw(to, at, same - at).varint(run);

@@ -26,6 +26,12 @@ final class Segments {
     /** Zeros are synced in steps, so that a commit never queues behind many of them. */
     private static final int ZEROS_PER_SYNC = 1 << 20;
 
+    /**
+     * A file system may tell the device of each deleted file at once, and every sync then queues behind that. A compaction can free most of
+     * the log in one moment, on all of a machine's nodes. So files go at about 60 MB a second, and many are used again before their turn.
+     */
+    private static final long NANOS_PER_DELETED_BYTE = 16;
+
     private final Loop loop;
     private final Disk disk;
     private final Background janitor;
@@ -36,6 +42,8 @@ final class Segments {
     private long nextNumber;
     private long floor;
     private boolean working;
+    private long nextDeletionNanos;
+    private boolean deletionDue;
 
     /** The size of new files. It follows the rate of writing, so that an idle node takes little disk. */
     private long size;
@@ -59,6 +67,7 @@ final class Segments {
         this.nextNumber = recovered.nextSegment;
         this.size = sizes.minSegment();
         this.takenAtNanos = loop.nanoTime() - GROW_UNDER_NANOS;
+        this.nextDeletionNanos = loop.nanoTime();
     }
 
     long segmentSize() {
@@ -106,42 +115,58 @@ final class Segments {
         work();
     }
 
+    /** No file is made while one could be deleted, so deleting slowly never adds to the most that the log takes. */
     private void work() {
         if (working) {
             return;
         }
         Segment oldest = closed.peek();
-        if (oldest != null && oldest.end <= floor) {
-            retire(oldest);
-        } else if (spares.isEmpty()) {
-            Segment spare = new Segment(nextNumber, size);
-            start(() -> fill(spare), () -> {
-                nextNumber++;
-                spares.add(spare);
+        if (oldest == null || oldest.end > floor) {
+            if (spares.isEmpty()) {
+                makeSpare();
+            }
+        } else if (oldest.reusable && spares.size() < MAX_SPARES && oldest.size >= size / 2 && oldest.size <= size * 2) {
+            recycle(oldest);
+        } else if (spares.isEmpty() || loop.nanoTime() - nextDeletionNanos >= 0) {
+            delete(oldest);
+        } else if (!deletionDue) {
+            deletionDue = true;
+            loop.schedule(nextDeletionNanos - loop.nanoTime(), () -> {
+                deletionDue = false;
+                work();
             });
         }
     }
 
-    private void retire(Segment old) {
-        if (old.reusable && spares.size() < MAX_SPARES && old.size >= size / 2 && old.size <= size * 2) {
-            // If this fails, the file may have either name. The new one then holds no frame, and a restart deletes it.
-            old.reusable = false;
-            Segment spare = new Segment(nextNumber++, old.size);
-            Background.Work rename = () -> {
-                disk.rename(old.name(), spare.name());
-                disk.syncFolder();
-            };
-            start(rename, () -> {
-                closed.remove();
-                spares.add(spare);
-            });
-        } else {
-            Background.Work delete = () -> {
-                disk.delete(old.name());
-                disk.syncFolder();
-            };
-            start(delete, closed::remove);
-        }
+    private void makeSpare() {
+        Segment spare = new Segment(nextNumber, size);
+        start(() -> fill(spare), () -> {
+            nextNumber++;
+            spares.add(spare);
+        });
+    }
+
+    private void recycle(Segment old) {
+        // If this fails, the file may have either name. The new one then holds no frame, and a restart deletes it.
+        old.reusable = false;
+        Segment spare = new Segment(nextNumber++, old.size);
+        Background.Work rename = () -> {
+            disk.rename(old.name(), spare.name());
+            disk.syncFolder();
+        };
+        start(rename, () -> {
+            closed.remove();
+            spares.add(spare);
+        });
+    }
+
+    private void delete(Segment old) {
+        nextDeletionNanos = loop.nanoTime() + old.size * NANOS_PER_DELETED_BYTE;
+        Background.Work delete = () -> {
+            disk.delete(old.name());
+            disk.syncFolder();
+        };
+        start(delete, closed::remove);
     }
 
     private void start(Background.Work job, Runnable done) {

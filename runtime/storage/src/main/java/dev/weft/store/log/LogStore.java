@@ -409,11 +409,12 @@ public final class LogStore implements Store, Closeable {
         }
 
         private void wrote(long stamp, Change change) {
+            long logged = toLog(stamp);
             state.wrote(stamp, change, tailLimit);
             log.append(
                     RecordType.CHANGE,
                     shard,
-                    stamp,
+                    logged,
                     change.head().array(),
                     0,
                     change.head().size(),
@@ -430,8 +431,13 @@ public final class LogStore implements Store, Closeable {
         @Override
         public void apply(long stamp, byte[] change, int offset, int length) {
             checkPresent();
+            long logged = toLog(stamp);
             state.follow(stamp, change, offset, length, tailLimit);
-            log.append(RecordType.CHANGE, shard, stamp, change, offset, length, Bytes.NONE);
+            log.append(RecordType.CHANGE, shard, logged, change, offset, length, Bytes.NONE);
+        }
+
+        private long toLog(long nextStamp) {
+            return nextStamp == state.stamp + 1 ? RecordType.NEXT_STAMP : nextStamp;
         }
 
         @Override

@@ -30,6 +30,9 @@ enum RecordType {
     /** The staged copy replaces the shard's. The body is its metadata. */
     COMMIT;
 
+    /** As the stamp of a {@link #CHANGE}, it stands for one more than the copy has. A whole stamp takes six bytes or more. */
+    static final long NEXT_STAMP = 0;
+
     private static final RecordType[] ALL = values();
 
     /** The body must follow. */

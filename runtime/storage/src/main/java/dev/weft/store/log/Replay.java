@@ -114,9 +114,10 @@ final class Replay {
             }
             case CHANGE -> {
                 if (copy != null) {
-                    copy.apply(stamp, body.array(), body.offset(), body.length(), false);
+                    copy.apply(after(copy.stamp, stamp), body.array(), body.offset(), body.length(), false);
                 } else if (snapshots.containsKey(shard)) {
-                    snapshots.get(shard).apply(stamp, body, false);
+                    TableBuilder snapshot = snapshots.get(shard);
+                    snapshot.apply(after(snapshot.stamp(), stamp), body, false);
                 } else {
                     behind.add(shard);
                 }
@@ -146,6 +147,10 @@ final class Replay {
             case STAGE -> contents.setStaged(shard, new TableBuilder(contents.pages, position));
             case STAGED_CHUNK, STAGED_CHANGE, COMMIT -> staged(type, shard, stamp, body);
         }
+    }
+
+    private static long after(long last, long logged) {
+        return logged == RecordType.NEXT_STAMP ? last + 1 : logged;
     }
 
     private void staged(RecordType type, int shard, long stamp, Slice body) {

@@ -103,3 +103,49 @@ In `RecoveryTest`'s model of that load, the highest share of any period fell fro
 
 Counted at about 5,900 plans a second on 12 busy cores: a hop carried 560 bytes, and eight times a second a set was over 16 KB. Sets, guests and the store took about a sixth of the nodes' CPU.
 Lifting that bound, commits 0.5 or 8 ms apart, or no flushes for large sets did not raise the rate. The hottest lock is held for about 2 ms, across a dozen hops, and that is the ceiling.
+
+# A search for a cheaper structure
+
+**Problem.** Small trims had stopped paying, and 80 µs a plan were to come from a change of structure. **None was found.**
+
+`peak` ran on 4 nodes and 4 cores of an AMD EPYC guest, at 3,850 plans a second with 1,000,000 objects. The guest has no hardware counters, and its other cores and its disk were busy.
+Each column is one profile of 20 s, and the two ran in turn. The last three rows are medians of seven or eight windows of 5 s.
+
+| µs a plan | before | with the changes below |
+| --- | --- | --- |
+| sets of records | 48 | 46 |
+| the primary | 36 | 37 |
+| its guests | 8 | 7 |
+| flushes and acknowledgements | 23 | 27 |
+| backups | 31 | 32 |
+| the log's thread | 46 | 48 |
+| compaction and zeros, which depend on where compaction stands | 15 | 8 |
+| **saving** | **206** | **206** |
+| the rest of the nodes | 366 | 379 |
+| bytes of guests | 924 | 742 |
+| a save's mean time, ms | 5.4 | 4.6 |
+| its p99, ms | 14 | 10 |
+
+| change | gain |
+| --- | --- |
+| [A busy node flushes to every copy](flushing.md#a-busy-node-asks-every-copy) | the shorter waits, for about 4 µs of acknowledgements |
+| A patch's literal ends at its last changed byte, where it took whole words | the fewer guests, and as much off each record |
+| A logged change has no stamp if it follows its copy's last | about 10 bytes for each write and copy, by calculation |
+
+**A save's 4.8 ms** were two hops, the wait for the next of commits 3 ms apart, 0.25 ms until the log's thread ran, 0.55 for the write and the sync, and 0.4 until the loop heard of it.
+A plan waited 2.0 to 2.06 times, which is about the workload's floor.
+
+| tried | result |
+| --- | --- |
+| Commits 6 or 10 of the loop's gaps apart, in place of 4, in six windows each | The log's thread took 37 and 29 µs for 46. A save took 4.3 and 6.1 ms for 3.8, and guests grew by 11 and 17%. A millisecond buys about as much CPU in the loop's own gap, so 4 stays |
+| No lookahead on the primary | 33 µs for 33 to 36. The misses only move |
+| No cache of records for sets under 512 bytes | about 2 µs, which is within the noise, and some more guests |
+| glibc's huge pages for the cells | Fetching them took 15 µs for 18.5, in one profile that was 3% faster overall |
+
+**Wrong guesses.**
+
+- **The loop that fetches cells looked badly compiled.** It took 330 ns a cell where C took 57. But a loop over raw addresses was as slow, and a minute later the same code took 90 to 185.
+  In each run five lines took about five times as long as one. So the cost follows the lines touched, and what else uses the host's memory.
+- **A sync of a zero-filled file was to write no metadata.** This ext4 has no journal, and writes the inode at each sync. That is 9 of the thread's 50 µs.
+
+Three designs were only estimated from the profile, at 5 to 10 µs each: one tail for all copies, backups that apply patches only at a snapshot, and no guests for the third copy. Each would slow a failover.

@@ -40,3 +40,19 @@ would have deleted the log after a downgrade. Now it refuses by name.
 
 **What the tests found.** A crash while damaged files were being set aside could leave the rest looking like a healthy old part
 of the log, which compaction then recycled. The salvaged log now starts one position late, so any file left behind is damage again.
+
+## What stalls a sync
+
+Runs that shared a disk had p99s of 300 to 950 ms, with no known cause. So a probe synced 4 KB every 20 ms for about ten minutes, beside several clusters and builds. It read the device's counters around each sync.
+
+| suspect | finding |
+| --- | --- |
+| Others' unsynced writes | 14 syncs took 30 to 134 ms, and during each the device wrote 38 to 405 MB. Four came in a row, for 320 ms together. Zeros are synced every megabyte, and a mean commit was under 50 KB, so those bytes were hardly a log's |
+| Zeros for new files | A file took 30 ms. With that going on throughout, a node's syncs had a p99 of 2 to 5 ms |
+| Compaction | It adds half or more to a commit's bytes, and no stall showed when it began |
+| **Deleting files** | A bare program deleted 96 files of 16 MB on eight threads, on ext4 mounted with `discard`. For those 0.2 s a sync's median was 13 ms, in place of 0.4 |
+
+Copies that were filled together free no file until the last has had its snapshot. Then most of the log goes at once, and at about the same time on every node.
+So files are now deleted at about 60 MB a second, and those that wait can still become spares. **That burst was not caught in a cluster,** since the traced runs ended before their first compaction did.
+
+One stall is not the disk's deletions: `hot` had a p99 of 384 ms between 25 and 30 s into its load, before any file was freed. That is when placement by load first acts, but it was not traced.

@@ -125,7 +125,10 @@ final class Segments {
             if (spares.isEmpty()) {
                 makeSpare();
             }
-        } else if (oldest.reusable && spares.size() < MAX_SPARES && oldest.size >= size / 2 && oldest.size <= size * 2) {
+        } else if (oldest.reusable
+                && spares.size() < MAX_SPARES
+                && oldest.size >= size / 2
+                && oldest.size <= size * 2) {
             recycle(oldest);
         } else if (spares.isEmpty() || loop.nanoTime() - nextDeletionNanos >= 0) {
             delete(oldest);

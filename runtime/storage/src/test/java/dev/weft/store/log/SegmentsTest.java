@@ -35,6 +35,8 @@ class SegmentsTest {
             rig.stall(100_000_000);
             rig.settle();
         }
-        assertThat(rig.disk.bytes() / FILE_BYTES).as("the present file and the spares").isEqualTo(5);
+        assertThat(rig.disk.bytes() / FILE_BYTES)
+                .as("the present file and the spares")
+                .isEqualTo(5);
     }
 }

@@ -55,7 +55,7 @@ public final class CarrierLoop implements Loop, AutoCloseable {
     private final Poller poller = new Poller(this::isIdle);
     private final Queue<Runnable> posted = new ConcurrentLinkedQueue<>();
     private final Queue<Runnable> outsiders = new ConcurrentLinkedQueue<>();
-    private final @Nullable JdkWorkers jdkWorkers = JdkWorkers.ifWanted();
+    private final @Nullable JdkWorkers jdkWorkers;
     private final Rhythm rhythm = new Rhythm(poller, scheduler, this::isIdle);
     private final TimerQueue timers = new TimerQueue();
     private final ArrayDeque<Runnable> batchEnd = new ArrayDeque<>();
@@ -80,8 +80,9 @@ public final class CarrierLoop implements Loop, AutoCloseable {
     /** Whether the batch before this one was long. */
     private boolean wasLong;
 
-    private CarrierLoop(Consumer<Throwable> onBug) {
+    private CarrierLoop(Consumer<Throwable> onBug, @Nullable JdkWorkers jdkWorkers) {
         this.onBug = onBug;
+        this.jdkWorkers = jdkWorkers;
     }
 
     /**
@@ -92,9 +93,17 @@ public final class CarrierLoop implements Loop, AutoCloseable {
      */
     public static CarrierLoop start(Consumer<Throwable> onBug) {
         VirtualThreads.requireSupport();
-        CarrierLoop loop = new CarrierLoop(onBug);
-        loop.scheduler.start();
-        return loop;
+        return new CarrierLoop(onBug, JdkWorkers.ifWanted()).started();
+    }
+
+    /** As {@link #start}, for a loop beside the member's own. It leaves the JDK's scheduler to that one. */
+    public static CarrierLoop startBeside(Consumer<Throwable> onBug) {
+        return new CarrierLoop(onBug, null).started();
+    }
+
+    private CarrierLoop started() {
+        scheduler.start();
+        return this;
     }
 
     @Override

@@ -124,7 +124,7 @@ public final class Member implements AutoCloseable {
             NettyNetwork network;
             Address address;
             LogStore store;
-            try (var _ = WarmUp.begin(loop)) {
+            try (var _ = WarmUp.begin(loop, options.dataDir() != null)) {
                 network = new NettyNetwork(loop, options.config());
                 address = network.listen(options.listen());
                 Path folder = options.dataDir();

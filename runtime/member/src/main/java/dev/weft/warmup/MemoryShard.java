@@ -12,31 +12,33 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The one shard of a {@link MemoryCluster}. A write is saved a moment later, so that threads wait for saves as they really do. */
+/** The one shard of a node of {@link MemoryMembers}. A write is saved a moment later, so that threads wait for saves as they really do. */
 final class MemoryShard implements Shards {
     static final int TERM = 1;
 
     private static final long SAVE_NANOS = 1_000_000;
 
     private final Loop loop;
+    private final int number;
     private final Map<Ref, byte[]> values = new HashMap<>();
     private final List<Listener> listeners = new ArrayList<>();
     private final Out change = new Out();
     private long written = Stamp.of(TERM, 0);
     private long saved = written;
 
-    MemoryShard(Loop loop) {
+    MemoryShard(Loop loop, int number) {
+        this.number = number;
         this.loop = loop;
     }
 
     @Override
     public boolean serves(int shard) {
-        return true;
+        return shard == number;
     }
 
     @Override
     public boolean isRead(int shard) {
-        return true;
+        return shard == number;
     }
 
     @Override
@@ -60,7 +62,7 @@ final class MemoryShard implements Shards {
     /** Nothing is ever replayed here, so the change is only a key. */
     @Override
     public byte[] lastRecord(long after, long round) {
-        return Records.encode(0, written, after, round, change, 0);
+        return Records.encode(number, written, after, round, change, 0);
     }
 
     @Override
@@ -104,6 +106,6 @@ final class MemoryShard implements Shards {
     @Override
     public void listen(Listener listener) {
         listeners.add(listener);
-        loop.execute(() -> listener.read(0, List.of()));
+        loop.execute(() -> listener.read(number, List.of()));
     }
 }

@@ -37,10 +37,13 @@ public final class WarmUp implements AutoCloseable {
     private WarmUp() {}
 
     /** Returns at once, so that it overlaps the rest of the start. The loop must stay open until this is closed. */
-    public static WarmUp begin(Loop loop) {
+    public static WarmUp begin(Loop loop, boolean isNode) {
         if (BEGUN.compareAndSet(false, true)) {
             Thread.ofPlatform().name("weft-warm-up").daemon().start(() -> {
                 try {
+                    if (isNode) {
+                        Rehearsal.scheduleIfWanted();
+                    }
                     run(loop);
                 } catch (Exception | Error e) {
                     LOG.warn("could not warm up; this process's first calls will be slow", e);

@@ -38,6 +38,7 @@ public sealed interface Command extends Writable {
             case 17 -> new EndEpoch(in.varint());
             case 18 -> new Admit(ToController.Join.read(in), in.string());
             case 19 -> new RaiseLevel(in.count());
+            case 20 -> new ReplayFormat4();
             default -> throw new IllegalArgumentException("malformed input: command type " + tag);
         };
     }
@@ -180,6 +181,14 @@ public sealed interface Command extends Writable {
         @Override
         public void write(Out out) {
             out.u8(14);
+        }
+    }
+
+    /** The same, for format 3 or 4. */
+    record ReplayFormat4() implements Command {
+        @Override
+        public void write(Out out) {
+            out.u8(20);
         }
     }
 

@@ -24,6 +24,8 @@ public sealed interface LogEntry extends Writable {
         List<Command> commands = new ArrayList<>(Encodings.list(in, Command::read));
         if (format < 3) {
             commands.addFirst(new Command.ReplayFormat2());
+        } else if (format < 5) {
+            commands.addFirst(new Command.ReplayFormat4());
         }
         if (format < 5) {
             // No log had other shards' records then, so its loss harmed no other shard.

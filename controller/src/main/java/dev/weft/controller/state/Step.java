@@ -104,6 +104,7 @@ final class Step {
                 return raiseLevel(raise.level());
             }
             case Command.ReplayFormat2 _ -> state.placer.replayFormat2();
+            case Command.ReplayFormat4 _ -> state.placer.replayFormat4();
             case Command.GoOnFrom earlier -> goOnFrom(earlier);
             case Command.Receipt receipt -> receipts.put(receipt.id(), apply(receipt.command()));
         }

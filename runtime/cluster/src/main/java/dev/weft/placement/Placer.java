@@ -35,6 +35,7 @@ public final class Placer {
     /** A stored log must give the map that it gave when it was written, so its entries keep the rules of their format. */
     enum Rules {
         OF_LOG_FORMAT_2,
+        OF_LOG_FORMAT_4,
         PRESENT
     }
 
@@ -220,7 +221,7 @@ public final class Placer {
                         entry.serving() && report.node() != from && canLead(entry, report.node())
                                 ? entry.withSuccessor(report.node()).handedOver()
                                 : entry.cancelled();
-                    case REACHED -> (rules == Rules.PRESENT ? entry : entry.revised()).withReached(report.stamp());
+                    case REACHED -> (rules == Rules.OF_LOG_FORMAT_2 ? entry.revised() : entry).withReached(report.stamp());
                     case SPARE_COPY, CONDITION -> throw new IllegalStateException(report + " is not the primary's");
                     case RATE -> entry.withRate(WriteRate.unpack(report.stamp()));
                     case QUORUM_EMPTY -> entry.afterLoss();
@@ -304,6 +305,11 @@ public final class Placer {
     /** The events up to the next commit were logged in format 1 or 2. */
     public void replayFormat2() {
         rules = Rules.OF_LOG_FORMAT_2;
+    }
+
+    /** They were logged in format 3 or 4. */
+    public void replayFormat4() {
+        rules = Rules.OF_LOG_FORMAT_4;
     }
 
     private Outcome planAndPublish(long epoch) {

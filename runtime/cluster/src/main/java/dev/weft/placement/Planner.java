@@ -58,7 +58,7 @@ final class Planner {
                 .mapToInt(node -> domainIds.computeIfAbsent(domain.of(node), _ -> domainIds.size()))
                 .toArray();
         wanted = copiesWanted(nodes);
-        leastSpread = rules == Placer.Rules.PRESENT ? leastSpread(nodes, domain) : 0;
+        leastSpread = rules == Placer.Rules.OF_LOG_FORMAT_2 ? 0 : leastSpread(nodes, domain);
         transfers = new int[nodes.size()];
         Arrays.stream(entries).forEach(this::countTransfer);
         lightest = new TreeSet<>(Comparator.<Integer>comparingInt(draft::copies).thenComparingInt(id -> id));
@@ -100,7 +100,10 @@ final class Planner {
             }
         }
         if (Arrays.stream(entries).allMatch(entry -> entry.target().isEmpty())) {
-            new PrimaryBalancer(nodes, draft, heat).balance();
+            PrimaryBalancer balancer = new PrimaryBalancer(nodes, draft, heat);
+            if (rules != Placer.Rules.PRESENT || !balancer.canWaitForAbsentNode()) {
+                balancer.balance();
+            }
         }
     }
 
@@ -109,7 +112,7 @@ final class Planner {
         for (int shard = 0; shard < entries.length; shard++) {
             Entry entry = entries[shard];
             IntList voters = live(entry.voters());
-            boolean canSave = voters.size() >= Entry.quorum(entry.voters().size()) || rules != Placer.Rules.PRESENT;
+            boolean canSave = voters.size() >= Entry.quorum(entry.voters().size()) || rules == Placer.Rules.OF_LOG_FORMAT_2;
             if ((entry.serving() && canSave) || entry.outgoingPrimary() != Node.NONE) {
                 continue;
             }

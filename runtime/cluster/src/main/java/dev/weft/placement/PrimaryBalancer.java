@@ -3,6 +3,7 @@ package dev.weft.placement;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,20 @@ final class PrimaryBalancer {
         entries = draft.entries();
         this.draft = draft;
         taken = new boolean[nodes.size()];
+    }
+
+    /**
+     * A lost node's shards go to its partners, which leaves the others a little light. To fill those up would pause shards and put objects
+     * on loan, yet leave the heaviest node as heavy. And the absent node is expected back, which changes every load again.
+     */
+    boolean canWaitForAbsentNode() {
+        IntSummaryStatistics loads = nodes.stream()
+                .filter(Node::open)
+                .mapToInt(node -> leastLoad(node.id()))
+                .summaryStatistics();
+        return nodes.stream().anyMatch(node -> !node.live() && !node.draining())
+                && loads.getMax() <= Math.ceil(loads.getAverage())
+                && loads.getMax() - loads.getMin() <= 2;
     }
 
     void balance() {

@@ -28,6 +28,7 @@ class PlacerTest {
     private IntFunction<String> zoneOf = _ -> "";
     private long epoch;
     private int copiesMade;
+    private Runnable beforeReports = () -> {};
 
     private void start(int nodes, int machineCount, int shards) {
         placer = new Placer(shards, nodes);
@@ -51,6 +52,7 @@ class PlacerTest {
         int rounds = 0;
         for (; placer.commit(++epoch) != Placer.Outcome.UNCHANGED; rounds++) {
             assertThat(rounds).isLessThan(1000);
+            beforeReports.run();
             Layout layout = placer.layout();
             for (int shard = 0; shard < layout.count(); shard++) {
                 placer.clear(shard, false);
@@ -157,6 +159,33 @@ class PlacerTest {
         settle();
         stall(1);
         assertThat(straggler()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0", "3", "7"})
+    void aLossMovesOnlyTheLostPrimariesIfNoMoveWouldRelieveTheHeaviestNode(int lost) {
+        start(8, 8, 64);
+        Layout before = placer.layout();
+        evict(lost);
+        settle();
+        assertThat(IntStream.range(0, 64).filter(shard -> placer.layout().primary(shard) != before.primary(shard)))
+                .hasSize(8);
+        assertThat(spreadOf(Layout.Load::primaries)).isEqualTo(2);
+        assertCopies(3, 3);
+
+        placer.drain("n" + lost, true);
+        settle();
+        assertThat(spreadOf(Layout.Load::primaries)).isEqualTo(1);
+    }
+
+    /** The reports that follow in such a log are about those hand-overs. */
+    @Test
+    void aLogOfFormat4EvensPrimariesOutAfterEveryLoss() {
+        start(8, 8, 64);
+        beforeReports = placer::replayFormat4;
+        evict(3);
+        settle();
+        assertThat(spreadOf(Layout.Load::primaries)).isEqualTo(1);
     }
 
     private void startInZones(int nodes, int machineCount, int zones, int shards) {

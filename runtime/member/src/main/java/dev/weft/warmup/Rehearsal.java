@@ -26,8 +26,8 @@ final class Rehearsal {
     static final int THREADS = 100;
     private static final int NODES = 6;
 
-    /** Enough for the optimising compiler to take what runs once for each dead thread. */
-    private static final int ROUNDS = 100;
+    /** Enough for the optimising compiler to take what runs once for each dead segment. */
+    private static final int ROUNDS = 64;
 
     /** A node is busy once it has used a tenth of a core for this long. Only then does it have much to lose. */
     private static final Duration BUSY_FOR = Duration.ofSeconds(10);
@@ -67,7 +67,10 @@ final class Rehearsal {
             CarrierLoop loop = CarrierLoop.startBeside(_ -> {});
             long start = System.nanoTime();
             for (int i = 0; i < ROUNDS; i++) {
+                long began = System.nanoTime();
                 round(loop);
+                // So it takes about a tenth of a core, and less when cores are full.
+                Thread.sleep(Duration.ofNanos(System.nanoTime() - began));
             }
             loop.close();
             LOG.info("Rehearsed the loss of a node in memory, over {} ms", (System.nanoTime() - start) / 1_000_000);

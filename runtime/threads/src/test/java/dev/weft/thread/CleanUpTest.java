@@ -19,6 +19,8 @@ import dev.weft.thread.resident.LoanMessages.LoanWrite;
 import dev.weft.thread.resident.LoanMessages.LoanWritten;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.Outcome;
+import dev.weft.thread.state.ResidentLoan;
+import dev.weft.thread.state.ResidentObject;
 import dev.weft.wire.In;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -73,6 +75,21 @@ class CleanUpTest {
         // The primary has saved 1, so nobody may now be told 0.
         assertThat(ended(reader).value()).isNotEqualTo((byte) 0);
         assertThat(((LoanWrite) node.next(LoanWrite.class)).giveBack()).isTrue();
+    }
+
+    @Test
+    void thoseWhoGaveWayToABorrowedObjectWakeAsItGoesHome() {
+        node.underLock(wiring -> {
+            ResidentObject counter = wiring.residents.open(COUNTER, 0);
+            wiring.residents.use(counter);
+            node.handOver();
+            ResidentLoan.markAwaited(counter);
+            CompletableFuture<Boolean> woken = new CompletableFuture<>();
+            wiring.local.retryLater(() -> woken.complete(true));
+
+            wiring.residents.leave(counter);
+            assertThat(woken).isDone();
+        });
     }
 
     @Test

@@ -9,6 +9,7 @@ import dev.weft.thread.message.CallChain;
 import dev.weft.thread.resident.Loans;
 import dev.weft.thread.resident.ResidentObjects;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.ResidentLoan;
 import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.ThreadSegment;
 import java.util.function.Predicate;
@@ -124,8 +125,16 @@ public final class Owners {
         }
         boolean atGate = isGateClosed(route);
         route.segment.setAtGate(atGate);
-        return atGate
-                || (found.queueLength() > 0 && route.delayNanos() < COURTESY_NANOS && !keepsMonitors(route.segment));
+        long courtesyLeftNanos = COURTESY_NANOS - route.delayNanos();
+        boolean isCourteous = found.queueLength() > 0 && courtesyLeftNanos > 0 && !keepsMonitors(route.segment);
+        if (!atGate && !isCourteous) {
+            return false;
+        }
+        ResidentLoan.markAwaited(found);
+        if (isCourteous) {
+            local.loop.schedule(courtesyLeftNanos, route.segment::wake);
+        }
+        return true;
     }
 
     /**

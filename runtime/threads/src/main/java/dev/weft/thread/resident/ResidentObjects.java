@@ -192,7 +192,7 @@ public final class ResidentObjects {
     }
 
     private void leaveForGood(ResidentObject resident) {
-        boolean keptOthersOut = resident.isDiscarded();
+        boolean keptOthersOut = resident.isDiscarded() || resident.loan().isAwaited();
         if (drop(resident) && resident.loan().isBorrowed()) {
             giveBack.accept(resident);
         }

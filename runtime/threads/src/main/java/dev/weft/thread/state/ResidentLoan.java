@@ -14,6 +14,7 @@ public final class ResidentLoan {
     static final ResidentLoan NONE = new ResidentLoan();
 
     private @Nullable LoanedWrite unstamped;
+    private boolean isAwaited;
 
     private ResidentLoan() {}
 
@@ -26,6 +27,16 @@ public final class ResidentLoan {
 
     public boolean isBorrowed() {
         return this != NONE;
+    }
+
+    /** A thread waits for the object, which must be borrowed, to go home. */
+    public static void markAwaited(ResidentObject resident) {
+        Objects.requireNonNull(resident.loan).isAwaited = true;
+    }
+
+    /** Whether any has since the loan began. */
+    public boolean isAwaited() {
+        return isAwaited;
     }
 
     /** The object's newest writes, until the primary has taken them. */

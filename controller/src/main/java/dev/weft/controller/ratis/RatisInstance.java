@@ -74,6 +74,7 @@ final class RatisInstance {
 
     // Only the poller's thread uses these.
     private Standing told = Standing.NONE;
+    private @Nullable RaftConfiguration toldConfiguration;
     private int unreadyLooks;
 
     private int patienceLooks = LEAST_PATIENCE_LOOKS;
@@ -269,10 +270,12 @@ final class RatisInstance {
                 || (configuration.getCurrentPeers().stream()
                                 .anyMatch(peer -> peer.getId().equals(member.getId()))
                         && reader.getLastAppliedTermIndex().getIndex() >= configuration.getLogEntryIndex());
+        boolean hasSameVoters = configuration.equals(toldConfiguration);
+        toldConfiguration = configuration;
         Standing now = new Standing(
                 member.getInfo().isLeaderReady(),
                 admitted,
-                instances(configuration.getCurrentPeers()),
+                hasSameVoters ? told.voters() : instances(configuration.getCurrentPeers()),
                 instances(configuration.getPreviousPeers()));
         if (!now.equals(told)) {
             told = now;

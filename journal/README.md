@@ -78,6 +78,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [A concurrent collector, and a heap that follows its live data](heap.md)
 - [Starting cold](cold-start.md)
 - [Compiling on few cores](compiling.md)
+- [Rehearsing a crash](rehearsal.md)
 - [Getting through a node's kill at peak load](surviving-a-kill.md)
 - [Runs on real machines](scale.md)
 

@@ -52,6 +52,16 @@ and nearly every plan passes every node. Pauses were not the cause. A carrier th
 | A gap of 0.5 ms for clients only, where `Pacer` gives them 1.5 | 11 µs a plan more, and no change in p50 |
 | Blaming BBR's pacing for the latency that no gap removes | wrong: its rate on loopback was over 200 Gbit/s. Seventeen hops and two flushes of 4 ms explain it |
 
+A later run switched every 3 s, at 6,500 plans a second on 6 cores of a busy machine. These are medians of six or seven windows, whose p50 ranged from 23 to 64 ms with the neighbours' load.
+
+| | cores, without compilers and collectors | p50, ms | best three p99s |
+| --- | --- | --- | --- |
+| `Pacer` | 3.97 | 42 | 57, 60, 70 |
+| gaps of at most 0.9 ms, and commits three gaps apart | 4.01 | 37 | 55, 56, 59 |
+| half the gap | 4.34 | 30 | 47, 52, 59 |
+| commits half as far apart | 4.10 | 33 | 59, 61, 82 |
+| a fixed gap of 1 ms, and commits 2 ms apart | 4.15 | 31 | 58, 62, 74 |
+
 ## Where the rest goes
 
 One profile at 4,800 plans a second on 6 cores of that Intel guest, where a plan cost 1,000 µs and batches were 1.5 ms apart, in µs a plan:

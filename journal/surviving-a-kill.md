@@ -152,3 +152,23 @@ Not built: taking unwound frames without handlers off their objects with no Java
 
 Runs with the changes above had 0 to 3 late ones, all in the first second, at up to 425 ms. A trace of one at 214 ms had no single cause: its head was on its way between two nodes, and each hop waited 20 to 120 ms
 for a carrier that shared its core with the quick compiler. The slices that go first no longer grow with their pass's age, for that reason.
+
+## What spoils the tail after the excused ten seconds
+
+We listed each quarter second in which plans were slow, beside the threads that had run in it. These are runs on 6 cores at 6,000 to 7,000 plans a second, with [a rehearsal](rehearsal.md) or without.
+
+| cause | when | slow plans' way back, ms | remedy |
+| --- | --- | --- | --- |
+| hand-overs that even out the primaries | 9 to 12 s after the kill, in each of four runs | 107 to 156 | none are made, see below |
+| every shard reports its rate | once, 40 s after the load began | 58 to 203 | they share one epoch |
+| a node's concurrent collection | every few seconds | 26 to 60; over 100 with two or three at once | see [the heap](heap.md) |
+
+The usual way back took 10 to 15 ms. New copies and the loans that follow a hand-over did not show.
+
+**The hand-overs gained nothing.** A lost node's 8 shards go to its four partners, which then have 10 each, while three nodes have 8. Three hand-overs made that 10 and six of 9.
+The heaviest node was as heavy as before. So while a node is absent, a spread of two is left alone if the heaviest has no more than the mean, rounded up.
+To put the hand-overs off for a minute would have hidden them only from the benchmark. The first version of the rule also applied to the logs of 0.3 and 0.4, whose replay it would have changed. A review caught that.
+
+**Waiting for a tick.** Newcomers give a contended, borrowed object 50 ms to go home. Nothing woke them when it had gone, or when that time was over, but the tick of 100 ms. That was found by reading, and its share of the stall was not measured.
+
+**The controllers at rest** take 0.11 cores, in about 600 wake-ups a second on cold caches. Over a third is Ratis's heartbeats, with gRPC and TLS. Two needless looks at the voters were a tenth, and are gone.

@@ -46,6 +46,9 @@ final class Leadership {
      */
     private static final int GATHERING_TICKS = Ticks.ofMillis(100);
 
+    /** A change of load has all shards report their rates within a moment. Each epoch is work for every member, so they share one. */
+    private static final int RATE_GATHERING_TICKS = Ticks.ofMillis(400);
+
     private final Loop loop;
     private final Consensus consensus;
     private final ClusterState state;
@@ -67,6 +70,10 @@ final class Leadership {
     private long nextListingAt;
     private long nodeFence;
     private long gatherUntil;
+
+    /** The tick until which the queued reports of rates wait, or 0. */
+    private long ratesWaitUntil;
+
     private boolean awake;
     private boolean over;
 
@@ -173,6 +180,10 @@ final class Leadership {
         if (watch.now() < gatherUntil && clearing.isUnderWay()) {
             return batch.stream().allMatch(command -> canWait(command) || endsFailover(command));
         }
+        if (!batch.isEmpty() && batch.stream().allMatch(Leadership::isOnlyRates)) {
+            ratesWaitUntil = ratesWaitUntil == 0 ? watch.now() + RATE_GATHERING_TICKS : ratesWaitUntil;
+            return watch.now() < ratesWaitUntil;
+        }
         long now = loop.nanoTime();
         if (now - nextListingAt < 0) {
             return batch.stream().allMatch(command -> canWait(command) || trickles(command));
@@ -198,11 +209,16 @@ final class Leadership {
                 && place.reports().stream().noneMatch(Report::anyIsUrgent);
     }
 
+    private static boolean isOnlyRates(Command command) {
+        return command instanceof Command.Place place && place.reports().stream().allMatch(Report::allAreRates);
+    }
+
     private void propose(List<Command> batch) {
         int members = state.members().size();
         long placingGap = Math.min(PLACING_GAP_NANOS_PER_MEMBER * members, LONGEST_PLACING_GAP_NANOS);
         long listingGap = Math.min(LISTING_GAP_NANOS_PER_MEMBER * members, LONGEST_LISTING_GAP_NANOS);
         inFlightSince = watch.now();
+        ratesWaitUntil = 0;
         nextListingAt = loop.nanoTime() + listingGap;
         loop.schedule(listingGap, this::wake);
         nextProposalAt = loop.nanoTime() + GAP_NANOS_PER_MEMBER * members;

@@ -10,6 +10,7 @@ import dev.weft.membership.protocol.ToController;
 import dev.weft.model.ThreadId;
 import dev.weft.placement.Layout;
 import dev.weft.placement.Report;
+import dev.weft.placement.WriteRate;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -485,6 +486,20 @@ class LeaseTest {
         }
         world.await(1_000, this::haveAllTermsBegun);
         assertThat(a.view().epoch() - before).isLessThanOrEqualTo(layout.count() / 4);
+    }
+
+    @Test
+    void aBurstOfRatesSharesOneEpoch() {
+        Layout layout = (Layout) a.view().shards();
+        long before = a.view().epoch();
+        WriteRate rate = new WriteRate(100, 200);
+        for (int shard = 0; shard < layout.count(); shard++) {
+            Report report = new Report(shard, layout.entry(shard).revision(), Report.Kind.RATE, 0, rate.packed());
+            List.of(a, b, c).forEach(node -> node.client.place(Encodings.bytes(report)));
+            world.run(300 / layout.count());
+        }
+        world.await(500, () -> ((Layout) a.view().shards()).shards(entry -> !entry.rate().equals(rate)).isEmpty());
+        assertThat(a.view().epoch() - before).isEqualTo(1);
     }
 
     private boolean haveAllTermsBegun() {

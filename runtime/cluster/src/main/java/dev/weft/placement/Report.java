@@ -3,6 +3,7 @@ package dev.weft.placement;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import dev.weft.wire.Writable;
+import java.util.function.Predicate;
 
 /**
  * A node's news of one shard. A message to the placer is any number of these.
@@ -62,9 +63,18 @@ public record Report(int shard, long revision, Kind kind, int node, long stamp) 
 
     /** Whether calls may be waiting for what one of the message's reports asks. A malformed one asks nothing. */
     public static boolean anyIsUrgent(byte[] message) {
+        return anyIs(message, Kind::isUrgent);
+    }
+
+    /** Whether the message tells of nothing but load. */
+    public static boolean allAreRates(byte[] message) {
+        return !anyIs(message, kind -> kind != Kind.RATE);
+    }
+
+    private static boolean anyIs(byte[] message, Predicate<Kind> test) {
         try {
             for (In in = new In(message); in.remaining() > 0; ) {
-                if (read(in).kind.isUrgent()) {
+                if (test.test(read(in).kind)) {
                     return true;
                 }
             }

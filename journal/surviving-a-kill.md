@@ -172,3 +172,6 @@ To put the hand-overs off for a minute would have hidden them only from the benc
 **Waiting for a tick.** Newcomers give a contended, borrowed object 50 ms to go home. Nothing woke them when it had gone, or when that time was over, but the tick of 100 ms. That was found by reading, and its share of the stall was not measured.
 
 **The controllers at rest** take 0.11 cores, in about 600 wake-ups a second on cold caches. Over a third is Ratis's heartbeats, with gRPC and TLS. Two needless looks at the voters were a tenth, and are gone.
+
+With the rehearsal and that rule, one run at 7,700 a second on 6 cores of a busy machine had no violation, and its slowest error took 1.7 s. Its backlog was gone 7.3 s after the kill. It did not hold the rate:
+p50 was 54 ms before the kill and 52 after, and p99 was 237 ms. All but one of its slow quarter seconds had a collection in it, or work on the log's files.

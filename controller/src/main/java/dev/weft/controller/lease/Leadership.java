@@ -210,7 +210,8 @@ final class Leadership {
     }
 
     private static boolean isOnlyRates(Command command) {
-        return command instanceof Command.Place place && place.reports().stream().allMatch(Report::allAreRates);
+        return command instanceof Command.Place place
+                && place.reports().stream().allMatch(Report::allAreRates);
     }
 
     private void propose(List<Command> batch) {

@@ -173,7 +173,7 @@ public final class InstanceLifecycle {
                     "the leader's log does not reach it; check its disk, and that the other controllers can reach its log port");
         } else if (stage.compareTo(Stage.JOINING) >= 0
                 && leaderlessTicks > DOOMED_TICKS
- && (leaderlessTicks > HOPELESS_TICKS || !canElect())) {
+                && (leaderlessTicks > HOPELESS_TICKS || !canElect())) {
             reopen("its group can no longer elect a leader");
         } else if (leads()) {
             replaceInstances();

@@ -498,7 +498,11 @@ class LeaseTest {
             List.of(a, b, c).forEach(node -> node.client.place(Encodings.bytes(report)));
             world.run(300 / layout.count());
         }
-        world.await(500, () -> ((Layout) a.view().shards()).shards(entry -> !entry.rate().equals(rate)).isEmpty());
+        world.await(
+                500,
+                () -> ((Layout) a.view().shards())
+                        .shards(entry -> !entry.rate().equals(rate))
+                        .isEmpty());
         assertThat(a.view().epoch() - before).isEqualTo(1);
     }
 

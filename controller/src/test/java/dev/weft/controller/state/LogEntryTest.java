@@ -9,7 +9,9 @@ import org.junit.jupiter.api.Test;
 class LogEntryTest {
     @Test
     void anEntryNamesTheRulesOfPlacementOfItsFormat() {
-        assertThat(readEmptyBatchOf(2)).startsWith(new Command.ReplayFormat2()).doesNotContain(new Command.ReplayFormat4());
+        assertThat(readEmptyBatchOf(2))
+                .startsWith(new Command.ReplayFormat2())
+                .doesNotContain(new Command.ReplayFormat4());
         assertThat(readEmptyBatchOf(3)).startsWith(new Command.ReplayFormat4());
         assertThat(readEmptyBatchOf(4)).startsWith(new Command.ReplayFormat4());
         assertThat(readEmptyBatchOf(LogEntry.FORMAT)).isEmpty();

@@ -221,7 +221,8 @@ public final class Placer {
                         entry.serving() && report.node() != from && canLead(entry, report.node())
                                 ? entry.withSuccessor(report.node()).handedOver()
                                 : entry.cancelled();
-                    case REACHED -> (rules == Rules.OF_LOG_FORMAT_2 ? entry.revised() : entry).withReached(report.stamp());
+                    case REACHED ->
+                        (rules == Rules.OF_LOG_FORMAT_2 ? entry.revised() : entry).withReached(report.stamp());
                     case SPARE_COPY, CONDITION -> throw new IllegalStateException(report + " is not the primary's");
                     case RATE -> entry.withRate(WriteRate.unpack(report.stamp()));
                     case QUORUM_EMPTY -> entry.afterLoss();

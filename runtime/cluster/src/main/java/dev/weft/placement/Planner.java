@@ -112,7 +112,8 @@ final class Planner {
         for (int shard = 0; shard < entries.length; shard++) {
             Entry entry = entries[shard];
             IntList voters = live(entry.voters());
-            boolean canSave = voters.size() >= Entry.quorum(entry.voters().size()) || rules == Placer.Rules.OF_LOG_FORMAT_2;
+            boolean canSave =
+                    voters.size() >= Entry.quorum(entry.voters().size()) || rules == Placer.Rules.OF_LOG_FORMAT_2;
             if ((entry.serving() && canSave) || entry.outgoingPrimary() != Node.NONE) {
                 continue;
             }

@@ -31,7 +31,11 @@ public final class MemoryCluster implements AutoCloseable {
             MemoryMembers members = new MemoryMembers(loop, 1, code.loader());
             node = members.joinNode(0, runtime -> {
                 space = new ObjectSpace(
-                        code.loader(), wrapper.apply((ThreadRuntime) runtime), MemoryView.NODE_NAME, KnownClasses.NONE, carrier);
+                        code.loader(),
+                        wrapper.apply((ThreadRuntime) runtime),
+                        MemoryView.NODE_NAME,
+                        KnownClasses.NONE,
+                        carrier);
                 return space.application();
             });
             client = members.joinClient(_ -> space().application());

@@ -55,7 +55,9 @@ final class MemoryMembers {
 
     void evictNode(int shard) {
         long node = view.primary(shard);
-        Objects.requireNonNull(environments.remove(node)).listeners().forEach(listener -> listener.expelled("it was evicted"));
+        Objects.requireNonNull(environments.remove(node))
+                .listeners()
+                .forEach(listener -> listener.expelled("it was evicted"));
         publish(view.without(node));
     }
 

@@ -39,11 +39,14 @@ final class MemoryView implements View, ShardMap {
     }
 
     private static Member newMember(long number, boolean isNode) {
-        return new FixedMember(number, isNode ? NODE_NAME : "client", "memory", isNode, new Address("memory", (int) number));
+        return new FixedMember(
+                number, isNode ? NODE_NAME : "client", "memory", isNode, new Address("memory", (int) number));
     }
 
     MemoryView without(long evicted) {
-        List<Member> left = members.stream().filter(member -> member.incarnation() != evicted).toList();
+        List<Member> left = members.stream()
+                .filter(member -> member.incarnation() != evicted)
+                .toList();
         return new MemoryView(shards, left, epoch + 1, epoch + 1, stableEpoch);
     }
 

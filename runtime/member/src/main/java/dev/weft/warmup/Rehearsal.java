@@ -63,7 +63,8 @@ final class Rehearsal {
     private static void runOnceBusy() {
         try {
             awaitLoad();
-            // After a failure the loop is left open, since dead threads keep all polls on their slow path until they have stopped.
+            // After a failure the loop is left open, since dead threads keep all polls on their slow path until they
+            // have stopped.
             CarrierLoop loop = CarrierLoop.startBeside(_ -> {});
             long start = System.nanoTime();
             for (int i = 0; i < ROUNDS; i++) {
@@ -116,8 +117,11 @@ final class Rehearsal {
         for (Outcome thread : threads) {
             client.start(null, () -> interrupt(client, thread), _ -> new byte[0]);
         }
-        await(() -> threads.stream().allMatch(Outcome::isDone) && runtimes.stream().allMatch(ThreadRuntime::isIdle));
-        return (int) threads.stream().filter(thread -> thread.thrown() instanceof ThreadFailedError).count();
+        await(() ->
+                threads.stream().allMatch(Outcome::isDone) && runtimes.stream().allMatch(ThreadRuntime::isIdle));
+        return (int) threads.stream()
+                .filter(thread -> thread.thrown() instanceof ThreadFailedError)
+                .count();
     }
 
     private static boolean interrupt(ThreadRuntime client, Outcome thread) {

@@ -38,3 +38,18 @@ No write was lost, and no such answer was wrong. With every disk put back by som
 - `TableTest` no longer expects a backup to refuse a small patch at once. That is weaker: such a copy acknowledges a change that does not fit. But the new case shows that it is never read or copied, and that a restart cuts it short.
 - No unit test gave `Patch.inPlace` a trailer. `StoredValueTest` does.
 - `RecoveryTest`'s busy log was allowed four times the live data and ten files, and took under six files. It is allowed seven, and is now read back after a restart.
+
+## After the changes to flushes, stamps and balancing
+
+A new rule of the planner would also have been used to replay the controllers' logs of 0.4.0, and so have given another map. Reading found that before it landed.
+`ReleasedRulesTest` now compares 60,000 random commits with a digest from 0.4.0's own code, and fails with that mistake.
+
+The second row above was repeated with six rounds, and the last with 201,000 objects. Neither lost anything.
+
+`weft check --root --nodes 8 --rate 2000 --live 3000 --seconds 200 --seed 986347541` ran once on each side, on 8 cores of its own. Its `--faults` were
+`power-cut,old-disk,lag-then-old-disk,lost-tail,torn-log,corrupt-disk,machine`. **Both runs failed.** The cause of the lateness was not traced.
+
+| code | faults | lost or wrong | late errors, P6 | late errors, QUEUED | late interrupts, P3 | PROGRESS |
+| --- | --- | --- | --- | --- | --- | --- |
+| 5fe75134 | 31 | nothing | 4,111, at up to 6.2 s | 13,751, at up to 7.4 s | 10, at up to 0.4 s | 155 |
+| with those changes | 25 | nothing | 3,813, at up to 6.1 s | 12,334, at up to 6.1 s | 22, at up to 1.3 s | 21 |

@@ -12,6 +12,7 @@ import dev.weft.thread.base.SlicedScan;
 import dev.weft.thread.deadline.DeadlineMessages.Heartbeat;
 import dev.weft.thread.deadline.DeadlineMessages.Ping;
 import dev.weft.thread.deadline.DeadlineMessages.Unserved;
+import dev.weft.thread.deadline.DeadlineMessages.Vouched;
 import dev.weft.thread.fencing.FencingMessages.Dead;
 import dev.weft.thread.fencing.FencingMessages.Stopped;
 import dev.weft.thread.head.Progress;
@@ -298,6 +299,23 @@ class HeldUpTest {
             ThreadId newcomer = new ThreadId(PEER, 2);
             node.hearCall(newcomer, 0);
             assertThat(((Heartbeat) node.next(Heartbeat.class)).heads()).containsExactly(newcomer.number(), 0);
+            result.complete((byte) 0);
+        }
+    }
+
+    @Test
+    void soIsOneWhoseCallIsNearlyOutOfTime() throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            CompletableFuture<Byte> result = new CompletableFuture<>();
+            node.method = _ -> result.join();
+            node.hearCall(VISITOR, 0);
+            awaitReport(node); // the next scan is a whole period away
+
+            ThreadId late = new ThreadId(PEER, 2);
+            node.hearCallWithoutVoucher(late);
+            node.hear(new Vouched(System.nanoTime(), new long[] {late.number(), 1_700, 0}));
+            node.awaitTicks(5);
+            node.underLock(wiring -> assertThat(Objects.requireNonNull(wiring.segments.get(late)).isReported()).isTrue());
             result.complete((byte) 0);
         }
     }

@@ -22,6 +22,8 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.jspecify.annotations.Nullable;
+import java.util.LinkedHashSet;
+import java.util.Set;
 
 /**
  * Tells each origin which of its threads are making progress here, so that its {@link Deadlines} spare them.
@@ -46,6 +48,9 @@ public final class Heartbeats {
     /** A call or return that has this much ahead of it on its link, its own bytes included, is slow but not lost. */
     private static final long LONG_TRANSFER_BYTES = 1 << 20;
 
+    /** With less than this left of its voucher, a call could be given up before the next scan's report arrives. */
+    private static final long PRESSED_NANOS = Limits.VOUCHER_SLACK_NANOS + PERIOD_NANOS + 250 * Limits.MILLI;
+
     /** What the next {@link Heartbeat} to one origin will hold. */
     private static final class News {
         private final LongArrayList heads = new LongArrayList();
@@ -64,8 +69,11 @@ public final class Heartbeats {
     private final Vouchers vouchers;
     private final SlicedScan<ThreadSegment> scan;
 
-    /** After a lengthy outage, a head that has got through to the application cannot wait for the next scan. */
+    /** Reports the heads that cannot wait for the next scan: the {@link #pressed}, and after a lengthy outage all. */
     private final SlicedScan<ThreadSegment> newcomers;
+
+    /** Visiting heads that got through to the application near the end of their call's time, and are not reported yet. */
+    private final Set<ThreadSegment> pressed = new LinkedHashSet<>();
 
     /** By origin. */
     private final Long2ObjectLinkedOpenHashMap<News> news = new Long2ObjectLinkedOpenHashMap<>();
@@ -173,6 +181,13 @@ public final class Heartbeats {
             }
             report(segment, hasWorked);
         }
+        if (segment.voucherNanosLeft(now) < PRESSED_NANOS && segment.lifetime() == null && awaitsReport(segment)) {
+            pressed.add(segment);
+        }
+    }
+
+    private static boolean awaitsReport(ThreadSegment segment) {
+        return segment.hasHead() && segment.isActive() && !isBetweenCalls(segment) && segment.isUnreported();
     }
 
     /** Returns the progress to send along. */
@@ -252,6 +267,7 @@ public final class Heartbeats {
             vouchers.renewBlankets().forEach(this::headsOf);
             news.values().forEach(waiting -> waiting.isDue = true);
         }
+        pressed.removeIf(segment -> !awaitsReport(segment));
         if (!scan.isUnderWay() && (vouchers.takeHeadUncovered() || now - nextScanNanos >= 0)) {
             nextScanNanos = now + PERIOD_NANOS - Limits.TICK_NANOS / 2;
             transfers
@@ -261,13 +277,15 @@ public final class Heartbeats {
             scan.run(segments.active.copy());
         } else if (outages.isJustOver(now) && ++ticks % 2 == 0 && !newcomers.isUnderWay()) {
             newcomers.run(segments.active.copy());
+        } else if (!pressed.isEmpty() && !newcomers.isUnderWay()) {
+            newcomers.run(pressed);
         } else {
             flush();
         }
     }
 
     public boolean isIdle() {
-        return news.isEmpty() && transfers.isEmpty();
+        return news.isEmpty() && transfers.isEmpty() && pressed.isEmpty();
     }
 
     private void examine(ThreadSegment segment) {
@@ -305,11 +323,7 @@ public final class Heartbeats {
 
     private void examineIfUnreported(ThreadSegment segment) {
         long now = local.loop.heldNanos();
-        if (segment.hasHead()
-                && segment.isActive()
-                && !isBetweenCalls(segment)
-                && segment.isUnreported()
-                && makesProgress(segment, now)) {
+        if (awaitsReport(segment) && makesProgress(segment, now)) {
             segment.reportedAt(now);
             report(segment, true);
         }

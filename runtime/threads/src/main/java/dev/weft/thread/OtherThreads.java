@@ -68,10 +68,10 @@ final class OtherThreads {
 
     /** Only new work is refused at once. A stand-in goes on with work that has been taken on. */
     private Outcome start(Start making, BooleanSupplier needsNoRoom, boolean isNewWork) {
-        beforeActingOnAnother();
         long asked = loop.nanoTime();
         while (true) {
             long tried = loop.nanoTime();
+            beforeActingOnAnother(); // a starter that has failed waits here for the member to join, which must count too
             Function<ThreadParts, Lifetime> start = here -> making.at(here, tried);
             Optional<Lifetime> started = current.awaitThreadParts(here -> startAtOnce(here, start, isNewWork))
                     .or(() -> startInTurn(asked, start, needsNoRoom));
@@ -100,7 +100,7 @@ final class OtherThreads {
         return Optional.empty();
     }
 
-    /** Empty if it has waited too long, or if the caller has failed meanwhile and goes on under a new ID. */
+    /** Empty if it has waited too long, or if the caller has failed meanwhile. */
     private Optional<Lifetime> startInTurn(
             long askedNanos, Function<ThreadParts, Lifetime> start, BooleanSupplier needsNoRoom) {
         StartQueue.Ticket ticket = null;
@@ -111,7 +111,6 @@ final class OtherThreads {
             segment.await(ticket.orAtOnceIf(needsNoRoom));
         } catch (ThreadFailedError e) {
             if (ticket == null || ticket.lifetime() == null) {
-                beforeActingOnAnother();
                 return Optional.empty();
             }
         }

@@ -23,6 +23,7 @@ import dev.weft.thread.message.Reply;
 import dev.weft.thread.message.Return;
 import dev.weft.thread.state.Outcome;
 import dev.weft.thread.state.ThreadSegments;
+import dev.weft.membership.Membership;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -184,6 +185,20 @@ class HeldUpTest {
     void aWaitForTheLeaseCountsTowardsTheCallThatFollowsAtOnce() throws Exception {
         assertThat(delayAfterALapse(0)).isGreaterThan(500);
         assertThat(delayAfterALapse(500)).isZero();
+    }
+
+    @Test
+    void soDoesAFailedStartersWaitForItsMemberToJoinAgain() throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            node.threads.call(LoneNode.COUNTER, Reply.EMPTY); // this thread now has a segment
+            node.handOver();
+            node.underLock(wiring -> {
+                node.listeners.forEach(listener -> listener.expelled("it was cut off"));
+                wiring.local.loop.schedule(1_000_000_000, () -> node.listeners.forEach(Membership.Listener::joined));
+            });
+            node.call();
+            assertThat(((Call) node.next(Call.class)).delayMillis()).isGreaterThan(500);
+        }
     }
 
     private static int delayAfterALapse(long sleepMillis) throws Exception {

@@ -80,6 +80,8 @@ final class LoneNode implements AutoCloseable {
 
     private static final long LIMIT_SECONDS = 30;
 
+    final List<Membership.Listener> listeners = new ArrayList<>();
+
     /** The counter's body. */
     static final class Counter {
         volatile byte value;
@@ -161,7 +163,6 @@ final class LoneNode implements AutoCloseable {
             case "hasUnclaimedLoans" -> false;
             default -> epoch;
         });
-        List<Membership.Listener> listeners = new ArrayList<>();
         Membership membership = fake(Membership.class, (name, arguments) -> switch (name) {
             case "self" -> SELF;
             case "view" -> view;

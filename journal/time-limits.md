@@ -155,6 +155,25 @@ Nine of 40,000 seeds had a call that was neither over nor failed after 5 s. We t
 | 1 | The thread waited 0.6 s for its own member's lease, just before the call. | That wait counts towards the call. |
 | 2 | Lost packets made three steps slow, which passed for a slow link. | None. All steps were slow in one of them, so their times cannot tell. It needs the kernel's count of retransmissions, which nothing reads yet. |
 
+Afterwards 1 of 40,057 seeds failed so, and in a run before the next section's changes 1 of 21,476.
+
+## After a cut of all power
+
+`weft check --root --nodes 5 --rate 1000 --live 2500 --seconds 70 --faults power-cut` makes nine cuts. Each row is one run on 8 idle cores.
+
+| | late errors | slowest, s | failed against PROGRESS |
+| --- | --- | --- | --- |
+| before | 18 | 5.2 | 2 |
+| a head with little left of its voucher is reported at the next tick | 203 | 5.2 | 2 |
+| and a failed starter's wait to join counts | 0 | 4.9 | 0 |
+
+All the late ones were waiters. We guessed that they had parked just before their deadline, and that the next scan came too late. **That was wrong.** The gap exists, so its fix stays, but these were not seen parked until after their errors.
+
+Their errors all came 4.3 s after the client had joined again, whenever they had begun. The check starts its waiters from long-lived threads. Such a thread had failed in the cut, and waited for the join to get a new ID, just before `Weft.start` read the clock.
+Plans are started from new threads, whose wait counted.
+
+The failures against PROGRESS are of calls that began after the join, and took over 4 s on the cold nodes. Nothing here mends that, so the last row's 0 is probably chance.
+
 ## A complaint from the past
 
 Simulation seed 50850 evicted a healthy node 5 s after the last fault had healed, on complaints that had only just arrived.

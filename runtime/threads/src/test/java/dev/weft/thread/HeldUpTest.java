@@ -5,6 +5,7 @@ import static dev.weft.thread.LoneNode.ended;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.ThreadFailedError;
+import dev.weft.membership.Membership;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.LoneNode.Counter;
 import dev.weft.thread.base.Limits;
@@ -23,7 +24,6 @@ import dev.weft.thread.message.Reply;
 import dev.weft.thread.message.Return;
 import dev.weft.thread.state.Outcome;
 import dev.weft.thread.state.ThreadSegments;
-import dev.weft.membership.Membership;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -330,7 +330,9 @@ class HeldUpTest {
             node.hearCallWithoutVoucher(late);
             node.hear(new Vouched(System.nanoTime(), new long[] {late.number(), 1_700, 0}));
             node.awaitTicks(5);
-            node.underLock(wiring -> assertThat(Objects.requireNonNull(wiring.segments.get(late)).isReported()).isTrue());
+            node.underLock(wiring -> assertThat(
+                            Objects.requireNonNull(wiring.segments.get(late)).isReported())
+                    .isTrue());
             result.complete((byte) 0);
         }
     }

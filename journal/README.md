@@ -76,6 +76,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [A batch begins with cold caches](cold-batches.md)
 - [Where a virtual thread showed through](virtual-threads.md)
 - [A concurrent collector, and a heap that follows its live data](heap.md)
+- [Collecting in turn](collecting-in-turn.md)
 - [Starting cold](cold-start.md)
 - [Compiling on few cores](compiling.md)
 - [Rehearsing a crash](rehearsal.md)

@@ -16,15 +16,6 @@ import java.util.concurrent.locks.LockSupport;
 public final class HeapKeeper {
     private static final long SHORTEST_LOOK_NANOS = 50_000_000;
     private static final long LONGEST_LOOK_NANOS = 1_000_000_000;
-    private static final long LEAST_GROWTH_BYTES = 24 << 20;
-
-    /** After a cycle it rests this many times as long, since many parked threads make a cycle dear however small they are. */
-    private static final int REST_PER_CYCLE = 40;
-
-    private static final long LONGEST_REST_NANOS = 12_000_000_000L;
-
-    /** In a rest the heap may grow by this much, however little is live. Each cycle slows the calls that meet it. */
-    private static final long REST_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() / 8, 192 << 20, 512 << 20);
 
     /** Starting up makes more garbage than an idle process will ever hold, so for this long it collects sooner. */
     private static final long START_NANOS = 5_000_000_000L;
@@ -32,16 +23,23 @@ public final class HeapKeeper {
     private static final long START_LOOK_NANOS = 10_000_000;
     private static final long START_GROWTH_BYTES = 6 << 20;
 
+    /** While it waits for its turn, the heap may grow by one such part of what it has grown since the last cycle. */
+    private static final int WAITING_PARTS = 8;
+
+    private static final long LONGEST_WAIT_NANOS = 2_000_000_000L;
+
+    private final HeapRoom room = new HeapRoom(Runtime.getRuntime().maxMemory());
+
     private HeapKeeper() {}
 
     public static void startIfWanted() {
         HeapUse.watch();
         if (Boolean.getBoolean("weft.collectWhenDoubled")) {
-            Thread.ofPlatform().name("weft-heap").daemon().start(HeapKeeper::keep);
+            Thread.ofPlatform().name("weft-heap").daemon().start(new HeapKeeper()::keep);
         }
     }
 
-    private static void keep() {
+    private void keep() {
         long live = 0;
         for (long end = System.nanoTime() + START_NANOS; System.nanoTime() - end < 0; ) {
             LockSupport.parkNanos(START_LOOK_NANOS);
@@ -50,42 +48,46 @@ public final class HeapKeeper {
                 live = used();
             }
         }
-        for (long restNanos = 0; ; ) {
-            awaitGrowth(live, restNanos);
-            long before = collectingNanos();
-            live = collect();
-            restNanos = Math.min(LONGEST_REST_NANOS, REST_PER_CYCLE * (collectingNanos() - before));
+        room.collected(live, 0, share());
+        CollectingTurns turns = CollectingTurns.ofOwnCores();
+        while (true) {
+            awaitGrowth();
+            long asked = System.nanoTime();
+            long mostBytes = used() + (used() - room.liveBytes()) / WAITING_PARTS;
+            turns.run(this::collect, () -> used() < mostBytes && System.nanoTime() - asked < LONGEST_WAIT_NANOS);
         }
     }
 
     /** It looks again when half of the room that is left should be gone, so an idle process seldom wakes. */
-    private static void awaitGrowth(long liveBytes, long restNanos) {
-        // Nodes under one load would fill up together, and take all of a machine's cores at once.
-        double spread = ThreadLocalRandom.current().nextDouble(0.75, 1);
+    private void awaitGrowth() {
         long start = System.nanoTime();
-        long live = liveBytes;
         long before = used();
         for (long lookNanos = SHORTEST_LOOK_NANOS; ; ) {
             LockSupport.parkNanos(lookNanos);
             long used = used();
-            live = Math.min(live, used);
-            boolean resting = System.nanoTime() - start < spread * restNanos;
-            double room = live + spread * Math.max(live, resting ? REST_BYTES : LEAST_GROWTH_BYTES) - used;
-            if (room <= 0) {
+            long left = room.bytesLeft(used, System.nanoTime() - start);
+            if (left <= 0) {
                 return;
             }
-            double untilFullNanos = lookNanos * room / Math.max(1, used - before);
+            double untilFullNanos = (double) lookNanos * left / Math.max(1, used - before);
             lookNanos = Math.clamp((long) (untilFullNanos / 2), SHORTEST_LOOK_NANOS, LONGEST_LOOK_NANOS);
             before = used;
         }
     }
 
-    /** Returns what was live. All that is allocated during a cycle is left too, and on busy cores that can be most of it. */
-    private static long collect() {
+    /** All that is allocated during a cycle is left with what was live, and on busy cores that can be most of it. */
+    private void collect() {
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         long before = threads.getTotalThreadAllocatedBytes();
+        long collected = collectingNanos();
         System.gc();
-        return Math.max(0, used() - (threads.getTotalThreadAllocatedBytes() - before));
+        long live = Math.max(0, used() - (threads.getTotalThreadAllocatedBytes() - before));
+        room.collected(live, collectingNanos() - collected, share());
+    }
+
+    /** Nodes under one load would fill up together, and could not all wait for their turns. */
+    private static double share() {
+        return ThreadLocalRandom.current().nextDouble(0.7, 0.9);
     }
 
     /** Without the time until the collector noticed each request. */

@@ -66,7 +66,7 @@ public final class TaskGroup {
 
         /** For a task that is started within these groups. */
         public static Ties ofTask(List<TaskGroup> groups) {
-            return new Ties(constructions(groups), unreleasedHolds(groups));
+            return groups.isEmpty() ? NONE : new Ties(constructions(groups), unreleasedHolds(groups));
         }
 
         public boolean isEmpty() {
@@ -218,9 +218,13 @@ public final class TaskGroup {
 
     /** The groups that the calling thread has joined, and those of the monitors that it holds here. */
     public static List<TaskGroup> forNewTask(@Nullable ThreadSegment segment, boolean joinsConstructor) {
-        List<TaskGroup> groups = new ArrayList<>(current().joined);
-        groups.removeIf(group -> group.state == State.RELEASED || group.isRelayed());
-        current().startedBy.stream().filter(group -> group.transaction != null).forEach(groups::add);
+        List<TaskGroup> groups = new ArrayList<>();
+        Ties ties = current();
+        if (!ties.isEmpty()) {
+            groups.addAll(ties.joined);
+            groups.removeIf(group -> group.state == State.RELEASED || group.isRelayed());
+            ties.startedBy.stream().filter(group -> group.transaction != null).forEach(groups::add);
+        }
         Transaction active = Transaction.activeIn(segment);
         if (active != null) {
             groups.add(ofTransaction(active));

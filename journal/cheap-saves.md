@@ -126,6 +126,8 @@ Each column is one profile of 20 s, and the two ran in turn. The last three rows
 | a save's mean time, ms | 5.4 | 4.6 |
 | its p99, ms | 14 | 10 |
 
+A plan's p50 and p99 were 34 and 165 ms before, and 29 and 76 after. A second pair, with 600,000 objects and no profiler, gave 33 and 88 against 27 and 76. There was no third.
+
 | change | gain |
 | --- | --- |
 | [A busy node flushes to every copy](flushing.md#a-busy-node-asks-every-copy) | the shorter waits, for about 4 µs of acknowledgements |

@@ -37,13 +37,13 @@ Both together, on 8 nodes with 400,000 objects at 2,600 plans a second, old and 
 
 | | before | after |
 | --- | --- | --- |
-| plans that meet two cycles | 11, 9, 6% | 0 |
-| cycles in 50 s | 76, 87, 84 | 54, 54 |
-| p99, ms | 94, 81, 79 | 76, 73 |
-| p99.9 | 180, 111, 116 | 109, 92 |
-| p50 | 39, 38, 39 | 42, 41 |
-| CPU, µs a plan | 1,229, 1,226, 1,237 | 1,262, 1,284 |
-| resident, GB | 6.2, 6.1, 6.0 | 5.8, 5.8 |
+| plans that meet two cycles | 11, 9, 6% | under 0.1% |
+| cycles in 50 s | 76, 87, 84 | 54, 54, 57 |
+| p99, ms | 94, 81, 79 | 76, 73, 72 |
+| p99.9 | 180, 111, 116 | 109, 92, 91 |
+| p50 | 39, 38, 39 | 42, 41, 40 |
+| CPU, µs a plan | 1,229, 1,226, 1,237 | 1,262, 1,284, 1,245 |
+| resident, GB | 6.2, 6.1, 6.0 | 5.8, 5.8, 5.8 |
 
 The first two runs of the old way were of a build a few commits older. The collectors took 0.12 cores for 0.17, so the higher p50 and CPU are unexplained.
 

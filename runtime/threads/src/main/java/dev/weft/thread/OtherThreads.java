@@ -71,8 +71,8 @@ final class OtherThreads {
         long asked = loop.nanoTime();
         while (true) {
             long tried = loop.nanoTime();
-            beforeActingOnAnother(); // a starter that has failed waits here for the member to join, which must count
-            // too
+            // A starter that has failed waits here for the member to join, which must count too.
+            beforeActingOnAnother();
             Function<ThreadParts, Lifetime> start = here -> making.at(here, tried);
             Optional<Lifetime> started = current.awaitThreadParts(here -> startAtOnce(here, start, isNewWork))
                     .or(() -> startInTurn(asked, start, needsNoRoom));

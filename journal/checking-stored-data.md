@@ -46,10 +46,11 @@ A new rule of the planner would also have been used to replay the controllers' l
 
 The second row above was repeated with six rounds, and the last with 201,000 objects. Neither lost anything.
 
-`weft check --root --nodes 8 --rate 2000 --live 3000 --seconds 200 --seed 986347541` ran once on each side, on 8 cores of its own. Its `--faults` were
-`power-cut,old-disk,lag-then-old-disk,lost-tail,torn-log,corrupt-disk,machine`. **Both runs failed.** The cause of the lateness was not traced.
+`weft check --root --nodes 8 --rate 2000 --live 3000 --seconds 200 --seed 986347541` ran once on each version, on 8 cores of its own. Its `--faults` were
+`power-cut,old-disk,lag-then-old-disk,lost-tail,torn-log,corrupt-disk,machine`. **All runs failed.** The cause of the lateness was not traced.
 
 | code | faults | lost or wrong | late errors, P6 | late errors, QUEUED | late interrupts, P3 | PROGRESS |
 | --- | --- | --- | --- | --- | --- | --- |
 | 5fe75134 | 31 | nothing | 4,111, at up to 6.2 s | 13,751, at up to 7.4 s | 10, at up to 0.4 s | 155 |
 | with those changes | 25 | nothing | 3,813, at up to 6.1 s | 12,334, at up to 6.1 s | 22, at up to 1.3 s | 21 |
+| caa72df1, with the fixes for [a cut of all power](time-limits.md#after-a-cut-of-all-power) | 34 | nothing | 5,202, at up to 6.6 s | 21,619, at up to 7.2 s | 7, at up to 0.35 s | 0 |

@@ -15,7 +15,19 @@ A cancel and then an interrupt left only the interrupt, and the plan booked. An 
 | take the signal for unused if the thread's stack shows such a wait | it may have been used up just before the wait, and would then count twice |
 | hold new signals back while the stack shows one (chosen) | They could not end that wait anyway, and afterwards the status tells. It misses a library's own loop of that kind, and a thread that goes from one such wait into the next during the look |
 
-The stack is read only when the status is found off beside a cancel or a scope. Plain threads still merge the two, since their reads of the status are not woven and a held signal would show late.
+The stack is read only when the status is found off beside a cancel or a scope. Plain threads do the same. Their reads of the status are not woven, so a held signal can show 10 ms after the wait.
+
+**A library's own wait** catches each `InterruptedException`, and interrupts itself once at the end. That restored only the last signal. After an interrupt and a deadline, nothing was left once `within` had ended.
+After a deadline and then an interrupt or an inner deadline, the plan booked late.
+
+| option | flaw |
+| --- | --- |
+| recognise such loops while weaving | a guess: it misses a loop whose helper puts the status back, and all plain threads |
+| restore a used cancel as a cancel | the usual handler interrupts itself and then cleans up, and each lock of that would throw |
+| restore every used deadline, and an interrupt if one or a cancel was used in its scope (chosen) | Code that swallows an interrupt and later restores a deadline gets both back. Its steps are those of the library's wait, and one test had pinned the loss |
+
+A plain thread that Weft starts overrides `interrupt()`, and so follows the same rule. On any other plain thread nothing sees the status put back. `AbstractSelector.begin` looked like a hook, but the JDK skips it for a thread's own interrupt.
+There the end of `within` restores outer deadlines, and refuses if an interrupt or a cancel is in doubt.
 
 **The route** is that of interrupts, with a kind. A later interrupt of one sender used to stand for all its earlier ones, and would have swallowed a cancel that it overtook. So numbers are compared within a kind.
 

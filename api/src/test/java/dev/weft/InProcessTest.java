@@ -6,11 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class InProcessTest {
+    private static final Duration SHORT = Duration.ofMillis(50);
+
     private final Session session = Weft.runInProcess();
 
     @Shared
@@ -77,6 +81,61 @@ class InProcessTest {
             assertThatThrownBy(limited::cancel).isInstanceOf(RefusedError.class).hasMessageContaining("-javaagent");
         }
         assertThatThrownBy(limited::join).hasCauseInstanceOf(RefusedError.class);
+    }
+
+    /** A wait as libraries write it. It ends once it has taken the status off that often, and puts it back once. */
+    private static boolean waitThrough(int signals) {
+        for (int i = 0; i < signals; i++) {
+            assertThatThrownBy(() -> Thread.sleep(5_000)).isInstanceOf(InterruptedException.class);
+        }
+        Thread.currentThread().interrupt();
+        return true;
+    }
+
+    /** The JDK takes the status off in this wait. */
+    private static boolean join() {
+        return new CompletableFuture<Boolean>()
+                .completeOnTimeout(true, 400, TimeUnit.MILLISECONDS)
+                .join();
+    }
+
+    private static boolean interruptOutlastsDeadline(Callable<Boolean> wait) throws Exception {
+        Weft.currentThread().interrupt();
+        return Weft.within(SHORT, wait::call) && Thread.interrupted();
+    }
+
+    @Test
+    void anInterruptOutlastsADeadlineInAWaitOfTheJdk() throws Exception {
+        Callable<Boolean> plan = () -> interruptOutlastsDeadline(InProcessTest::join);
+        assertThat(List.of(plan.call(), Weft.start(plan).join())).containsOnly(true);
+    }
+
+    @Test
+    void andInALibrarysOrIsRefusedWhereThatCannotBeSeen() throws Exception {
+        Callable<Boolean> plan = () -> interruptOutlastsDeadline(() -> waitThrough(2));
+        assertThat(Weft.start(plan).join()).isTrue();
+        assertThatThrownBy(plan::call).isInstanceOf(RefusedError.class).hasMessageContaining("Weft.start");
+    }
+
+    @Test
+    void aDeadlineOutlastsAnInnerOneInALibrarysWait() {
+        Callable<Boolean> plan = () -> Weft.within(SHORT, () -> {
+            var _ = Weft.within(SHORT.multipliedBy(2), () -> waitThrough(2));
+            Thread.sleep(5_000);
+            return true;
+        });
+        assertThatThrownBy(plan::call).isInstanceOf(TimeoutException.class);
+        assertThatThrownBy(Weft.start(plan)::join).hasCauseInstanceOf(TimeoutException.class);
+    }
+
+    @Test
+    void aCancelIsStillOneAfterADeadlineInAWaitOfTheJdk() throws Exception {
+        Callable<List<Boolean>> plan = () -> {
+            Weft.currentThread().cancel();
+            var _ = Weft.within(SHORT, InProcessTest::join);
+            return List.of(Weft.uncancellable(Thread::interrupted), Thread.interrupted());
+        };
+        assertThat(List.of(plan.call(), Weft.start(plan).join())).containsOnly(List.of(false, true));
     }
 
     @Test

@@ -31,10 +31,10 @@ public final class Cancellation {
         int scope = signals.begin(Signals.Kind.WITHIN, limit, 0);
         try {
             V result = body.run();
-            signals.requireNoneMissed();
+            signals.requireNoneMissed(scope);
             return result;
         } catch (Exception e) {
-            signals.requireNoneMissed();
+            signals.requireNoneMissed(scope);
             if (!signals.wasUsed(scope, wrapsInterrupt(e))) {
                 throw e;
             }

@@ -46,10 +46,16 @@ final class PlainSignals extends Signals {
     }
 
     @Override
-    void requireNoneMissed() {
+    void requireNoneMissed(int scope) {
         if (hasMissedDeadline) {
             hasMissedDeadline = false;
             throw refusal("The limit of Weft.within");
+        }
+        if (!(thread.get() instanceof SignalledThread) && !separateFromOthers(scope)) {
+            throw new RefusedError(
+                    "Both an interrupt or a cancel and the limit came in this Weft.within. On a plain thread that Weft did not start,"
+                            + " nothing shows whether the first was handled or put back. Use Weft.start. "
+                            + InProcess.USE_THE_RUNTIME);
         }
     }
 
@@ -110,11 +116,18 @@ final class PlainSignals extends Signals {
     }
 
     @Override
+    protected Thread threadOutsideRuntime() {
+        return thread.get();
+    }
+
+    @Override
     protected void setStatus(boolean set) {
-        if (set) {
-            thread.get().interrupt();
-        } else {
+        if (!set) {
             var _ = Thread.interrupted();
+        } else if (thread.get() instanceof SignalledThread started) {
+            started.setStatus();
+        } else {
+            thread.get().interrupt();
         }
     }
 

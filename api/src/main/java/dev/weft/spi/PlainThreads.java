@@ -34,10 +34,8 @@ final class PlainThreads {
     <V> LogicalThread<V> start(@Nullable String name, Callable<V> task) {
         Objects.requireNonNull(task, "task");
         Plain<V> plain = register();
-        plain.thread = Thread.ofPlatform()
-                .daemon()
-                .name(name == null ? "weft-" + plain.id : name)
-                .unstarted(() -> run(plain, task));
+        plain.thread =
+                new SignalledThread(name == null ? "weft-" + plain.id : name, plain.signals, () -> run(plain, task));
         plain.thread.start();
         return plain;
     }

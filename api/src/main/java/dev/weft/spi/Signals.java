@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One thread's cancels, deadlines and children. A <em>signal</em> is an interrupt, a cancel or a deadline that has passed. Java has one
@@ -47,6 +48,9 @@ public abstract class Signals {
 
         /** Whether any signal has been used up since it began. */
         boolean sawUse;
+
+        /** Whether one of those was an interrupt or a cancel. */
+        boolean sawInterrupt;
 
         boolean hasCancelledChild;
 
@@ -91,10 +95,8 @@ public abstract class Signals {
     /** The interrupt status, or {@code expected} if that says nothing of signals just now. */
     protected abstract boolean status(boolean expected);
 
-    /** Whether the thread is in a wait that no interrupt ends, which takes the status off and sets it again afterwards. False if unknown. */
-    protected boolean mayPutStatusBack() {
-        return false;
-    }
+    /** The Java thread. Null if there is none, or it waits in the runtime, which keeps its status in sight. */
+    protected abstract @Nullable Thread threadOutsideRuntime();
 
     /** Only the thread itself is asked to clear it. */
     protected abstract void setStatus(boolean set);
@@ -108,8 +110,8 @@ public abstract class Signals {
     /** False if that is not known. */
     protected abstract boolean hasEnded(Child child);
 
-    /** Throws {@link RefusedError} if a deadline has passed while the thread was in a wait that it should have ended, and could not. */
-    void requireNoneMissed() {}
+    /** Follows the body of that {@code within}. Throws {@link RefusedError} if a signal may not have had its effect in it. */
+    void requireNoneMissed(int scope) {}
 
     // Any thread may call these four.
 
@@ -140,18 +142,35 @@ public abstract class Signals {
         return shown;
     }
 
-    /** Restores the signal of a deadline that has been used up. With none, it is an ordinary interrupt. */
+    /**
+     * A library's wait may take several signals off, and puts the status back only once. So this restores every deadline that has been
+     * used up. It is an ordinary interrupt if there is none, and also if an interrupt or a cancel was used up in the scope of one.
+     */
     public final void interruptSelf() {
         change(() -> {
-            Scope last = visible().stream()
-                    .filter(scope -> scope.use != 0 && scope.use == uses)
-                    .findAny()
-                    .orElse(null);
-            if (last == null) {
-                interrupted = true;
-            } else {
-                last.pending = true;
+            List<Scope> restored = restoreDeadlines();
+            interrupted |= restored.isEmpty() || restored.getFirst().sawInterrupt;
+        });
+    }
+
+    private List<Scope> restoreDeadlines() {
+        List<Scope> used = visible().stream().filter(scope -> scope.use != 0).toList();
+        used.forEach(scope -> scope.pending = true);
+        return used;
+    }
+
+    /**
+     * For a thread that can interrupt itself unseen. What passes for this scope's signal may then stand for others too, so their
+     * deadlines are restored. Returns false if it may stand for an interrupt or a cancel, which must not come twice.
+     */
+    final boolean separateFromOthers(int index) {
+        return locked(() -> {
+            Scope scope = scopes.get(index);
+            boolean isInDoubt = scope.passed && scope.sawInterrupt;
+            if (scope.passed && scope.sawUse) {
+                var _ = update(this::restoreDeadlines);
             }
+            return !isInDoubt;
         });
     }
 
@@ -311,7 +330,8 @@ public abstract class Signals {
             boolean status = status(shown);
             boolean areAllInterrupts = scopes.isEmpty() && !cancelled && !cancelArrived;
             if (shown && !status && !areAllInterrupts) {
-                if (mayPutStatusBack()) {
+                Thread thread = threadOutsideRuntime();
+                if (thread != null && UninterruptibleWaits.has(thread)) {
                     cancelChildrenIfDue();
                     refreshAt(nowNanos() + LOOK_NANOS);
                     return false;
@@ -378,6 +398,7 @@ public abstract class Signals {
     }
 
     private void useUp() {
+        boolean isInterrupt = interrupted || isCancelVisible();
         if (isCancelVisible()) {
             cancelled = false;
             cancelUse = ++uses;
@@ -385,7 +406,10 @@ public abstract class Signals {
             uses++;
         }
         interrupted = false;
-        scopes.forEach(scope -> scope.sawUse = true);
+        for (Scope scope : scopes) {
+            scope.sawUse = true;
+            scope.sawInterrupt |= isInterrupt;
+        }
     }
 
     /** The outermost goes first, so that no inner {@code within} takes its exception for its own. */
@@ -425,7 +449,8 @@ public abstract class Signals {
             out.put((scope.passed ? 1 : 0)
                     | (scope.pending ? 2 : 0)
                     | (scope.sawUse ? 4 : 0)
-                    | (scope.hasCancelledChild ? 8 : 0));
+                    | (scope.hasCancelledChild ? 8 : 0)
+                    | (scope.sawInterrupt ? 16 : 0));
         }
         children.forEach(child -> out.put(child.origin).put(child.number).put(child.depth));
         return out.array();
@@ -455,6 +480,7 @@ public abstract class Signals {
             scope.pending = (state & 2) != 0;
             scope.sawUse = (state & 4) != 0;
             scope.hasCancelledChild = (state & 8) != 0;
+            scope.sawInterrupt = (state & 16) != 0;
             scopes.add(scope);
         }
         children.clear();

@@ -180,6 +180,42 @@ class CancelsTest {
         }
     }
 
+    /** A wait as libraries write it. It ends once it has taken the status off that often, and puts it back once. */
+    private static boolean waitThrough(int signals) {
+        for (int i = 0; i < signals; i++) {
+            assertThatThrownBy(() -> Thread.sleep(EVENTUALLY)).isInstanceOf(InterruptedException.class);
+        }
+        Thread.currentThread().interrupt();
+        return true;
+    }
+
+    @Test
+    void aLibrarysWaitPutsBackASignalThatCameBeforeADeadline() throws Exception {
+        Dock dock = Dock.fresh();
+        for (Consumer<LogicalThread<?>> signal :
+                List.<Consumer<LogicalThread<?>>>of(LogicalThread::interrupt, LogicalThread::cancel)) {
+            signal.accept(Weft.currentThread());
+            var _ = Weft.within(SHORT, () -> dock.call(() -> waitThrough(2)));
+            assertThat(List.of(Thread.interrupted(), Thread.interrupted())).containsExactly(true, false);
+        }
+    }
+
+    @Test
+    void andADeadlineThatCameBeforeAnotherSignal() {
+        Dock dock = Dock.fresh();
+        assertThatThrownBy(() -> Weft.within(SHORT, () -> {
+                    var _ = Weft.within(SHORT.multipliedBy(2), () -> waitThrough(2));
+                    return dock.book();
+                }))
+                .isInstanceOf(TimeoutException.class);
+        LogicalThread<Boolean> interrupted =
+                Weft.start(() -> Weft.within(Duration.ZERO, () -> waitThrough(2) && dock.book() > 0));
+        assertRuns(interrupted);
+        interrupted.interrupt();
+        assertEndsWith(TimeoutException.class, interrupted);
+        assertThat(dock.book()).isEqualTo(1);
+    }
+
     @Test
     void aDeadlineCancelsTheChildrenOfAParentThatItCannotWake() {
         Dock held = Dock.fresh();
@@ -291,14 +327,14 @@ class CancelsTest {
 
         Thread.currentThread().interrupt();
         assertThat(Weft.within(Duration.ZERO, () -> dock.call(() -> 1))).isEqualTo(1);
-        List<Boolean> seen = Weft.within(
-                Duration.ZERO,
-                () -> dock.call(() -> {
-                    List<Boolean> all = List.of(Thread.interrupted(), Thread.interrupted(), Thread.interrupted());
-                    Thread.currentThread().interrupt();
-                    return all;
-                }));
-        assertThat(seen).containsExactly(true, true, false);
+        Code<List<Boolean>> takeAndPutBack = () -> {
+            List<Boolean> all = List.of(Thread.interrupted(), Thread.interrupted(), Thread.interrupted());
+            Thread.currentThread().interrupt();
+            return all;
+        };
+        assertThat(Weft.within(Duration.ZERO, () -> dock.call(takeAndPutBack))).containsExactly(true, true, false);
+        assertThat(List.of(Thread.interrupted(), Thread.interrupted())).containsExactly(true, false);
+        assertThat(Weft.within(Duration.ZERO, () -> dock.call(takeAndPutBack))).containsExactly(true, false, false);
         assertThat(Thread.interrupted()).isFalse();
     }
 

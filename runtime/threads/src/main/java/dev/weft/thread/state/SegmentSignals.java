@@ -4,7 +4,6 @@ import dev.weft.loop.HiddenInterrupts;
 import dev.weft.loop.Loop;
 import dev.weft.model.ThreadId;
 import dev.weft.spi.Signals;
-import dev.weft.thread.jvm.UninterruptibleWaits;
 import dev.weft.thread.message.Baggage;
 import dev.weft.wire.Bytes;
 import dev.weft.wire.In;
@@ -171,9 +170,8 @@ public final class SegmentSignals extends Signals {
     }
 
     @Override
-    protected boolean mayPutStatusBack() {
-        Thread running = segment.thread;
-        return running != null && !segment.isBlocked() && UninterruptibleWaits.has(running);
+    protected @Nullable Thread threadOutsideRuntime() {
+        return segment.isBlocked() ? null : segment.thread;
     }
 
     @Override

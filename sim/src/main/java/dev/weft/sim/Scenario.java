@@ -47,6 +47,8 @@ enum Scenario {
     SLOW_DISKS(5, Scripts::slowDisks),
     SLOW_LINK(5, Scripts::slowLink),
     STUTTERING_CALLEE(5, Scripts::stutteringCallee),
+    STRAGGLER_GOES_ON(5, scripts -> scripts.stragglers().goesOn()),
+    STRAGGLER_RECOVERS(5, scripts -> scripts.stragglers().recovers()),
     CALLERS_OUT_OF_REACH(100, scripts -> scripts.interrupts().callersOutOfReach()),
     HEAD_CUT_OFF(100, scripts -> scripts.interrupts().headCutOff()),
     TRACKERS_AND_CALLERS_LOST(100, scripts -> scripts.interrupts().trackersAndCallersLost()),

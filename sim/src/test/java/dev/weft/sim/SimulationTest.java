@@ -220,6 +220,16 @@ class SimulationTest {
     }
 
     @Test
+    void aStallingNodeIsEvictedOnce() throws InterruptedException {
+        assertPasses(5, Scenario.STRAGGLER_GOES_ON);
+    }
+
+    @Test
+    void butNotAfterItHasRecovered() throws InterruptedException {
+        assertPasses(20, Scenario.STRAGGLER_RECOVERS);
+    }
+
+    @Test
     void aShortLapseOfEveryLeaseFailsNoThreadInALargeCluster() throws InterruptedException {
         assertPasses(4, Scenario.SHORT_LAPSE);
     }

@@ -163,7 +163,7 @@ final class Leadership {
             }
         }
         batch.addAll(complaints.verdicts(state, now));
-        stragglers.verdict(state.placer().layout(), watch.now()).ifPresent(batch::add);
+        stragglers.verdict(state.placer().layout(), watch).ifPresent(batch::add);
         if (isBetterLater(batch)) {
             // The verdicts are made afresh each time.
             batch.reversed().stream().filter(Leadership::canWait).forEach(queued::addFirst);

@@ -2,6 +2,7 @@ package dev.weft.controller.lease;
 
 import dev.weft.controller.quorum.Ticks;
 import dev.weft.controller.state.Command;
+import dev.weft.membership.Timing;
 import dev.weft.placement.Layout;
 import dev.weft.placement.Straggler;
 import java.util.Optional;
@@ -9,21 +10,27 @@ import java.util.Optional;
 /**
  * Evicts a {@link Straggler}. Each step of a hand-over would wait for its next moment of running, and threads would go on failing meanwhile. A failover
  * needs nothing from it. It joins again as a backup, and is then left alone.
+ *
+ * <p>The map calls a node stalling for long after its last freeze. So it is evicted only while its renewal is overdue.
  */
 final class Stragglers {
     /** Nodes that stall for one cause have all said so by then. */
     private static final int GATHERING_TICKS = Ticks.ofMillis(300);
 
+    /** A running node has renewed its lease by then. */
+    private static final long OVERDUE_TICKS = Timing.RENEW / Ticks.NANOS + 2;
+
     private long suspect;
     private long sinceTick;
 
-    Optional<Command> verdict(Layout layout, long tick) {
+    Optional<Command> verdict(Layout layout, Watch watch) {
+        long tick = watch.now();
         long straggler = Straggler.of(layout);
         if (straggler != suspect) {
             suspect = straggler;
             sinceTick = tick;
         }
-        return straggler == 0 || tick - sinceTick < GATHERING_TICKS
+        return straggler == 0 || tick - sinceTick < GATHERING_TICKS || watch.silenceTicks(straggler) < OVERDUE_TICKS
                 ? Optional.empty()
                 : Optional.of(new Command.Evict(straggler, "it was frozen for most of the time"));
     }

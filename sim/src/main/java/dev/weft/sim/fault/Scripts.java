@@ -53,6 +53,10 @@ public final class Scripts {
         return new RescueScripts(cluster, faults, workload, this);
     }
 
+    public StragglerScripts stragglers() {
+        return new StragglerScripts(cluster, faults, workload, this);
+    }
+
     public ZoneScripts zones() {
         return new ZoneScripts(cluster, faults, workload, this);
     }

@@ -54,3 +54,37 @@ So tasks are still recognised hand-over by hand-over, and are not safe by constr
 which keeps a state array and fills it later, such as a `DatagramPacket`, passes for a read as the memory segment did.
 
 The check's judge changed twice. It had timed two calls as one, and it now gives a call that succeeds 20 s, since P6 bounds only errors.
+
+## A second reading of the last fixes
+
+| read | verdict |
+| --- | --- |
+| Sparing finished walkers, 180cb79b | Sound. The two locals that it passes over give the application nothing, and a block on a plain object cannot unwind. But the rule under it lost a write; see below |
+| Cancels in uninterruptible waits, edec7522; the hidden status, 6fd53027 | Nothing beyond what was already listed |
+| The two fixes to time limits, d43efe84 and f5c42e93 | They change only when progress is reported and counted. No voucher gets longer without a report |
+| [Collecting in turn](collecting-in-turn.md) | A process that is frozen in its turn holds the others' cycles up by at most 2 s. No answer depends on it |
+| Evicting a stalling node, e94c9ee2 | It could evict a node that had recovered; see below. It changed no existing test |
+| The last changes to `RecoveryTest` and `DeadHoldersTest` | The first is stricter. The second has the same assertions, and a semaphore of its own |
+
+### An entry that came through a field
+
+A frame was taken to have a map's entry only if it had walked that map itself. Entries cannot be saved, so no field seemed able to hold one. But a field can between two saves.
+In one hold, a call left an entry in a field, and a second took it out and waited. Another thread's release was refused, and the map was refilled. The waiter's `setValue(99)` **was acknowledged and lost**.
+
+| option | verdict |
+| --- | --- |
+| A call takes over the walks of its hold's ended calls | Built. It covers reads and iterators too. We thought that it was enough, until a test handed the entry to another thread, and lost the write again |
+| Claim the parts before an undoing, if the body has a map and a living call holds any part | Built. The write barrier then refuses a change to a stale entry, however it came. It turns the barrier on in that process, so objects without maps are left out |
+| Fail every call that holds any part, if anybody has walked the collection while the object was in use | Not built. One refusal would fail healthy waiters that never touched that collection |
+| Judge by each field's declared type whether it can lead to an entry | Not built. It needs a list of types, and any open class may have such a field |
+
+A stale iterator that came from another thread is still not found, and is among the [known issues](../docs/known-issues.md). The cost of the two changes was not timed.
+`UndoingTest.norOneThatFoundItInAFieldAfterAnEarlierCall` and `anEntryFromAnotherThreadCannotBeChangedAfterAnUndoing` failed before.
+
+### A node that had stopped stalling
+
+The map calls a node stalling for 30 s after its last freeze, and the leader took that for the present. If the report or the hand-over was held up, it evicted a node that had been running well for seconds.
+`straggler_recovers` stalls the controllers' disks too, and 8 of its 30 seeds had such an eviction.
+
+The leader now evicts only while the node's renewal is overdue, and none of the 30 does. By the code, that comes about 0.3 s later. In all 30 seeds of `straggler_goes_on`, the node hears of it within 5 s of its first freeze.
+A limit on the report's age was not built: a new leader does not know that age.

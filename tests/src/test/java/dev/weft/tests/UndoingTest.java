@@ -26,6 +26,7 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
@@ -1016,6 +1017,43 @@ class UndoingTest {
             return entry.setValue(99);
         }
 
+        synchronized int raiseFirstByWayOfAField(Box gate) throws InterruptedException {
+            chooseFirst();
+            gate.count();
+            return raiseChosen(gate);
+        }
+
+        synchronized void chooseFirst() {
+            unsavable = coins.entrySet().iterator().next();
+        }
+
+        @SuppressWarnings("unchecked")
+        private Map.Entry<String, Integer> takeChosen() {
+            Map.Entry<String, Integer> chosen = (Map.Entry<String, Integer>) Objects.requireNonNull(unsavable);
+            unsavable = null;
+            return chosen;
+        }
+
+        int raiseChosenUnlocked(Box gate) throws InterruptedException {
+            Map.Entry<String, Integer> chosen = takeChosen();
+            gate.awaitCount(gate.add(1) + 1);
+            return chosen.setValue(99);
+        }
+
+        synchronized int raiseChosen(Box gate) throws InterruptedException {
+            Map.Entry<String, Integer> chosen = takeChosen();
+            awaitGate(gate);
+            return chosen.setValue(99);
+        }
+
+        synchronized int raiseChosenByCallback(Box gate) throws Exception {
+            gate.call(() -> {
+                chooseFirst();
+                return 0;
+            });
+            return raiseChosen(gate);
+        }
+
         private synchronized void awaitGate(Box gate) throws InterruptedException {
             for (long count = gate.add(1); count < 2; count = gate.count()) {
                 wait();
@@ -1108,6 +1146,45 @@ class UndoingTest {
     void butNotAWaiterThatHasKeptAnEntry() throws Exception {
         assertThat(besideARefusal((purse, gate) -> () -> purse.raiseFirstAfterWait(gate)))
                 .isIn("1 99", "failed 1");
+    }
+
+    @Test
+    void norOneThatHadPutItInAFieldDuringACall() throws Exception {
+        assertThat(besideARefusal((purse, gate) -> () -> purse.raiseFirstByWayOfAField(gate)))
+                .isIn("1 99", "failed 1");
+    }
+
+    @Test
+    void norOneThatFoundItInAFieldAfterAnEarlierCall() throws Exception {
+        assertThat(besideARefusal((purse, gate) -> () -> {
+                    synchronized (purse) {
+                        purse.chooseFirst();
+                        return purse.raiseChosen(gate);
+                    }
+                }))
+                .isIn("1 99", "failed 1");
+    }
+
+    @Test
+    void norOneThatFoundItThereAfterACallback() throws Exception {
+        assertThat(besideARefusal((purse, gate) -> () -> purse.raiseChosenByCallback(gate)))
+                .isIn("1 99", "failed 1");
+    }
+
+    @Test
+    void anEntryFromAnotherThreadCannotBeChangedAfterAnUndoing() throws Exception {
+        Purse purse = Weft.get(Purse.class, UUID.randomUUID().toString());
+        Box gate = Box.fresh();
+        LogicalThread<Integer> taker;
+        synchronized (purse) {
+            purse.chooseFirst();
+            taker = Weft.start(() -> purse.raiseChosenUnlocked(gate));
+            gate.awaitCount(1);
+        }
+        assertThatThrownBy(purse::spoil).isInstanceOf(RefusedError.class);
+        gate.add(1);
+        assertThatThrownBy(() -> taker.join(EVENTUALLY)).hasCauseInstanceOf(RefusedError.class);
+        assertThat(purse.first()).isOne();
     }
 
     @Test

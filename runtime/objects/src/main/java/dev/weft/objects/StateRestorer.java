@@ -6,6 +6,7 @@ import dev.weft.objects.shared.Caches;
 import dev.weft.objects.shared.Identity;
 import dev.weft.thread.api.Undoing;
 import dev.weft.values.Values;
+import java.util.Map;
 
 /** Puts a body back to a saved state. It runs on the object's owner. */
 final class StateRestorer implements Undoing {
@@ -28,6 +29,11 @@ final class StateRestorer implements Undoing {
         Replaced replaced = catalog.filling(body, () -> values.restore(body, state, keep, walked));
         Parts.undone(Identity.require(body));
         return replaced;
+    }
+
+    @Override
+    public boolean hasEntries(Object body) {
+        return Parts.partsNow(Identity.require(body)).stream().anyMatch(Map.class::isInstance);
     }
 
     @Override

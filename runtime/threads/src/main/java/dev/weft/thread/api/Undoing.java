@@ -18,4 +18,9 @@ public interface Undoing {
 
     /** Comes before {@link #restore} if a thread will go on in the body. It may not change what gets replaced. */
     default void outliving(Object body, byte[] state) {}
+
+    /** Whether the body has a map, whose entries {@link #restore} may leave behind. */
+    default boolean hasEntries(Object body) {
+        return false;
+    }
 }

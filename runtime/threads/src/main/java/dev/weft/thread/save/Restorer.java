@@ -201,7 +201,7 @@ public final class Restorer {
             }
         }
         List<Frame> spared = framesIn(saver, resident);
-        if (!spared.isEmpty()) {
+        if (!spared.isEmpty() || mayLeaveAnEntryInUse(resident, body)) {
             app.undoing().outliving(body, state);
         }
         changes.diff.detach(changes.lentBy(Frame::isDead) & undone);
@@ -264,6 +264,16 @@ public final class Restorer {
     private void letOthersOut(ResidentObject resident, ThreadSegment saver) {
         giveUp(resident, saver, "which needed a private lock that was held");
         Snapshots.letDeadOut(resident);
+    }
+
+    /** One thread can hand another a map's entry through any part, and no mark shows that. A change to it must then be refused. */
+    private boolean mayLeaveAnEntryInUse(ResidentObject resident, Object body) {
+        try (var _ = local.loop.lock()) {
+            if (resident.frames.all().stream().allMatch(frame -> frame.isDead() || frame.held() == 0)) {
+                return false;
+            }
+        }
+        return app.undoing().hasEntries(body);
     }
 
     private static boolean mayHold(Frame frame, Replaced replaced) {

@@ -71,6 +71,15 @@ public abstract sealed class FrameMarks extends FrameTimes permits FramePath {
         if ((reached & fields) != fields) {
             FrameReports.reaching(frame(), fields);
             reached |= fields;
+            takeOverWalks();
+        }
+    }
+
+    /** An earlier call of the same hold may have left an entry in a field. */
+    private void takeOverWalks() {
+        ResidentObject resident = frame().resident;
+        if (resident != null && resident.heldWalks != 0 && frame().isInHold()) {
+            walked |= resident.heldWalks;
         }
     }
 

@@ -17,6 +17,9 @@ public abstract sealed class ResidentHold extends Monitor permits ResidentBody {
     private boolean holdIsVoid;
     private volatile @Nullable SharedHold sharedHold;
 
+    /** What the hold's ended calls have {@linkplain FrameMarks#walked walked}. Until the next save, any field may have an entry that they left there. */
+    long heldWalks;
+
     /** What an undoing of the hold must take back, though no state shows it. Null for nothing. Grows under the lock. */
     private volatile @Nullable List<Runnable> takeBacks;
 
@@ -47,6 +50,7 @@ public abstract sealed class ResidentHold extends Monitor permits ResidentBody {
     /** All that the hold has changed so far is saved. */
     public final void holdSaved() {
         heldTouched = 0;
+        heldWalks = 0;
         forgetTakeBacks();
     }
 
@@ -63,6 +67,7 @@ public abstract sealed class ResidentHold extends Monitor permits ResidentBody {
     /** The holder's changes are undone, and it goes on holding. */
     public final void holdUndone() {
         heldTouched = 0;
+        heldWalks = 0;
         sharedHold = null;
         token = 0; // the old one names a hold that is void
         holdIsVoid = false;
@@ -79,6 +84,7 @@ public abstract sealed class ResidentHold extends Monitor permits ResidentBody {
     final void holdEnded(ThreadSegment segment) {
         kept = null;
         heldTouched = 0;
+        heldWalks = 0;
         token = 0;
         holdIsVoid = false;
         if (sharedHold != null) {
@@ -113,6 +119,16 @@ public abstract sealed class ResidentHold extends Monitor permits ResidentBody {
     /** A frame of the holder or of one of its streams ends, with these marks. */
     public final void addToHold(long marks) {
         heldTouched |= holder == null ? 0 : marks;
+    }
+
+    /** A frame ends. If it is the hold's, the holder's other calls may come by its entries and iterators. */
+    final void passWalksOn(Frame ended) {
+        if (ended.walked != 0 && ended.isInHold()) {
+            heldWalks |= ended.walked;
+            for (Frame frame = ended.outer; frame != null; frame = frame.outer) {
+                frame.walked |= frame.resident == this ? heldWalks : 0;
+            }
+        }
     }
 
     /** The marks of the frames that the holder and its streams have left since it took the monitor. */

@@ -69,7 +69,7 @@ final class Injector {
             case CORRUPT_DISK -> whileDead(Effect.DISK_CHANGED, () -> Surgery.corrupt(stage.dataDir(first), random));
             case EMPTY_DISK -> whileDead(Effect.DISK_CHANGED, () -> Surgery.empty(stage.dataDir(first)));
             case OLD_DISK -> restoreOldDisk(stage.dataDir(first));
-            case LAG_THEN_OLD_DISK -> logged(Effect.DISK_CHANGED, this::lagThenRestoreOldDisk);
+            case LAG_THEN_OLD_DISK -> lagThenRestoreOldDisk();
             case LOST_TAIL -> logged(Effect.DISK_CHANGED, this::loseTail);
             case ISOLATE, SPLIT -> logged(Effect.CUT_OFF, () -> cut(targets, stage.allBut(targets), true, 100));
             case ONE_WAY -> {
@@ -150,18 +150,27 @@ final class Injector {
         List<String> forgetful = targets.subList(0, 1);
         Path folder = stage.dataDir(forgetful.getFirst());
         Path copy = folder.resolveSibling(folder.getFileName() + ".old");
-        stage.signal("STOP", forgetful);
-        Folders.copy(folder, copy);
-        stage.signal("CONT", forgetful);
+        logged(Effect.PAUSED, forgetful, () -> {
+            stage.signal("STOP", forgetful);
+            Folders.copy(folder, copy);
+            stage.signal("CONT", forgetful);
+        });
         sleep(1_000, 2_000);
-        stage.signal("STOP", targets.subList(1, random.nextInt(2, 4)));
-        sleep(500, 1_000);
-        stage.kill(targets);
-        Surgery.restore(folder, copy);
-        Folders.delete(copy);
-        stage.start(targets.subList(0, targets.size() - 1));
-        sleep(5_000, 7_000);
-        stage.start(targets);
+        // Errors are timed from a fault's start, so each node's must be when that node stops.
+        List<String> lagging = targets.subList(1, random.nextInt(2, 4));
+        List<String> others = targets.stream().filter(node -> !lagging.contains(node)).toList();
+        logged(Effect.KILLED, lagging, () -> {
+            stage.signal("STOP", lagging);
+            sleep(500, 1_000);
+            logged(Effect.DISK_CHANGED, others, () -> {
+                stage.kill(targets);
+                Surgery.restore(folder, copy);
+                Folders.delete(copy);
+                stage.start(targets.subList(0, targets.size() - 1));
+                sleep(5_000, 7_000);
+                stage.start(targets);
+            });
+        });
     }
 
     /** The backups come first among the targets. What was sent to them dies in their sockets. */
@@ -203,11 +212,15 @@ final class Injector {
     }
 
     private void logged(Effect effect, Action action) throws IOException, InterruptedException, ExecutionException {
+        logged(effect, targets, action);
+    }
+
+    private void logged(Effect effect, List<String> victims, Action action) throws IOException, InterruptedException, ExecutionException {
         long start = clock.now();
         try {
             action.run();
         } finally {
-            log.accept(new Fault(start, clock.now(), effect, targets, kind.toString()));
+            log.accept(new Fault(start, clock.now(), effect, victims, kind.toString()));
         }
     }
 

@@ -131,6 +131,53 @@ class HeldUpTest {
     }
 
     @Test
+    void loadExcusesACallThatHasMadeProgressThoughItMetAShortOutage() throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            node.handOver();
+            Outcome call = node.call();
+            beat(node, 1, new Heartbeat(0, true, new long[] {call.thread().number(), 0}, Baggage.NONE));
+            node.hear(new Unserved(call.thread(), 0, OutageLength.SHORT));
+            beat(node, 5, new Heartbeat(0, true, Baggage.NONE, Baggage.NONE));
+            assertReturns(node, call);
+        }
+    }
+
+    @Test
+    void neitherProgressNorANodeThatHasJustJoinedRestartsTheTimeOfAnOutage() throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            node.handOver();
+            node.recovering = true;
+            node.openBarrier();
+            Outcome call = node.call();
+            beat(node, 2, new Heartbeat(0, false, new long[] {call.thread().number(), 0}, Baggage.NONE));
+            node.hear(new Unserved(call.thread(), 0, OutageLength.SHORT));
+            node.awaitTicks(25);
+            assertThat(node.hasSent(Dead.class)).isTrue();
+        }
+    }
+
+    @Test
+    void aWaitForRoomToStartCountsOnceTheCallMeetsAnOutage() throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            node.handOver();
+            long asked = System.nanoTime();
+            node.awaitTicks(35);
+            List<Outcome> calls = new ArrayList<>();
+            for (int i = 0; i < 3; i++) {
+                node.underLock(wiring -> calls.add(wiring.origin.start(
+                        null, () -> node.threads.call(LoneNode.COUNTER, Reply.EMPTY)[0], _ -> Reply.EMPTY, asked)));
+                node.next(Call.class);
+            }
+            node.hear(new Unserved(calls.get(0).thread(), 0, OutageLength.LONG));
+            node.hear(new Unserved(calls.get(1).thread(), 0, OutageLength.SHORT));
+            node.awaitTicks(15);
+            node.underLock(wiring -> assertThat(calls)
+                    .map(call -> Objects.requireNonNull(wiring.segments.get(call.thread())).isDead())
+                    .containsExactly(true, true, false));
+        }
+    }
+
+    @Test
     void oneMembersLoadDoesNotExcuseAnothersSilence() throws Exception {
         try (LoneNode node = new LoneNode()) {
             node.handOver();

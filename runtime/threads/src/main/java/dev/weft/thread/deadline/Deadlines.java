@@ -13,6 +13,7 @@ import dev.weft.thread.deadline.DeadlineMessages.Vouched;
 import dev.weft.thread.head.PendingCall;
 import dev.weft.thread.message.Inbox;
 import dev.weft.thread.message.OutageLength;
+import dev.weft.thread.state.Lifetime;
 import dev.weft.thread.state.StreamWorkers;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
@@ -23,6 +24,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +42,7 @@ import org.jspecify.annotations.Nullable;
  * CPU. The excuse gains it no time, and holds only while evictions do the job instead: the controllers evict in time,
  * and the thread has not waited to join or for a shard that is out of service. Threads that queue for a lock would each
  * wait their 4 s for such a shard in turn. So after a {@linkplain OutageLength#LONG long outage} the call fails 4 s
- * after it began.
+ * after it was asked for, whatever progress it had made before.
  *
  * <p>The origin vouches for each call until just after that deadline, so the head knows it too; see {@link Vouchers}.
  * Calls whose heads stay where they are need none of this work until something changes; see {@link Rests}.
@@ -69,6 +71,11 @@ public final class Deadlines {
 
     /** A heartbeat counts as no older than this when it is read, since this member's own load may have kept it waiting. */
     private static final long MOST_UNDER_WAY_NANOS = 800 * Limits.MILLI;
+
+    /** A call that begins within this of its thread's start is what the start was for. */
+    private static final long FIRST_CALL_NANOS = 1_000 * Limits.MILLI;
+
+    final Outages outages;
 
     private final LocalMember local;
     private final ThreadSegments segments;
@@ -104,6 +111,7 @@ public final class Deadlines {
         peers = new Peers(local, pauses);
         rests = new Rests(local, segments, peers, watch -> watches.put(watch.segment, watch));
         joinedNanos = local.loop.nanoTime();
+        outages = new Outages(joinedNanos);
         busyUntil = joinedNanos;
         sweptAt = joinedNanos;
         troubledNanos = joinedNanos - Limits.START_WAIT_NANOS; // long before any call that it can meet
@@ -307,8 +315,9 @@ public final class Deadlines {
         return outermost;
     }
 
+    /** A call that has made progress is not timed from its start. To fail it for a short outage would only bring a late error. */
     private boolean isExcused(Watch watch) {
-        return loadExcuses && watch.outage == OutageLength.NONE;
+        return loadExcuses && (watch.outage == OutageLength.NONE || (watch.outage == OutageLength.SHORT && watch.isLong));
     }
 
     private void told(Unserved unserved) {
@@ -417,13 +426,43 @@ public final class Deadlines {
             return false;
         }
         judgePace(watch);
+        boolean mayGrow = judgeOutage(watch);
         boolean excused = isExcused(watch);
-        long used = watch.outage == OutageLength.LONG ? age(watch.call) : peers.clock() - watch.progressAt;
+        long used = usedNanos(watch);
         String reason = !excused && used > Limits.FAULT_TIMEOUT_NANOS ? whyLate(watch) : silence(watch, excused);
         if (reason != null) {
             segment.kill(reason);
         }
-        return reason == null && !excused && used > Limits.FAULT_TIMEOUT_NANOS - NEAR_NANOS;
+        return reason == null && (mayGrow || (!excused && used > Limits.FAULT_TIMEOUT_NANOS - NEAR_NANOS));
+    }
+
+    /**
+     * The head's node may have joined since the outage began, or be too slow to tell of it again, so the origin times it too.
+     * Returns whether it goes on, and is still short.
+     */
+    private boolean judgeOutage(Watch watch) {
+        if (watch.outage != OutageLength.SHORT || watch.unservedShard < 0) {
+            return false;
+        }
+        OutageLength length = outages.length(watch.unservedShard, local.loop.nanoTime());
+        if (length == OutageLength.LONG) {
+            watch.outage = length;
+        }
+        return length == OutageLength.SHORT;
+    }
+
+    /** Calls that wait for a shard use up the room for starts. So once a call meets an outage, its wait for room counts too. */
+    private long usedNanos(Watch watch) {
+        if (watch.outage == OutageLength.LONG) {
+            return queuedNanos(watch) + age(watch.call);
+        }
+        long unreported = peers.clock() - watch.progressAt;
+        return watch.outage == OutageLength.NONE || watch.isLong ? unreported : queuedNanos(watch) + unreported;
+    }
+
+    private static long queuedNanos(Watch watch) {
+        Lifetime lifetime = Objects.requireNonNull(watch.segment.lifetime());
+        return watch.call.sinceNanos - lifetime.startNanos < FIRST_CALL_NANOS ? lifetime.queuedNanos() : 0;
     }
 
     /** Others' load does not excuse a member's silence. But a slow thread may have left an evicted one unreported. */

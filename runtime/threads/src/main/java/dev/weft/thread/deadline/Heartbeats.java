@@ -98,7 +98,7 @@ public final class Heartbeats {
         this.pauses = pauses;
         this.deadlines = deadlines;
         this.vouchers = vouchers;
-        outages = new Outages(local.loop.nanoTime());
+        outages = deadlines.outages;
         newcomers = new SlicedScan<>(local.loop, this::examineIfUnreported, this::flush);
         scan = new SlicedScan<>(local.loop, this::examine, this::flush);
         nextScanNanos = local.loop.nanoTime();

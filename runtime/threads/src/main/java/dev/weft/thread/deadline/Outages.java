@@ -12,6 +12,9 @@ final class Outages {
     /** A call that has waited for longer than this has little of its time left. */
     private static final long LENGTHY_NANOS = 1_500 * Limits.MILLI;
 
+    /** The time limit runs from the fault, which a view shows late. The threads that queue behind a doomed one need time too. */
+    private static final long LONG_NANOS = Limits.FAULT_TIMEOUT_NANOS - 700 * Limits.MILLI;
+
     /** When this member first saw each shard as it is now. */
     private final Int2LongOpenHashMap recovering = new Int2LongOpenHashMap();
 
@@ -53,9 +56,9 @@ final class Outages {
         return now - recoveredNanos < Limits.FAULT_TIMEOUT_NANOS - LENGTHY_NANOS;
     }
 
-    /** A failover that has the copies it needs gets the whole time limit, since it will probably serve the call. */
+    /** A failover that has the copies it needs gets most of the time limit, since it will probably serve the call. */
     OutageLength length(int shard, long now) {
-        if (awaitsANode(shard) || now - recovering.getOrDefault(shard, now) > Limits.FAULT_TIMEOUT_NANOS) {
+        if (awaitsANode(shard) || now - recovering.getOrDefault(shard, now) > LONG_NANOS) {
             return OutageLength.LONG;
         }
         return recovering.containsKey(shard) ? OutageLength.SHORT : OutageLength.NONE;

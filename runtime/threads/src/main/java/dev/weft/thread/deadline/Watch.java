@@ -31,7 +31,10 @@ final class Watch {
     boolean atRest;
 
     OutageLength outage = OutageLength.NONE;
-    int unservedShard;
+
+    /** The shard of that outage, or -1 if the call has only waited for its origin to join. */
+    int unservedShard = -1;
+
     long unservedAt;
 
     Watch(ThreadSegment segment, PendingCall call) {

@@ -115,7 +115,9 @@ public final class Origin {
         admission.starting(local.loop.heldNanos());
         ThreadSegment started = spawn(name, segment -> task);
         started.waitedToJoin((int) (Math.max(0, joinedNanos - askedNanos) / Limits.MILLI));
-        return Objects.requireNonNull(started.lifetime());
+        Lifetime lifetime = Objects.requireNonNull(started.lifetime());
+        lifetime.setQueuedNanos(Math.min(lifetime.startNanos - askedNanos, lifetime.startNanos - joinedNanos));
+        return lifetime;
     }
 
     /** See {@code Threads.startStandIn}. */
@@ -123,7 +125,7 @@ public final class Origin {
             ThreadSegment caller, String name, Callable<?> task, Function<Outcome, byte[]> outcomeEncoder) {
         caller.checkAlive();
         Lifetime lifetime =
-                start(name, wasInterrupted(caller) ? Attempts.cancelled() : task, outcomeEncoder, joinedNanos);
+                start(name, wasInterrupted(caller) ? Attempts.cancelled() : task, outcomeEncoder, local.loop.heldNanos());
         lifetime.markAuxiliary();
         Objects.requireNonNull(caller.lifetime()).setStandIn(segments.get(lifetime.thread()));
         return lifetime;

@@ -49,6 +49,9 @@ public final class Lifetime implements Outcome {
 
     public final long startNanos;
 
+    /** How long its start waited for room. */
+    private long queuedNanos;
+
     private List<Joiner> joiners = List.of();
 
     /** Whether the task of a started thread has come to its end. */
@@ -89,6 +92,14 @@ public final class Lifetime implements Outcome {
         lifetime.encoded = encoded;
         lifetime.end(value, thrown);
         return lifetime;
+    }
+
+    public void setQueuedNanos(long nanos) {
+        queuedNanos = nanos;
+    }
+
+    public long queuedNanos() {
+        return queuedNanos;
     }
 
     /** Whether a started thread's Java thread is still going. */

@@ -6,15 +6,12 @@ import dev.weft.placement.ShardMap;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.message.CallChain;
-import dev.weft.thread.message.Op;
 import dev.weft.thread.resident.Loans;
 import dev.weft.thread.resident.ResidentObjects;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.ResidentLoan;
 import dev.weft.thread.state.ResidentObject;
-import dev.weft.thread.state.SegmentSignals;
 import dev.weft.thread.state.ThreadSegment;
-import java.util.concurrent.CancellationException;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -56,37 +53,9 @@ public final class Owners {
             route.delayed = true;
             segment.waitsFor(route.shard);
             segment.checkAlive();
-            endIfSignalled(route);
             segment.stall();
         }
         return route.owner != 0;
-    }
-
-    /**
-     * A failover can take seconds, which a signal must not wait out (P3). A cancel or a deadline ends the call as it would an entry.
-     * Java lets no interrupt end a call, so that fails the thread, as if the call had already gone to the lost node (P4).
-     * A status that was set before the wait ends nothing, since a handler may have restored it and be cleaning up.
-     */
-    private static void endIfSignalled(Route route) {
-        ThreadSegment segment = route.segment;
-        if (!segment.isInterrupted()) {
-            route.waitedUninterrupted = true;
-        } else if (route.waitedUninterrupted && segment.unservedShard() == route.shard && mayBeGivenUp(route)) {
-            SegmentSignals signals = segment.signals();
-            if (signals != null && signals.endsEntry(segment.monitorName(route.ref), false)) {
-                throw new CancellationException(
-                        "thread " + segment.id + " was cancelled while " + route.ref + " was out of service");
-            }
-            segment.kill("it was interrupted while " + route.ref + " was out of service");
-            segment.checkAlive();
-        }
-    }
-
-    /** Only a call or a block of the thread's own may be, and no re-entry. */
-    private static boolean mayBeGivenUp(Route route) {
-        return (route.op == Op.INVOKE || route.op == Op.ENTER || route.op == TransactionOps.KEEP)
-                && !route.segment.isInsideLoad()
-                && route.segment.holdingMember(route.ref) == 0;
     }
 
     private String whyUnserved(Route route) {

@@ -43,9 +43,6 @@ class Route extends PendingCall {
     /** The first try has failed. */
     boolean delayed;
 
-    /** It has waited for an owner with the interrupt status clear, so a status that is set now is news to the thread. */
-    boolean waitedUninterrupted;
-
     /** If the owner is this member: the object, with a use counted for the operation. Null if that is for a shard. */
     @Nullable
     ResidentObject resident;

@@ -157,7 +157,7 @@ class HeldUpTest {
     }
 
     @Test
-    void aWaitForRoomToStartCountsOnceTheCallMeetsAnOutage() throws Exception {
+    void aWaitForRoomToStartCountsOnlyInALongOutage() throws Exception {
         try (LoneNode node = new LoneNode()) {
             node.handOver();
             long asked = System.nanoTime();
@@ -170,10 +170,27 @@ class HeldUpTest {
             }
             node.hear(new Unserved(calls.get(0).thread(), 0, OutageLength.LONG));
             node.hear(new Unserved(calls.get(1).thread(), 0, OutageLength.SHORT));
-            node.awaitTicks(15);
+            beat(node, 2, new Heartbeat(0, true, Baggage.NONE, Baggage.NONE));
             node.underLock(wiring -> assertThat(calls)
                     .map(call -> Objects.requireNonNull(wiring.segments.get(call.thread())).isDead())
-                    .containsExactly(true, true, false));
+                    .containsExactly(true, false, false));
+
+            beat(node, 3, new Heartbeat(0, true, Baggage.NONE, Baggage.NONE));
+            assertReturns(node, calls.get(1));
+        }
+    }
+
+    @Test
+    void timeInTheQueueOfAnOwnerThatHasMovedIsNoSearch() throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            node.handOver();
+            Outcome call = node.call();
+            node.next(Call.class);
+            beat(node, 4, new Heartbeat(0, true, Baggage.NONE, Baggage.NONE));
+            node.hear(new Return(call.thread(), LoneNode.NO_BAGGAGE, Reply.moved(PEER, Reply.EMPTY)));
+            assertThat(node.next(Call.class, Dead.class))
+                    .isInstanceOfSatisfying(Call.class, again -> assertThat(again.delayMillis()).isLessThan(2_000));
+            assertReturns(node, call);
         }
     }
 

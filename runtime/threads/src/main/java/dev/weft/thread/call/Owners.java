@@ -44,6 +44,7 @@ public final class Owners {
     boolean find(Route route) {
         ThreadSegment segment = route.segment;
         segment.setAtGate(false);
+        route.looks(local.loop.heldNanos());
         route.owner = locate(route);
         if (route.delayed && !route.isHere() && route.delayNanos() > Limits.SEARCH_NANOS) {
             segment.kill(route.ref + " cannot be served: " + whyUnserved(route));
@@ -179,7 +180,6 @@ public final class Owners {
     private long use(Route route, ResidentObject found) {
         residents.use(found);
         route.resident = found;
-        route.foundNanos = local.loop.heldNanos();
         return local.self;
     }
 }

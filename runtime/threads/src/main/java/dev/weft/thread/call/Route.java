@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 class Route extends PendingCall {
     private static final int LARGEST_ECHO_BYTES = 1_024;
 
+    /** A search looks at every tick. The rest of a longer gap was spent in some member's queue, and load must fail nobody. */
+    private static final long LONGEST_GAP_NANOS = 5 * Limits.TICK_NANOS;
+
     final ThreadSegment segment;
     final Op op;
 
@@ -43,6 +46,11 @@ class Route extends PendingCall {
     /** The first try has failed. */
     boolean delayed;
 
+    private boolean hasLooked;
+
+    /** How much of its time does not count as searching. */
+    private int idleMillis;
+
     /** If the owner is this member: the object, with a use counted for the operation. Null if that is for a shard. */
     @Nullable
     ResidentObject resident;
@@ -51,7 +59,7 @@ class Route extends PendingCall {
     @Nullable
     Frame frame;
 
-    /** When it found its object. A call is timed from then, so that a failover does not count against its method. */
+    /** When it last looked for its object, and in the end found it. A call is timed from then, so that a failover does not count against its method. */
     long foundNanos;
 
     /** The call has taken the monitor for its method, and must leave it. */
@@ -105,9 +113,18 @@ class Route extends PendingCall {
         delayed = true;
     }
 
+    /** Comes before each try to find the owner. */
+    final void looks(long now) {
+        if (hasLooked) {
+            idleMillis += (int) (Math.max(0, now - foundNanos - LONGEST_GAP_NANOS) / Limits.MILLI);
+        }
+        hasLooked = true;
+        foundNanos = now;
+    }
+
     /** How long it has been looking. Under the lock. */
     long delayNanos() {
-        return segment.loop().heldNanos() - sinceNanos;
+        return segment.loop().heldNanos() - sinceNanos - idleMillis * Limits.MILLI;
     }
 
     /** Under the lock. */

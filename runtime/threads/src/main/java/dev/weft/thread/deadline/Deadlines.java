@@ -315,9 +315,13 @@ public final class Deadlines {
         return outermost;
     }
 
-    /** A call that has made progress is not timed from its start. To fail it for a short outage would only bring a late error. */
+    /** If a call has made progress or waited for room, to fail it 4 s later for a short outage would only bring a late error. */
     private boolean isExcused(Watch watch) {
-        return loadExcuses && (watch.outage == OutageLength.NONE || (watch.outage == OutageLength.SHORT && watch.isLong));
+        return switch (watch.outage) {
+            case NONE -> loadExcuses;
+            case SHORT -> loadExcuses && (watch.isLong || queuedNanos(watch) > Limits.VOUCHER_SLACK_NANOS);
+            case LONG -> false;
+        };
     }
 
     private void told(Unserved unserved) {
@@ -451,13 +455,9 @@ public final class Deadlines {
         return length == OutageLength.SHORT;
     }
 
-    /** Calls that wait for a shard use up the room for starts. So once a call meets an outage, its wait for room counts too. */
+    /** Calls that wait for a shard use up the room for starts. So in a long outage, a call's wait for room counts too. */
     private long usedNanos(Watch watch) {
-        if (watch.outage == OutageLength.LONG) {
-            return queuedNanos(watch) + age(watch.call);
-        }
-        long unreported = peers.clock() - watch.progressAt;
-        return watch.outage == OutageLength.NONE || watch.isLong ? unreported : queuedNanos(watch) + unreported;
+        return watch.outage == OutageLength.LONG ? queuedNanos(watch) + age(watch.call) : peers.clock() - watch.progressAt;
     }
 
     private static long queuedNanos(Watch watch) {

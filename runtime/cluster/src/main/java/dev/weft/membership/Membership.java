@@ -68,6 +68,11 @@ public interface Membership {
     /** How long after {@code nowNanos} the cluster time comes, at the least. Not positive if this member cannot tell. */
     long nanosUntil(long clusterTime, long nowNanos);
 
+    /** How long before {@code nowNanos} the cluster time came, at the least. Not positive if this member cannot tell. */
+    default long nanosSince(long clusterTime, long nowNanos) {
+        return 0;
+    }
+
     /** The {@linkplain Levels level} to write messages and stored formats in. Members hear of a rise at different times, within a lease. */
     default int level() {
         return Levels.OWN.newest();

@@ -195,6 +195,19 @@ class HeldUpTest {
     }
 
     @Test
+    void aHeartbeatThatALinkHasHeldBackCountsFromWhenItLeft() throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            node.handOver();
+            Outcome call = node.call();
+            node.awaitTicks(32);
+            long[] heads = {call.thread().number(), 0};
+            node.hear(new Heartbeat(LoneNode.THREE_SECONDS_AGO, false, heads, Baggage.NONE));
+            node.awaitTicks(25);
+            assertThat(node.hasSent(Dead.class)).isTrue();
+        }
+    }
+
+    @Test
     void oneMembersLoadDoesNotExcuseAnothersSilence() throws Exception {
         try (LoneNode node = new LoneNode()) {
             node.handOver();

@@ -75,8 +75,11 @@ final class LoneNode implements AutoCloseable {
 
     static final long FOREIGN = Stamp.of(1, 100);
 
-    /** The cluster time of a voucher that outlasts any test. All others are unknown here. */
+    /** The cluster time of a voucher that outlasts any test. */
     static final long FOR_EVER = 1;
+
+    /** Another cluster time. All but these two are unknown here. */
+    static final long THREE_SECONDS_AGO = 2;
 
     private static final long LIMIT_SECONDS = 30;
 
@@ -176,6 +179,7 @@ final class LoneNode implements AutoCloseable {
             case "agreedMillis" -> arguments[0];
             case "toClusterTime" -> FOR_EVER;
             case "nanosUntil" -> arguments[0].equals(FOR_EVER) ? TimeUnit.HOURS.toNanos(1) : 0L;
+            case "nanosSince" -> arguments[0].equals(THREE_SECONDS_AGO) ? TimeUnit.SECONDS.toNanos(3) : 0L;
             case "report" -> reports.add((Long) arguments[0]);
             default -> true;
         });

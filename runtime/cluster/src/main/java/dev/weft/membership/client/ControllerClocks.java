@@ -88,11 +88,22 @@ final class ControllerClocks {
 
     /** 0 for a time on a clock that this member has not read. */
     long nanosUntil(long time, long now) {
+        Clock clock = clockOf(time);
+        return clock == null ? 0 : clock.toNanos(time) - now;
+    }
+
+    /** As {@link #nanosUntil}, but this errs the other way. */
+    long nanosSince(long time, long now) {
+        Clock clock = clockOf(time);
+        return clock == null ? 0 : Timing.atLeast(ClusterTime.millisBetween(time, clock.toClusterTime(now)) * Timing.MILLI);
+    }
+
+    private @Nullable Clock clockOf(long time) {
         for (Clock clock : clocks) {
             if (clock != null && ClusterTime.clock(clock.reached) == ClusterTime.clock(time)) {
-                return clock.toNanos(time) - now;
+                return clock;
             }
         }
-        return 0;
+        return null;
     }
 }

@@ -250,6 +250,11 @@ public final class MembershipClient implements Membership {
     }
 
     @Override
+    public long nanosSince(long clusterTime, long nowNanos) {
+        return held == null ? 0 : held.clocks.nanosSince(clusterTime, nowNanos - origin);
+    }
+
+    @Override
     public int level() {
         return held == null ? Levels.OWN.oldest() : held.level();
     }

@@ -38,8 +38,18 @@ class ControllerClocksTest {
                 long deadline = nanos + random.nextLong(-5_000 * MILLI, 5_000 * MILLI);
                 long sent = origin.clocks.toClusterTime(origin.at(deadline));
                 assertThat(head.clocks.nanosUntil(sent, head.at(deadline))).isNotPositive();
+                long notBefore = ClusterTime.of(7, firstMillis + Math.ceilDiv(deadline, MILLI));
+                assertThat(head.clocks.nanosSince(notBefore, head.at(deadline))).isNotPositive();
             }
         }
+    }
+
+    @Test
+    void anOldTimeIsKnownToBeOld() {
+        ControllerClocks clocks = new ControllerClocks(1);
+        clocks.granted(0, ClusterTime.of(7, 5_000), 0, MILLI);
+        assertThat(clocks.nanosSince(ClusterTime.of(7, 2_000), MILLI)).isBetween(2_600 * MILLI, 3_000 * MILLI);
+        assertThat(clocks.nanosSince(ClusterTime.of(8, 2_000), MILLI)).isZero();
     }
 
     /** Linux stops the clock of a suspended machine. */

@@ -69,7 +69,7 @@ public final class Deadlines {
     /** A stream's worker gets only what its call has. A shorter answer than this would bring the question straight back. */
     private static final long LEAST_VOUCHED_NANOS = 2 * Limits.TICK_NANOS;
 
-    /** A heartbeat counts as no older than this when it is read, since this member's own load may have kept it waiting. */
+    /** A heartbeat counts as no older than this if load may have kept it waiting, or the clocks may make it seem so. */
     private static final long MOST_UNDER_WAY_NANOS = 800 * Limits.MILLI;
 
     /** A call that begins within this of its thread's start is what the start was for. */
@@ -128,10 +128,7 @@ public final class Deadlines {
         if (heartbeat.busy()) {
             busyUntil = peers.clock() + BUSY_NANOS;
         }
-        // It counts from when it left, since its sender may have been lost while a link held it back.
-        long real = local.loop.nanoTime();
-        long underWay = -local.membership.nanosUntil(heartbeat.sentAt(), real);
-        long now = peers.clock() - Math.clamp(underWay, 0, Math.min(MOST_UNDER_WAY_NANOS, pauses.runningNanos(real)));
+        long now = peers.clock() - underWayNanos(heartbeat);
         long[] heads = heartbeat.heads();
         for (int start = 0, end; start < heads.length; start = end + 1) {
             end = start + 1;
@@ -149,6 +146,14 @@ public final class Deadlines {
             restChanged(from, DeadlineMessages.threadOf(change), DeadlineMessages.isAtRest(change), now);
         }
         peers.heard(from, now);
+    }
+
+    /** A heartbeat counts from when it left, since its sender may have been lost while a link held it back. */
+    private long underWayNanos(Heartbeat heartbeat) {
+        long real = local.loop.nanoTime();
+        long likely = Math.min(-local.membership.nanosUntil(heartbeat.sentAt(), real), MOST_UNDER_WAY_NANOS);
+        long certain = heartbeat.busy() || pauses.isBusy() ? 0 : local.membership.nanosSince(heartbeat.sentAt(), real);
+        return Math.clamp(Math.max(likely, certain), 0, pauses.runningNanos(real));
     }
 
     private void restChanged(long from, long thread, boolean atRest, long now) {

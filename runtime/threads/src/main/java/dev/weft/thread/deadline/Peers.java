@@ -43,9 +43,10 @@ final class Peers {
             peer = new Peer();
             peer.heardAt = now - silentNanos;
             peer.pingedAt = peer.heardAt;
+            peer.namedAt = now;
             peers.put(member, peer);
         }
-        peer.namedAt = now;
+        peer.namedAt = Math.max(peer.namedAt, now);
     }
 
     void heard(long member, long now) {

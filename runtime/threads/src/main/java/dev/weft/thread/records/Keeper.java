@@ -16,6 +16,9 @@ final class Keeper {
     /** A log first asks its own third copy, within 200 ms. Another log helps only if that has failed too. */
     private static final long SLOW_NANOS = 250 * Limits.MILLI;
 
+    /** A log that has saved nothing for this long is not merely slow. */
+    private static final long STALLED_NANOS = 1_500 * Limits.MILLI;
+
     /** The time between tries doubles this often. */
     private static final int DOUBLINGS = 3;
 
@@ -152,7 +155,7 @@ final class Keeper {
         save.nextTryNanos = local.loop.heldNanos() + (SLOW_NANOS << Math.clamp(save.slowTries - 2, 0, DOUBLINGS));
         TermLog nearest = walk.nearestLog(save.set);
         TermLog log = readyLog(nearest);
-        boolean abroad = save.slowTries == 0 ? logs.all().isEmpty() : log == null || save.slowTries % 2 == 0;
+        boolean abroad = save.slowTries == 0 ? log == null && isNoLogWorthATry() : log == null || save.slowTries % 2 == 0;
         if (abroad && tryAnotherNode(save, save.slowTries)) {
             return;
         }
@@ -163,6 +166,11 @@ final class Keeper {
             appendCollected(log);
             flush(log, save.set, save);
         }
+    }
+
+    /** For when none is ready. A queue of saves on a stalled disk must not each wait to find that out. */
+    private boolean isNoLogWorthATry() {
+        return logs.all().isEmpty() || logs.all().stream().anyMatch(log -> log.isStalledFor(STALLED_NANOS));
     }
 
     /** The log has all of the set. */

@@ -58,6 +58,14 @@ class KeeperTest {
     }
 
     @Test
+    void aNodeWhoseDiskHasStalledAsksAnotherAtOnce() {
+        save(one, one.write(0, "a", NONE));
+        cluster.loop.runFor(2_000);
+        save(one, one.write(0, "b", NONE));
+        assertThat(two.guests(2)).contains("b");
+    }
+
+    @Test
     void theEndOfATermSavesNothing() {
         RecordSet set = save(one, one.write(0, "a", NONE));
         cluster.moveTo(one, 0);

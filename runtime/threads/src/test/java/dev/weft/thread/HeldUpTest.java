@@ -208,6 +208,50 @@ class HeldUpTest {
     }
 
     @Test
+    void aCallThatComesToWorkJustAfterALongOutageIsSpared() throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            node.handOver();
+            Outcome call = node.call();
+            Heartbeat atWork = new Heartbeat(0, false, new long[] {call.thread().number(), 0}, Baggage.NONE);
+            beat(node, 3, atWork);
+            node.hear(new Unserved(call.thread(), 0, OutageLength.LONG));
+            node.hear(atWork);
+            node.awaitTicks(15);
+            assertReturns(node, call);
+        }
+    }
+
+    @Test
+    void aThreadBehindADeadHolderWaitsForTheShardOnlyInALongOutage() throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            CompletableFuture<Boolean> holds = new CompletableFuture<>();
+            CompletableFuture<Byte> result = new CompletableFuture<>();
+            node.method = _ -> {
+                node.threads.enter(LoneNode.COUNTER);
+                try {
+                    holds.complete(true);
+                    return result.join();
+                } finally {
+                    node.threads.exit(LoneNode.COUNTER);
+                }
+            };
+            node.hearCall(VISITOR, 0);
+            holds.join();
+            ThreadId behind = new ThreadId(PEER, 2);
+            node.hearCall(behind, 0);
+            node.awaitTicks(3);
+            node.kill(VISITOR);
+            node.awaitTicks(8);
+            assertThat(node.hasSent(Unserved.class)).isFalse();
+
+            node.lacksQuorum = true;
+            node.openBarrier();
+            assertThat(node.next(Unserved.class)).isEqualTo(new Unserved(behind, 0, OutageLength.LONG));
+            result.complete((byte) 0);
+        }
+    }
+
+    @Test
     void oneMembersLoadDoesNotExcuseAnothersSilence() throws Exception {
         try (LoneNode node = new LoneNode()) {
             node.handOver();

@@ -196,13 +196,19 @@ public final class Deadlines {
         }
     }
 
-    private static void madeProgress(Watch watch, long at) {
+    private void madeProgress(Watch watch, long at) {
         watch.isLong = true;
         watch.paced = false;
         watch.progressAt = Math.max(watch.progressAt, at);
-        if (at - watch.unservedAt > Heartbeats.PERIOD_NANOS) { // otherwise it may tell of the time before
+        // A report that comes sooner may tell of the time before the outage, which matters only while that lasts.
+        if (at - watch.unservedAt > Heartbeats.PERIOD_NANOS || isServedAgain(watch)) {
             watch.outage = OutageLength.NONE;
         }
+    }
+
+    private boolean isServedAgain(Watch watch) {
+        return watch.unservedShard != Outages.NO_SHARD
+                && outages.length(watch.unservedShard, local.loop.nanoTime()) == OutageLength.NONE;
     }
 
     private void judgePace(Watch watch) {
@@ -450,7 +456,7 @@ public final class Deadlines {
      * Returns whether it goes on, and is still short.
      */
     private boolean judgeOutage(Watch watch) {
-        if (watch.outage != OutageLength.SHORT || watch.unservedShard < 0) {
+        if (watch.outage != OutageLength.SHORT || watch.unservedShard == Outages.NO_SHARD) {
             return false;
         }
         OutageLength length = outages.length(watch.unservedShard, local.loop.nanoTime());
@@ -484,7 +490,7 @@ public final class Deadlines {
 
     private String whyLate(Watch watch) {
         if (watch.outage == OutageLength.LONG) {
-            return Outages.whyUnserved(watch.unservedShard);
+            return Outages.whyUnserved(watch.unservedShard) + ", or queued behind a failed thread meanwhile";
         }
         long owner = watch.call.owner();
         return "a call to " + watch.call.ref + " was held up for 4 s by a failure"

@@ -66,6 +66,7 @@ public final class Heartbeats {
     private final PauseDetector pauses;
     private final Deadlines deadlines;
     private final Outages outages;
+    private final StalledQueues queues;
     private final Vouchers vouchers;
     private final SlicedScan<ThreadSegment> scan;
 
@@ -99,6 +100,7 @@ public final class Heartbeats {
         this.deadlines = deadlines;
         this.vouchers = vouchers;
         outages = deadlines.outages;
+        queues = new StalledQueues(local.loop, outages, (segment, shard) -> tellOfOutage(segment, shard, OutageLength.LONG));
         newcomers = new SlicedScan<>(local.loop, this::examineIfUnreported, this::flush);
         scan = new SlicedScan<>(local.loop, this::examine, this::flush);
         nextScanNanos = local.loop.nanoTime();
@@ -152,6 +154,7 @@ public final class Heartbeats {
         retract(segment);
         segment.beginAnew(local.loop.heldNanos());
         segments.active.remove(segment);
+        queues.died(segment);
         if (segment.lifetime() != null) {
             deadlines.died(segment);
         }
@@ -267,6 +270,7 @@ public final class Heartbeats {
             vouchers.renewBlankets().forEach(this::headsOf);
             news.values().forEach(waiting -> waiting.isDue = true);
         }
+        queues.tick(now);
         pressed.removeIf(segment -> !awaitsReport(segment));
         if (!scan.isUnderWay() && (vouchers.takeHeadUncovered() || now - nextScanNanos >= 0)) {
             nextScanNanos = now + PERIOD_NANOS - Limits.TICK_NANOS / 2;
@@ -285,7 +289,7 @@ public final class Heartbeats {
     }
 
     public boolean isIdle() {
-        return news.isEmpty() && transfers.isEmpty() && pressed.isEmpty();
+        return news.isEmpty() && transfers.isEmpty() && pressed.isEmpty() && queues.isEmpty();
     }
 
     private void examine(ThreadSegment segment) {

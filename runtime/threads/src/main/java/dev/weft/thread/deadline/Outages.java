@@ -6,9 +6,12 @@ import dev.weft.thread.base.Limits;
 import dev.weft.thread.message.OutageLength;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.BitSet;
+import java.util.stream.IntStream;
 
 /** How long each shard has been out of service, as far as this member's views show. */
 final class Outages {
+    static final int NO_SHARD = -1;
+
     /** A call that has waited for longer than this has little of its time left. */
     private static final long LENGTHY_NANOS = 1_500 * Limits.MILLI;
 
@@ -45,6 +48,18 @@ final class Outages {
     /** Whether the shard lacks its quorum, or is closed while a log that may have its records does. */
     boolean awaitsANode(int shard) {
         return lackingQuorum.get(shard) || (anyLogIsUnreadable && recovering.containsKey(shard) && map.isClosed(shard));
+    }
+
+    boolean anyAwaitsANode() {
+        return !lackingQuorum.isEmpty();
+    }
+
+    /** A shard whose outage is long, or {@link #NO_SHARD}. */
+    int anyLong(long now) {
+        return IntStream.concat(lackingQuorum.stream(), recovering.keySet().intStream())
+                .filter(shard -> length(shard, now) == OutageLength.LONG)
+                .findFirst()
+                .orElse(NO_SHARD);
     }
 
     static String whyUnserved(int shard) {

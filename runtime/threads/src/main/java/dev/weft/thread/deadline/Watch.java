@@ -32,8 +32,8 @@ final class Watch {
 
     OutageLength outage = OutageLength.NONE;
 
-    /** The shard of that outage, or -1 if the call has only waited for its origin to join. */
-    int unservedShard = -1;
+    /** The shard of that outage, unless the call has only waited for its origin to join. */
+    int unservedShard = Outages.NO_SHARD;
 
     long unservedAt;
 

@@ -47,7 +47,7 @@ A new rule of the planner would also have been used to replay the controllers' l
 The second row above was repeated with six rounds, and the last with 201,000 objects. Neither lost anything.
 
 `weft check --root --nodes 8 --rate 2000 --live 3000 --seconds 200 --seed 986347541` ran once on each version, on 8 cores of its own. Its `--faults` were
-`power-cut,old-disk,lag-then-old-disk,lost-tail,torn-log,corrupt-disk,machine`. **All runs failed.** The cause of the lateness was not traced.
+`power-cut,old-disk,lag-then-old-disk,lost-tail,torn-log,corrupt-disk,machine`. **All runs failed.** Most of the late errors were [timed from too early](time-limits.md#one-deadline-from-the-fault).
 
 | code | faults | lost or wrong | late errors, P6 | late errors, QUEUED | late interrupts, P3 | PROGRESS |
 | --- | --- | --- | --- | --- | --- | --- |

@@ -106,10 +106,26 @@ A probe logged each hop of each interrupt, and sampled any loop that had not beg
 | late ones of heads that waited for a failover | 6 | 8 |
 
 The last row is what is left. Such a head has its status set within milliseconds, but is in a call to a lost node's object, and that waits out the lease: about 1.3 s more.
-To throw `InterruptedException` there would break Java's rules. To fail the thread would turn every interrupt during a failover into a failure, also one that is no cancel. Neither was built.
+To throw `InterruptedException` there would break Java's rules. To fail the thread would turn every interrupt during a failover into a failure, also one that is no cancel. See [below](#ending-a-wait-for-a-failover).
 
 We guessed that the 50 ms which ready threads may get after a slow turn were the cause. They only equal the turn's own time, so they were left.
 The longest gaps also link code under the loop lock, such as a record's first `hashCode`.
+
+## Ending a wait for a failover
+
+We built it after all (`attempts/interrupt-fails-a-waiting-call.patch`). A signal that came while a call waited for a lost node's shard ended the wait: a cancel or a deadline
+with `CancellationException`, and an interrupt by failing the thread. A status that was set before the wait ended nothing, since a handler may have restored it and be cleaning up.
+
+| one run each | without | with |
+| --- | --- | --- |
+| late interrupts in the check above | 8 | 2, at up to 1.7 s |
+| `weft check` with 200 s of bad disks and power cuts: failures that it could not put down to a fault | 3 | 62 |
+| the same: cancelled threads with an exception that the manual does not allow | 0 | hundreds |
+
+It lost on all three counts. One of the two late interrupts had come just before the call, and ending that wait too would fail every handler that cleans up during a failover. The other was not traced.
+The exceptions came from methods that take no monitor, where the check's own program did not expect them. And a thread that fails can release nothing that it has reserved, which is worse than a second's delay.
+
+Two smaller steps are untried. A cancel could end the wait of a `synchronized` call, which would throw the same exception later. And the wait is the lost node's lease, so only a proof of its death can shorten it.
 
 ## What the mutants showed
 

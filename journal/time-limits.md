@@ -174,6 +174,47 @@ Plans are started from new threads, whose wait counted.
 
 The failures against PROGRESS are of calls that began after the join, and took over 4 s on the cold nodes. Nothing here mends that, so the last row's 0 is probably chance.
 
+## One deadline from the fault
+
+The [hardest check](checking-stored-data.md) had 26,821 late errors. **Over 21,000 of them were the check's own mistake, so that drop is no gain of the product's.** `lag-then-old-disk` was logged as one fault
+of all nodes, from 1.5 to 3 s before any was killed. Each node's fault now begins when it stops. A second reader found that as strict: no excuse lasts longer, and no rule on data reads the start.
+
+For the rest we put each call's age, its wait for room and the origin's state into its error.
+
+| cause | change |
+| --- | --- |
+| Calls that wait 3 s for a shard fill the window. A start then waited 2 s for room, and 3 s for the shard | In a long outage the 4 s run from when the start was asked for |
+| A node that had just joined began the outage's clock anew | The origin times the outage too |
+| An outage was long 4 s after a view showed it, which is 4.8 s after the fault | It is after 3.3 s |
+| A call had queued for a lock and waited for a shard, and was getting on slowly on cold nodes. Load did not excuse it, so it failed 4 s after its last report | Load excuses it. Such an error is always late, and the call would have ended |
+| A call stood for 3 s in a cold node's ready queue, was redirected, and failed as if it had searched that long | A gap between two looks counts for at most 0.5 s |
+| Three nodes were lost under a backlog of 30 s. Queues of eight nested monitors drained one death at a time, too slowly for the rule of eight in a second | Threads behind a dead holder count as waiting for a shard that lacks its quorum (`StalledQueues`) |
+
+Each row is one run of that command with the mended check. It had 8 cores to itself, but the machine's others were busy, and the plans that returned show how much that varied. So the rows cannot rank the changes.
+
+| code | plans returned | late errors | of them after `lost-tail` | late interrupts | PROGRESS |
+| --- | --- | --- | --- | --- | --- |
+| unchanged | 51,690 | 75 | 60 | 4 | 0 |
+| the first four changes | 38,193 | 378 | about 320 | 28 | 9 |
+| and the fifth | 37,997 | 1,169 | 1,156 | 46 | 3 |
+| and the sixth, for any long outage | 36,369 | 3,288 | 0 | 134 | 47 |
+
+In the last run all but 51 followed the first kill, 3 s into the load. Interrupts were late before it, and its barrier took 7.5 s. Failing whole queues can only add to such a load,
+so the rule now needs a shard without a quorum.
+
+Two guesses were wrong. Counting the wait for room in short outages too failed waiters that had just parked on a starved node, which gave the second row's 9.
+And we suspected that waking every stalled thread at each tick kept the cold nodes busy. In a profile of power cuts that was about 1% of the CPU. The compilers took 38%, and starting processes 11%.
+
+### More late seeds
+
+With the first four changes, 5 of 40,691 seeds had a late error.
+
+| seeds | cause | change |
+| --- | --- | --- |
+| 2 | A link held a heartbeat back for over 2 s while its sender was lost, and it counted as 0.8 s old | The controllers' clocks also give a least age, which counts in full. The greatest age cannot: it grows without bound for a clock that is not heard |
+| 2 | A call queued at an exposed object whose disk had stalled. Each save ahead of it waited 0.3 s before it tried another node | A node that has a stalled log and no ready one asks another at once |
+| 1 | A wait at a drain's gate counted as a pace, and the next callee kept freezing | None. A drain must fail nobody |
+
 ## A complaint from the past
 
 Simulation seed 50850 evicted a healthy node 5 s after the last fault had healed, on complaints that had only just arrived.

@@ -172,7 +172,8 @@ class HeldUpTest {
             node.hear(new Unserved(calls.get(1).thread(), 0, OutageLength.SHORT));
             beat(node, 2, new Heartbeat(0, true, Baggage.NONE, Baggage.NONE));
             node.underLock(wiring -> assertThat(calls)
-                    .map(call -> Objects.requireNonNull(wiring.segments.get(call.thread())).isDead())
+                    .map(call -> Objects.requireNonNull(wiring.segments.get(call.thread()))
+                            .isDead())
                     .containsExactly(true, false, false));
 
             beat(node, 3, new Heartbeat(0, true, Baggage.NONE, Baggage.NONE));
@@ -189,7 +190,8 @@ class HeldUpTest {
             beat(node, 4, new Heartbeat(0, true, Baggage.NONE, Baggage.NONE));
             node.hear(new Return(call.thread(), LoneNode.NO_BAGGAGE, Reply.moved(PEER, Reply.EMPTY)));
             assertThat(node.next(Call.class, Dead.class))
-                    .isInstanceOfSatisfying(Call.class, again -> assertThat(again.delayMillis()).isLessThan(2_000));
+                    .isInstanceOfSatisfying(
+                            Call.class, again -> assertThat(again.delayMillis()).isLessThan(2_000));
             assertReturns(node, call);
         }
     }
@@ -222,7 +224,7 @@ class HeldUpTest {
     }
 
     @Test
-    void aThreadBehindADeadHolderWaitsForTheShardOnlyInALongOutage() throws Exception {
+    void aThreadBehindADeadHolderWaitsForAShardThatLacksItsQuorum() throws Exception {
         try (LoneNode node = new LoneNode()) {
             CompletableFuture<Boolean> holds = new CompletableFuture<>();
             CompletableFuture<Byte> result = new CompletableFuture<>();

@@ -158,7 +158,8 @@ final class Injector {
         sleep(1_000, 2_000);
         // Errors are timed from a fault's start, so each node's must be when that node stops.
         List<String> lagging = targets.subList(1, random.nextInt(2, 4));
-        List<String> others = targets.stream().filter(node -> !lagging.contains(node)).toList();
+        List<String> others =
+                targets.stream().filter(node -> !lagging.contains(node)).toList();
         logged(Effect.KILLED, lagging, () -> {
             stage.signal("STOP", lagging);
             sleep(500, 1_000);
@@ -215,7 +216,8 @@ final class Injector {
         logged(effect, targets, action);
     }
 
-    private void logged(Effect effect, List<String> victims, Action action) throws IOException, InterruptedException, ExecutionException {
+    private void logged(Effect effect, List<String> victims, Action action)
+            throws IOException, InterruptedException, ExecutionException {
         long start = clock.now();
         try {
             action.run();

@@ -95,7 +95,9 @@ final class ControllerClocks {
     /** As {@link #nanosUntil}, but this errs the other way. */
     long nanosSince(long time, long now) {
         Clock clock = clockOf(time);
-        return clock == null ? 0 : Timing.atLeast(ClusterTime.millisBetween(time, clock.toClusterTime(now)) * Timing.MILLI);
+        return clock == null
+                ? 0
+                : Timing.atLeast(ClusterTime.millisBetween(time, clock.toClusterTime(now)) * Timing.MILLI);
     }
 
     private @Nullable Clock clockOf(long time) {

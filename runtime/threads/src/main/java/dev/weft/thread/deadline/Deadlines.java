@@ -468,7 +468,9 @@ public final class Deadlines {
 
     /** Calls that wait for a shard use up the room for starts. So in a long outage, a call's wait for room counts too. */
     private long usedNanos(Watch watch) {
-        return watch.outage == OutageLength.LONG ? queuedNanos(watch) + age(watch.call) : peers.clock() - watch.progressAt;
+        return watch.outage == OutageLength.LONG
+                ? queuedNanos(watch) + age(watch.call)
+                : peers.clock() - watch.progressAt;
     }
 
     private static long queuedNanos(Watch watch) {

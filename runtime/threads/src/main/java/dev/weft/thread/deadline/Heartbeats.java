@@ -100,7 +100,8 @@ public final class Heartbeats {
         this.deadlines = deadlines;
         this.vouchers = vouchers;
         outages = deadlines.outages;
-        queues = new StalledQueues(local.loop, outages, (segment, shard) -> tellOfOutage(segment, shard, OutageLength.LONG));
+        queues = new StalledQueues(
+                local.loop, outages, (segment, shard) -> tellOfOutage(segment, shard, OutageLength.LONG));
         newcomers = new SlicedScan<>(local.loop, this::examineIfUnreported, this::flush);
         scan = new SlicedScan<>(local.loop, this::examine, this::flush);
         nextScanNanos = local.loop.nanoTime();
@@ -270,7 +271,7 @@ public final class Heartbeats {
             vouchers.renewBlankets().forEach(this::headsOf);
             news.values().forEach(waiting -> waiting.isDue = true);
         }
-        queues.tick(now);
+        queues.tick();
         pressed.removeIf(segment -> !awaitsReport(segment));
         if (!scan.isUnderWay() && (vouchers.takeHeadUncovered() || now - nextScanNanos >= 0)) {
             nextScanNanos = now + PERIOD_NANOS - Limits.TICK_NANOS / 2;

@@ -6,7 +6,6 @@ import dev.weft.thread.base.Limits;
 import dev.weft.thread.message.OutageLength;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.BitSet;
-import java.util.stream.IntStream;
 
 /** How long each shard has been out of service, as far as this member's views show. */
 final class Outages {
@@ -50,16 +49,9 @@ final class Outages {
         return lackingQuorum.get(shard) || (anyLogIsUnreadable && recovering.containsKey(shard) && map.isClosed(shard));
     }
 
-    boolean anyAwaitsANode() {
-        return !lackingQuorum.isEmpty();
-    }
-
-    /** A shard whose outage is long, or {@link #NO_SHARD}. */
-    int anyLong(long now) {
-        return IntStream.concat(lackingQuorum.stream(), recovering.keySet().intStream())
-                .filter(shard -> length(shard, now) == OutageLength.LONG)
-                .findFirst()
-                .orElse(NO_SHARD);
+    /** Any shard that lacks its quorum, or {@link #NO_SHARD}. */
+    int anyLackingQuorum() {
+        return lackingQuorum.nextSetBit(0);
     }
 
     static String whyUnserved(int shard) {

@@ -13,8 +13,9 @@ import java.util.Set;
 import java.util.function.ObjIntConsumer;
 
 /**
- * In a long outage, threads that queue behind a dead holder count as waiting for the shard themselves. So their deadlines run
+ * While a shard lacks its quorum, threads that queue behind a dead holder count as waiting for it. So their deadlines run
  * together. Each would otherwise meet the outage only in its turn, which along nested monitors comes long after 5 s (P6).
+ * The loss of one node never does this, however slow its failover is.
  */
 final class StalledQueues {
     /** A queue that moves faster than this keeps no error back. */
@@ -28,7 +29,7 @@ final class StalledQueues {
     /** The monitors whose holder is dead, or has died since the last scan. */
     private final Set<ResidentObject> monitors = new LinkedHashSet<>();
 
-    /** A shard in a long outage, as of the present scan's start. */
+    /** Such a shard, as of the present scan's start. */
     private int shard = Outages.NO_SHARD;
 
     StalledQueues(Loop loop, Outages outages, ObjIntConsumer<ThreadSegment> waitsFor) {
@@ -40,7 +41,7 @@ final class StalledQueues {
 
     void died(ThreadSegment holder) {
         for (ResidentObject held = holder.heldMonitor(); held != null; held = held.heldBelow()) {
-            if (held.queueLength() > 0 || outages.anyAwaitsANode()) {
+            if (held.queueLength() > 0 || outages.anyLackingQuorum() != Outages.NO_SHARD) {
                 monitors.add(held);
             }
         }
@@ -50,17 +51,18 @@ final class StalledQueues {
         return monitors.isEmpty();
     }
 
-    void tick(long now) {
+    void tick() {
         if (monitors.isEmpty() || scan.isUnderWay()) {
             return;
         }
-        shard = outages.anyLong(now);
+        shard = outages.anyLackingQuorum();
         if (shard != Outages.NO_SHARD) {
             List<ThreadSegment> queued = new ArrayList<>();
             monitors.forEach(monitor -> queued.addAll(monitor.queued(monitor.queueLength())));
             scan.run(queued);
         }
-        monitors.removeIf(monitor -> monitor.holder() == null || !monitor.holder().isDead());
+        monitors.removeIf(
+                monitor -> monitor.holder() == null || !monitor.holder().isDead());
     }
 
     private void examine(ThreadSegment segment) {

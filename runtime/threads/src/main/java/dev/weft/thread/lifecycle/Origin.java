@@ -124,8 +124,8 @@ public final class Origin {
     public Lifetime startStandIn(
             ThreadSegment caller, String name, Callable<?> task, Function<Outcome, byte[]> outcomeEncoder) {
         caller.checkAlive();
-        Lifetime lifetime =
-                start(name, wasInterrupted(caller) ? Attempts.cancelled() : task, outcomeEncoder, local.loop.heldNanos());
+        Lifetime lifetime = start(
+                name, wasInterrupted(caller) ? Attempts.cancelled() : task, outcomeEncoder, local.loop.heldNanos());
         lifetime.markAuxiliary();
         Objects.requireNonNull(caller.lifetime()).setStandIn(segments.get(lifetime.thread()));
         return lifetime;

@@ -155,7 +155,8 @@ final class Keeper {
         save.nextTryNanos = local.loop.heldNanos() + (SLOW_NANOS << Math.clamp(save.slowTries - 2, 0, DOUBLINGS));
         TermLog nearest = walk.nearestLog(save.set);
         TermLog log = readyLog(nearest);
-        boolean abroad = save.slowTries == 0 ? log == null && isNoLogWorthATry() : log == null || save.slowTries % 2 == 0;
+        boolean abroad =
+                save.slowTries == 0 ? log == null && isNoLogWorthATry() : log == null || save.slowTries % 2 == 0;
         if (abroad && tryAnotherNode(save, save.slowTries)) {
             return;
         }

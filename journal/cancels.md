@@ -59,6 +59,9 @@ when they find the thread queueing for a shared object, and it still is 200 ms l
 **What a second review found.** A deadline cancelled its children only when `within` ended, so a child booked late while its parent was in `toFuture().join()`. And the end of
 `uncancellable` cancelled the children that were forked in it, as if it were a `within`.
 
+**A constructor under a block.** If a block or `tryLock` was an object's first use, a cancel in the constructor became a `RefusedError`. So did any other exception, since only a call's reply could carry one.
+Now a reply has a kind for that. `tryLock` keeps it apart from the end of its own wait, or a cancelled constructor would pass for a busy lock.
+
 **What a review of the first draft found.**
 
 - An ordinary thread that failed inside `within` went on under a new ID, without its deadline.

@@ -11,6 +11,7 @@ import dev.weft.objects.shared.SharedType;
 import dev.weft.spi.Backend;
 import dev.weft.spi.Signals;
 import dev.weft.spi.TimerOwner;
+import dev.weft.thread.api.ConstructorFailure;
 import dev.weft.thread.api.Threads;
 import dev.weft.thread.jvm.ClassInits;
 import dev.weft.thread.state.Outcome;
@@ -114,7 +115,9 @@ final class ClusterBackend implements Backend {
         ThreadSegment segment = Objects.requireNonNull(ThreadSegments.of(Thread.currentThread()));
         int scope = signals.begin(Signals.Kind.TRY_LOCK, limit, segment.monitorName(ref));
         try {
-            SharedBlocks.enter(threads, ref);
+            SharedBlocks.take(threads, ref);
+        } catch (ConstructorFailure e) {
+            throw SharedBlocks.rethrow(e);
         } catch (CancellationException _) {
             if (Thread.interrupted()) {
                 throw new InterruptedException();

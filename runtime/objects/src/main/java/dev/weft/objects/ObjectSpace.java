@@ -109,4 +109,12 @@ public final class ObjectSpace implements AutoCloseable {
         }
         return space.calls;
     }
+
+    static Messages currentMessages() {
+        ObjectSpace space = installed;
+        if (space == null) {
+            throw CurrentThreads.closed();
+        }
+        return space.messages;
+    }
 }

@@ -2,6 +2,8 @@ package dev.weft.objects;
 
 import dev.weft.model.Ref;
 import dev.weft.objects.barrier.LateStores;
+import dev.weft.spi.SharedClasses;
+import dev.weft.thread.api.ConstructorFailure;
 import dev.weft.thread.api.Threads;
 import dev.weft.values.lending.LockWatch;
 
@@ -9,7 +11,21 @@ import dev.weft.values.lending.LockWatch;
 public final class SharedBlocks {
     private SharedBlocks() {}
 
+    /** Throws what the constructor does, checked or not, if this is the object's first use. */
     public static void enter(Threads threads, Ref ref) {
+        try {
+            take(threads, ref);
+        } catch (ConstructorFailure e) {
+            throw rethrow(e);
+        }
+    }
+
+    static RuntimeException rethrow(ConstructorFailure failure) {
+        throw SharedClasses.rethrow(ObjectSpace.currentMessages().thrown(failure.reply));
+    }
+
+    /** As {@link #enter}, for a caller that must tell a constructor's exception from that of the wait. */
+    static void take(Threads threads, Ref ref) {
         Scans.refuse("locks", ref);
         threads.enter(ref);
         if (LockWatch.any()) {

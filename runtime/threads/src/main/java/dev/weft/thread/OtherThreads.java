@@ -356,7 +356,7 @@ final class OtherThreads {
         return switch (reply.kind()) {
             case DONE -> Lifetime.ended(thread, null, null, reply.payload().length == 0 ? null : reply.payload());
             case FAILED -> Lifetime.ended(thread, null, new ThreadFailedError(reply.text()), null);
-            case REFUSED, MOVED, CANCELLED -> throw new RefusedError(reply.text());
+            case REFUSED, MOVED, CANCELLED, UNMADE -> throw new RefusedError(reply.text());
         };
     }
 }

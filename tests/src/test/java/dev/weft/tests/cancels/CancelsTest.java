@@ -95,6 +95,14 @@ class CancelsTest {
         }
     }
 
+    @Shared
+    static class Unmade {
+        Unmade() {
+            Weft.currentThread().cancel();
+            Weft.get(Dock.class, "for a constructor").book();
+        }
+    }
+
     private static int sleep() throws InterruptedException {
         Thread.sleep(EVENTUALLY);
         return 0;
@@ -354,6 +362,24 @@ class CancelsTest {
         Weft.currentThread().cancel();
         assertThatThrownBy(unmade::book).isInstanceOf(CancellationException.class);
         assertThat(Weft.exists(Dock.class, Weft.keyOf(unmade))).isFalse();
+    }
+
+    @Test
+    void aBlockThatIsAnObjectsFirstUseThrowsWhatTheConstructorDoes() {
+        Unmade unmade = Weft.get(Unmade.class, "{beside}");
+        Code<Boolean> block = () -> {
+            synchronized (unmade) {
+                return true;
+            }
+        };
+        Code<Boolean> tried = () -> Weft.tryLock(unmade, EVENTUALLY, () -> {});
+        for (Code<Boolean> use : List.of(block, tried)) {
+            assertThatThrownBy(use::run).isInstanceOf(CancellationException.class);
+            assertThatThrownBy(() -> Weft.get(Dock.class, "{beside}").call(use))
+                    .isInstanceOf(CancellationException.class);
+            assertThatThrownBy(() -> Weft.atomically(use::run)).isInstanceOf(CancellationException.class);
+        }
+        assertThat(Weft.exists(Unmade.class, "{beside}")).isFalse();
     }
 
     @Test

@@ -192,7 +192,7 @@ public final class Invocations {
         return TaskGroup.serve(ties, () -> invoke(route));
     }
 
-    private byte[] failure(ThreadSegment segment, Throwable thrown) {
+    byte[] failure(ThreadSegment segment, Throwable thrown) {
         OutOfMemory.inRuntime(thrown);
         segment.checkAlive();
         return app.invoking()

@@ -54,6 +54,8 @@ public final class Operations {
             try {
                 reply = handler.run(route, Objects.requireNonNull(route.resident), payload);
                 return reply;
+            } catch (BodyMaker.Thrown e) {
+                return new Reply(Reply.Kind.UNMADE, invocations.failure(route.segment, e));
             } finally {
                 if (reply == null || !reply.isUnwound()) {
                     frames.finish(route);

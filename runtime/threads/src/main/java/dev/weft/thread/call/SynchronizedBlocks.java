@@ -4,6 +4,7 @@ import dev.weft.RefusedError;
 import dev.weft.ThreadFailedError;
 import dev.weft.loop.Loop;
 import dev.weft.model.Ref;
+import dev.weft.thread.api.ConstructorFailure;
 import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.metrics.Meters;
@@ -53,7 +54,7 @@ public final class SynchronizedBlocks {
             return;
         }
         try {
-            calls.perform(segment, Op.ENTER, ref, Reply.EMPTY);
+            take(segment, Op.ENTER, ref);
         } catch (ThreadFailedError e) {
             try (var _ = loop.lock()) {
                 segment.popHold(ref); // it may have died with the monitor, waiting to go on; no exit will follow
@@ -69,9 +70,16 @@ public final class SynchronizedBlocks {
     private boolean keep(ThreadSegment segment, Ref ref) {
         segment.checkAlive();
         if (!isKept(segment, ref) && Transaction.activeIn(segment) != null) {
-            calls.perform(segment, TransactionOps.KEEP, ref, Reply.EMPTY);
+            take(segment, TransactionOps.KEEP, ref);
         }
         return isKept(segment, ref);
+    }
+
+    private void take(ThreadSegment segment, Op op, Ref ref) {
+        Reply reply = calls.perform(segment, op, ref, Reply.EMPTY);
+        if (reply.kind() == Reply.Kind.UNMADE) {
+            throw new ConstructorFailure(reply.payload());
+        }
     }
 
     private static boolean isKept(ThreadSegment segment, Ref ref) {

@@ -1,5 +1,6 @@
 package dev.weft.thread.call;
 
+import dev.weft.jdk.JdkAccess;
 import dev.weft.model.Ref;
 import dev.weft.thread.resident.Loans;
 import dev.weft.thread.resident.ResidentObjects;
@@ -11,6 +12,7 @@ import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.StreamStep;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.transaction.KeptMonitors;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Gives a frame to a task, lambda or inner object of a body, which runs in that object without having been called. */
@@ -55,6 +57,8 @@ public final class TaskFrames {
                 FrameTasks.markVisiting(frame);
             }
             return frame;
+        } catch (BodyMaker.Thrown e) {
+            throw JdkAccess.unchecked(Objects.requireNonNull(e.getCause())); // it was deleted during the entry
         } finally {
             if (frame == null) {
                 comeBack(segment, resident);

@@ -26,7 +26,9 @@ public record Reply(Kind kind, byte[] payload) implements Writable {
         /** The payload is the message of a {@code ThreadFailedError}. */
         FAILED,
         /** The payload is the message of a {@code CancellationException}. */
-        CANCELLED
+        CANCELLED,
+        /** The constructor threw in an operation that is no call. The payload is the reply that a call would have had. */
+        UNMADE
     }
 
     private static final Kind[] KINDS = Kind.values();

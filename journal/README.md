@@ -66,6 +66,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The baseline](baseline.md)
 - [Timing `peak` without hiding half of each plan](bench.md)
 - [The cost of a hop](hot-path.md)
+- [How long a hot lock is held](hot-locks.md)
 - [The budget of a plan](cost.md)
 - [A flatter path for a call](call-path.md)
 - [What a call waits for, and frames without stacks](flat-calls.md)

@@ -151,3 +151,6 @@ A plan waited 2.0 to 2.06 times, which is about the workload's floor.
 - **A sync of a zero-filled file was to write no metadata.** This ext4 has no journal, and writes the inode at each sync. That is 9 of the thread's 50 µs.
 
 Three designs were only estimated from the profile, at 5 to 10 µs each: one tail for all copies, backups that apply patches only at a snapshot, and no guests for the third copy. Each would slow a failover.
+
+A later profile of the same load found nothing more to cut in the store's own code. In µs a plan: the log's thread 47, of which 36 were the write and the sync; fetching cells 25; applying patches 20;
+tails and guests' pages 10; and waking the log's thread 5. One entry for a write and its guests might save 6 to 13, and was not built.

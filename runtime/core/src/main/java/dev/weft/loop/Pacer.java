@@ -80,9 +80,9 @@ final class Pacer {
         return gapNanos < SHORTEST_GAP_NANOS ? 0 : gapNanos;
     }
 
-    /** Whether the leader hardly waited for a core when it was last busy. */
-    boolean hasCoresToSpare() {
-        return coreWait < Scheduler.CORES_TO_SPARE;
+    /** The leader's time spent waiting for a core over its time on one, when it was last busy. */
+    double coreWait() {
+        return coreWait;
     }
 
     private double sample(OsThread leader) {

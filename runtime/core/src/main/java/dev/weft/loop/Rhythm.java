@@ -9,7 +9,7 @@ import java.util.function.BooleanSupplier;
  * <ul>
  *   <li>Short of cores, it lets messages gather between batches ({@link Pacer}). A batch then also takes what arrives while
  *       it runs, which would otherwise wait out a whole gap.
- *   <li>With cores to spare, it stays awake for a message that is about to come, since waking takes longer than a hop.
+ *   <li>With enough cores, it stays awake for a message that is about to come, since waking takes longer than a hop.
  *   <li>Otherwise it sleeps until there is work.
  * </ul>
  */
@@ -67,14 +67,18 @@ final class Rhythm {
         dialogue.batchEnded(waitedNanos, sockets, stretches);
         long gap = pacer.gapNanos(batchStart, stretches, scheduler.leaderOs());
         long now = System.nanoTime();
-        if (gap == 0) {
-            sockets = pollAwake(now, limitNanos);
-        } else {
-            sockets = 0;
+        sockets = 0;
+        if (batchStart - alertUntil < 0) {
             // A contended lock would be held the longer for a gap.
-            if (batchStart - alertUntil >= 0 && !scheduler.hasReady()) {
-                LockSupport.parkNanos(batchStart + gap - now);
+            if (pacer.coreWait() < Scheduler.SHORT_OF_CORES) {
+                sockets = pollAwake(now + Math.min(limitNanos, alertUntil - now), true);
             }
+        } else if (gap == 0) {
+            if (dialogue.expectedNanos() > 0 && pacer.coreWait() < Scheduler.CORES_TO_SPARE) {
+                sockets = pollAwake(now + Math.min(limitNanos, dialogue.expectedNanos()), false);
+            }
+        } else if (!scheduler.hasReady()) {
+            LockSupport.parkNanos(batchStart + gap - now);
         }
         if (sockets == 0) {
             sockets = poller.poll(limitNanos - (System.nanoTime() - now));
@@ -83,16 +87,22 @@ final class Rhythm {
         waitedNanos = lookedNanos - now;
     }
 
-    /** Returns how many sockets it has served, once that is any, or other work has come, or nothing more is expected. */
-    private int pollAwake(long start, long limitNanos) {
-        long expectedNanos = Math.max(alertUntil - start, dialogue.expectedNanos());
-        if (expectedNanos <= 0 || scheduler.pool.cores == 1 || !pacer.hasCoresToSpare()) {
+    /**
+     * Returns how many sockets it has served, once that is any, or other work has come, or that time has.
+     *
+     * @param givesWay whether other threads on this core go first. The kernel often puts a thread that the leader wakes there, and that
+     *     may be the log's, or the very peer whose message is expected
+     */
+    private int pollAwake(long until, boolean givesWay) {
+        if (scheduler.pool.cores == 1) {
             return 0;
         }
-        long until = start + Math.min(limitNanos, expectedNanos);
         int served = 0;
         while (served == 0 && isIdle.getAsBoolean() && System.nanoTime() - until < 0) {
             served = poller.poll(0);
+            if (served == 0 && givesWay) {
+                Thread.yield();
+            }
         }
         return served;
     }

@@ -56,7 +56,7 @@ final class Scheduler {
     private static final int INTERRUPTED_PER_READY = 4;
 
     /** The leader's time spent waiting for a core, over its time on one. */
-    private static final double SHORT_OF_CORES = 0.5;
+    static final double SHORT_OF_CORES = 0.5;
 
     static final double CORES_TO_SPARE = 0.15;
 

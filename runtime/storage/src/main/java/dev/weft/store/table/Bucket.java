@@ -1,10 +1,9 @@
 package dev.weft.store.table;
 
-import java.util.Arrays;
-
 /** The hashes and addresses of the entries whose hashes share their top {@link #depth} bits. An address is never 0. */
 final class Bucket {
     private static final int MAX_ENTRIES = 380;
+    private static final int BIN_BITS = 8;
 
     /** What the slots of a bucket take once it has been crowded. */
     static final int FULL_BYTES = 2 * Integer.highestOneBit(MAX_ENTRIES) * Long.BYTES;
@@ -98,20 +97,45 @@ final class Bucket {
         return halves;
     }
 
-    /** Each entry's hash above its address, in the order of the unsigned hashes. */
+    /**
+     * Each entry's hash above its address, in the order of the unsigned hashes. Hashes are spread evenly, so dealing them into bins
+     * nearly sorts them. The JDK's sort is slower, and so large that compiling it under load stalls a node.
+     */
     long[] inHashOrder() {
+        int[] ends = binStarts();
         long[] order = new long[count];
-        int next = 0;
         for (long entry : slots) {
             if (entry != 0) {
-                order[next++] = entry ^ Long.MIN_VALUE;
+                insert(entry, order, ends[bin(entry)]++);
             }
         }
-        Arrays.sort(order);
-        for (int i = 0; i < order.length; i++) {
-            order[i] ^= Long.MIN_VALUE;
-        }
         return order;
+    }
+
+    private int[] binStarts() {
+        int[] starts = new int[(1 << BIN_BITS) + 1];
+        for (long entry : slots) {
+            if (entry != 0) {
+                starts[bin(entry) + 1]++;
+            }
+        }
+        for (int bin = 1; bin < starts.length; bin++) {
+            starts[bin] += starts[bin - 1];
+        }
+        return starts;
+    }
+
+    private int bin(long entry) {
+        return hash(entry) << depth >>> (Integer.SIZE - BIN_BITS);
+    }
+
+    /** The entry stays within its bin, since each place before that is empty or has a lower hash. */
+    private static void insert(long entry, long[] order, int binEnd) {
+        int at = binEnd;
+        for (; at > 0 && Long.compareUnsigned(order[at - 1], entry) > 0; at--) {
+            order[at] = order[at - 1];
+        }
+        order[at] = entry;
     }
 
     private int search(int hash, int from) {

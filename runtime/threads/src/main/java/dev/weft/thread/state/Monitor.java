@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * An object's monitor: its holder, its queue and its waiters. {@code Monitors} runs the protocol. This is a layer of every {@link ResidentObject}, and {@link ResidentHold} has what a holder has done. Guarded by the loop lock.
  *
- * <p>Both lines are first come, first served, but that transactions queue by age. They are rings of the segments themselves, so standing in one allocates
+ * <p>Both lines are first come, first served, but that transactions queue by age, and a thread that others queue behind goes early.
+ * They are rings of the segments themselves, so standing in one allocates
  * nothing. Invariant: the queue is empty while there is no holder.
  */
 public abstract sealed class Monitor permits ResidentHold {
@@ -35,14 +36,23 @@ public abstract sealed class Monitor permits ResidentHold {
         }
     }
 
+    /** So a thread waits for at most three times as many holds as it would in the order of arrival. */
+    private static final byte MOST_LET_AHEAD = 2;
+
+    /** So joining a queue costs no more when that is long. */
+    private static final int MOST_SEARCHED = 32;
+
     @Nullable
     ThreadSegment holder;
 
     /** The holder was woken by a notify, which must pass on if its hold is undone. */
     private boolean holderNotified;
 
-    /** The holder had to queue, and left others in the queue. */
-    private boolean holderQueued;
+    /** What this hold has added to its holder's {@code contended}. */
+    private byte holderWeight;
+
+    /** Some holder has had to queue since the object came into the heap. */
+    private boolean wasContended;
 
     /** The monitor that the holder took on this member before this one. Only {@link SegmentMonitors} writes it. */
     @Nullable
@@ -92,15 +102,26 @@ public abstract sealed class Monitor permits ResidentHold {
         holderNotified = false;
         resident().holdEnded(segment);
         resident().wakeSleepers();
-        if (holderQueued && segment.contended > 0) {
-            segment.contended--;
-        }
+        segment.contended = Math.max(0, segment.contended - holderWeight);
+        holderWeight = 0;
         ThreadSegment next = firstQueued;
-        holderQueued = queueLength > 1;
-        if (next != null && holderQueued) {
-            next.contended++;
+        if (next != null) {
+            weigh(next);
         }
         return next;
+    }
+
+    /**
+     * A thread that has queued alone will hold others up only if the monitor is in demand. A waiter behind its notifier is no sign of that.
+     * Nor is one meeting: after a crash, each of thousands of retries queues once behind its own dead attempt.
+     */
+    private void weigh(ThreadSegment next) {
+        boolean contends = next.place != Place.NOTIFIED;
+        if (queueLength > 1 || (contends && wasContended)) {
+            holderWeight = (byte) Math.min(queueLength, Byte.MAX_VALUE);
+            next.contended += holderWeight;
+        }
+        wasContended |= contends;
     }
 
     final void changeHolder(ThreadSegment from, ThreadSegment to) {
@@ -177,11 +198,17 @@ public abstract sealed class Monitor permits ResidentHold {
             firstWaiter = with(firstWaiter, segment);
             waiterCount++;
         } else if (to != Place.NONE) {
-            firstQueued = segment.transaction == null
-                    ? with(firstQueued, segment)
-                    : byAge(firstQueued, segment, segment.transaction.birth);
+            firstQueued = queueWith(segment);
             queueLength++;
         }
+    }
+
+    private ThreadSegment queueWith(ThreadSegment segment) {
+        segment.letAhead = 0;
+        if (segment.transaction != null) {
+            return byAge(firstQueued, segment, segment.transaction.birth);
+        }
+        return firstQueued != null && segment.contended > 0 ? early(firstQueued, segment) : with(firstQueued, segment);
     }
 
     private static ThreadSegment with(@Nullable ThreadSegment first, ThreadSegment last) {
@@ -213,6 +240,24 @@ public abstract sealed class Monitor permits ResidentHold {
         } while (behind != first);
         var _ = with(first, segment);
         return segment;
+    }
+
+    /**
+     * Those who queue for the segment's other monitors wait as long as it does. So it steps in before the first thread that holds fewer up.
+     * Each of those lets only a few in, which bounds the wait of all behind it.
+     */
+    private static ThreadSegment early(ThreadSegment first, ThreadSegment segment) {
+        ThreadSegment behind = first;
+        for (int i = 0; i < MOST_SEARCHED && (i == 0 || behind != first); i++) {
+            if (behind.contended < segment.contended && behind.letAhead < MOST_LET_AHEAD) {
+                behind.letAhead++;
+                segment.letAhead = MOST_LET_AHEAD;
+                var _ = with(behind, segment);
+                return i == 0 ? segment : first;
+            }
+            behind = Objects.requireNonNull(behind.behindInLine);
+        }
+        return with(first, segment);
     }
 
     private static @Nullable ThreadSegment without(@Nullable ThreadSegment first, ThreadSegment segment) {

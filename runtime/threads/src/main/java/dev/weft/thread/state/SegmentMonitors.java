@@ -17,7 +17,7 @@ public abstract sealed class SegmentMonitors extends SegmentCalls permits Segmen
     @Nullable
     RemoteHold remoteHolds;
 
-    /** How many of its monitors, anywhere, others queued for when it got them. It only steers the scheduler. */
+    /** How long the queues of its monitors, anywhere, were together when it got them, counting itself. It only decides who goes first. */
     int contended;
 
     /** The object whose monitor it queues for or waits on. Null exactly while its place is NONE. */
@@ -35,6 +35,9 @@ public abstract sealed class SegmentMonitors extends SegmentCalls permits Segmen
 
     @Nullable
     ThreadSegment behindInLine;
+
+    /** How many later threads have stepped in just before it, in its present queue. */
+    byte letAhead;
 
     /** The object that it waits to enter, since that has no finished body. */
     @Nullable

@@ -12,7 +12,9 @@ import dev.weft.thread.base.MonitorNames;
 import dev.weft.thread.message.CallChain;
 import dev.weft.thread.state.Monitor.Place;
 import java.lang.reflect.Proxy;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
 import org.junit.jupiter.api.Test;
 
@@ -55,6 +57,66 @@ class ResidentObjectTest {
         assertThat(third.isUrgent()).as("another thread queues behind it").isTrue();
         assertThat(resident.endHold(third)).isSameAs(second);
         assertThat(third.isUrgent()).isFalse();
+    }
+
+    @Test
+    void aThreadThatOthersQueueBehindGoesEarly() {
+        ThreadSegment heldUpFew = holdingUp(10, 1);
+        ThreadSegment heldUpMany = holdingUp(20, 5);
+        resident.beginHold(first);
+        resident.putInLine(heldUpFew, Place.QUEUED);
+        resident.putInLine(second, Place.QUEUED);
+        resident.putInLine(heldUpMany, Place.QUEUED);
+        resident.putInLine(third, Place.QUEUED);
+
+        assertThat(resident.queued(9)).containsExactly(heldUpMany, heldUpFew, second, third);
+    }
+
+    @Test
+    void aStreamOfSuchThreadsKeepsNobodyOut() {
+        resident.beginHold(first);
+        resident.putInLine(second, Place.QUEUED);
+        resident.putInLine(third, Place.QUEUED);
+
+        List<ThreadSegment> holders = new ArrayList<>(List.of(first));
+        for (int i = 1; i <= 10; i++) {
+            resident.putInLine(holdingUp(100 * i, i), Place.QUEUED);
+            holders.add(Objects.requireNonNull(resident.endHold(holders.getLast())));
+            resident.beginHold(holders.getLast());
+        }
+
+        assertThat(holders.indexOf(second)).isEqualTo(3);
+        assertThat(holders.indexOf(third)).isEqualTo(6);
+    }
+
+    @Test
+    void aThreadThatQueuedAloneIsUrgentOnlyIfOthersDidBefore() {
+        resident.beginHold(first);
+        resident.putInLine(second, Place.QUEUED);
+        resident.beginHold(Objects.requireNonNull(resident.endHold(first)));
+        assertThat(second.isUrgent()).isFalse();
+
+        resident.putInLine(third, Place.QUEUED);
+        resident.beginHold(Objects.requireNonNull(resident.endHold(second)));
+        assertThat(third.isUrgent()).isTrue();
+
+        resident.putInLine(first, Place.NOTIFIED);
+        resident.beginHold(Objects.requireNonNull(resident.endHold(third)));
+        assertThat(third.isUrgent()).isFalse();
+        assertThat(first.isUrgent()).as("it only followed its notifier").isFalse();
+    }
+
+    /** A thread that has got another monitor, and left that many in its queue. All take numbers from its own on. */
+    private ThreadSegment holdingUp(int number, int others) {
+        ResidentObject other = object("other-" + number);
+        ThreadSegment earlier = thread(number + others + 1);
+        other.beginHold(earlier);
+        for (int i = 0; i <= others; i++) {
+            other.putInLine(thread(number + i), Place.QUEUED);
+        }
+        ThreadSegment holder = Objects.requireNonNull(other.endHold(earlier));
+        other.beginHold(holder);
+        return holder;
     }
 
     @Test

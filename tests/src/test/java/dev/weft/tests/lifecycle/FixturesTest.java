@@ -21,6 +21,9 @@ class FixturesTest {
     private static final Path FIXTURES = TestCluster.APP.resolve("fixtures");
     private static final Path APP = TestApps.of(FixturesTest.class);
 
+    /** This release's states need no migration. */
+    private static final String WITH_TODAYS_STATES = "0.5.0";
+
     @TempDir
     Path dir;
 
@@ -32,12 +35,13 @@ class FixturesTest {
         "cluster-0.2.0,true",
         "cluster-0.3.0,true",
         "cluster-0.4.0,true",
-        "cluster-0.4.0-final,true"
+        "cluster-0.4.0-final,true",
+        "cluster-0.5.0,true"
     })
     void opensTheFolderOfACluster(String name, boolean hasTimers) throws Exception {
         unpack(name);
         try (LocalCluster _ = up(3)) {
-            checkEveryValue(hasTimers);
+            checkEveryValue(name, hasTimers);
         }
         // Controllers that skipped their disks would rebuild the map from the nodes, and pass.
         for (int number = 1; number <= 3; number++) {
@@ -53,12 +57,13 @@ class FixturesTest {
         "backup-0.2.0,true",
         "backup-0.3.0,true",
         "backup-0.4.0,true",
-        "backup-0.4.0-final,true"
+        "backup-0.4.0-final,true",
+        "backup-0.5.0,true"
     })
     void restoresABackup(String name, boolean hasTimers) throws Exception {
         try (LocalCluster _ = up(1)) {
             Command.weft("restore", FIXTURES.resolve(name), "--dir", dir).awaitSuccess();
-            checkEveryValue(hasTimers);
+            checkEveryValue(name, hasTimers);
         }
     }
 
@@ -88,10 +93,12 @@ class FixturesTest {
     }
 
     /** No value is read before the migration has saved it anew. */
-    private void checkEveryValue(boolean hasTimers) throws InterruptedException {
-        assertThat(Command.weft("migrate", "--dir", dir).awaitSuccess())
-                .contains("Migrated")
-                .doesNotContain("has left");
+    private void checkEveryValue(String name, boolean hasTimers) throws InterruptedException {
+        if (!name.endsWith(WITH_TODAYS_STATES)) {
+            assertThat(Command.weft("migrate", "--dir", dir).awaitSuccess())
+                    .contains("Migrated")
+                    .doesNotContain("has left");
+        }
         if (hasTimers) {
             run(Hourglass.Check.class);
         }

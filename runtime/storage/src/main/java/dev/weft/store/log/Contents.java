@@ -40,7 +40,7 @@ final class Contents {
         for (TableBuilder image : staged.values()) {
             heap += image.pendingBytes();
         }
-        return new Amount(heap, pages.bytesInUse());
+        return new Amount(heap, pages.bytesSpokenFor());
     }
 
     /** About how much of that the staged copies take. */

@@ -14,8 +14,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Holds one table's entries, each at an <em>address</em>: its size class above its index in that class.
  *
- * <p>A small entry is its key and its value, each after its length, in a cell of its class's {@link Slab}. A large one is
- * on the heap, in a class of its own. The last entry of a class moves into any hole, so memory follows the live data.
+ * <p>A small entry is its key and its value, each after its length, in a cell of its class's {@link Slab}, and is
+ * {@linkplain Patterns packed} there if that is shorter. A large one is on the heap, in a class of its own.
+ * The last entry of a class moves into any hole, so memory follows the live data.
  */
 final class CellHeap {
     /** What a key and a value may take together, and still be small. */
@@ -65,6 +66,9 @@ final class CellHeap {
     private final In reader = new In(Bytes.NONE);
     private long heapBytes;
 
+    /** How much more its packed cells would take if they were plain. */
+    private long sparedBytes;
+
     CellHeap(Pages pages, Mover mover) {
         this.pages = pages;
         this.mover = mover;
@@ -88,9 +92,11 @@ final class CellHeap {
         return large.get(address & INDEX_MASK);
     }
 
-    /** Appends a small entry to the buffer, and then whatever else is in its cell. */
+    /** Appends a small entry to the buffer, and perhaps the rest of its cell. */
     void read(int address, Out into) {
+        int start = into.size();
         slab(address).read(address & INDEX_MASK, into);
+        pages.patterns.unpack(into, start);
     }
 
     void expect(int address, CellFetch fetch) {
@@ -105,10 +111,39 @@ final class CellHeap {
      */
     int write(int address, Out entry) {
         int room = address == 0 || isLarge(address) ? 0 : SIZES[address >>> INDEX_BITS];
-        int size = entry.size();
-        int chosen = size <= room && room <= size + size / 4 + 2 * GRAIN ? address : newCell(size);
-        slab(chosen).write(chosen & INDEX_MASK, entry);
+        int packed = pages.patterns.pack(entry);
+        int size = packed == 0 ? entry.size() : packed;
+        boolean stays = size <= room && room <= size + size / 4 + 2 * GRAIN;
+        int chosen = stays ? address : newCell(address == 0 ? size : Math.min(size + GRAIN, entry.size()));
+        recount(chosen, stays ? unpackedLength(address) : 0, packed == 0 ? 0 : entry.size());
+        slab(chosen).write(chosen & INDEX_MASK, entry.array(), packed == 0 ? 0 : entry.size(), size);
         return chosen;
+    }
+
+    /** 0 unless the cell is packed. */
+    private int unpackedLength(int address) {
+        return Patterns.unpackedLength(slab(address).head(address & INDEX_MASK));
+    }
+
+    /** The cell's {@link #unpackedLength} changes. */
+    private void recount(int address, int before, int after) {
+        if (before != after) {
+            countSpared(spared(address, after) - spared(address, before));
+        }
+    }
+
+    private void countSpared(long more) {
+        sparedBytes += more;
+        pages.countSpared(more);
+    }
+
+    private static int spared(int address, int unpackedLength) {
+        int kind = address >>> INDEX_BITS;
+        return Slab.footprint(SIZES[Math.max(kind, classOf(unpackedLength))]) - Slab.footprint(SIZES[kind]);
+    }
+
+    private static int classOf(int size) {
+        return CLASSES[(size + GRAIN - 1) / GRAIN];
     }
 
     /** Likewise, for a large entry. */
@@ -135,12 +170,14 @@ final class CellHeap {
             }
             return;
         }
+        recount(address, unpackedLength(address), 0);
         Slab slab = slab(address);
         int last = slab.size() - 1;
         if (index < last) {
             moving.truncate(0);
             slab.read(last, moving);
-            slab.write(index, moving);
+            slab.write(index, moving.array(), 0, moving.size());
+            pages.patterns.unpack(moving, 0);
             mover.moved(Table.hash(reader.reset(moving.array(), 0, moving.size())), address - index + last, address);
         }
         slab.pop();
@@ -148,6 +185,7 @@ final class CellHeap {
 
     void clear() {
         countInHeap(-heapBytes);
+        countSpared(-sparedBytes);
         large.clear();
         for (Slab slab : slabs) {
             if (slab != null) {
@@ -157,7 +195,7 @@ final class CellHeap {
     }
 
     private int newCell(int size) {
-        int kind = CLASSES[(size + GRAIN - 1) / GRAIN];
+        int kind = classOf(size);
         Slab slab = slabs[kind];
         if (slab == null) {
             slab = new Slab(pages, SIZES[kind]);

@@ -1,6 +1,7 @@
 package dev.weft.store.table;
 
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayDeque;
 
 /**
@@ -15,14 +16,18 @@ public final class Pages {
     /** A range of a block. */
     record Page(ByteBuffer block, int offset) {}
 
+    /** One for all the tables, so that it stays in the processor's cache. */
+    final Patterns patterns = new Patterns();
+
     private final ArrayDeque<Page> free = new ArrayDeque<>();
     private int count;
     private long heapBytes;
+    private long sparedBytes;
 
     synchronized Page take() {
         if (free.isEmpty()) {
             int pages = Math.clamp(count / 8, 1, MAX_BLOCK_PAGES);
-            ByteBuffer block = ByteBuffer.allocateDirect(pages * BYTES);
+            ByteBuffer block = ByteBuffer.allocateDirect(pages * BYTES).order(ByteOrder.LITTLE_ENDIAN);
             for (int i = 0; i < pages; i++) {
                 free.add(new Page(block, i * BYTES));
             }
@@ -44,8 +49,13 @@ public final class Pages {
         return heapBytes;
     }
 
-    public synchronized long bytesInUse() {
-        return (long) (count - free.size()) * BYTES;
+    synchronized void countSpared(long more) {
+        sparedBytes += more;
+    }
+
+    /** What would be in use if no cell were packed. A write that lengthens no value is never refused, and may need that much. */
+    public synchronized long bytesSpokenFor() {
+        return (long) (count - free.size()) * BYTES + sparedBytes;
     }
 
     /** All that it has taken from the system, in use or not. */

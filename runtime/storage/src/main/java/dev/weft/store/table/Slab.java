@@ -24,6 +24,11 @@ final class Slab {
         this.cellsPerPage = Pages.BYTES / cellBytes;
     }
 
+    /** What a cell of that size takes, with its share of the end of its page. */
+    static int footprint(int cellBytes) {
+        return Pages.BYTES / (Pages.BYTES / cellBytes);
+    }
+
     int size() {
         return size;
     }
@@ -63,9 +68,15 @@ final class Slab {
         into.truncate(into.size() + cellBytes);
     }
 
-    void write(int index, Out from) {
+    /** The cell's first eight bytes, little-endian. */
+    long head(int index) {
         int page = index / cellsPerPage;
-        blocks[page].put(offset(page, index), from.array(), 0, from.size());
+        return blocks[page].getLong(offset(page, index));
+    }
+
+    void write(int index, byte[] from, int start, int length) {
+        int page = index / cellsPerPage;
+        blocks[page].put(offset(page, index), from, start, length);
     }
 
     void expect(int index, CellFetch fetch) {

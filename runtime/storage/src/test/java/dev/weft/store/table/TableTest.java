@@ -116,6 +116,55 @@ public class TableTest {
     }
 
     @Test
+    void valuesThatResembleOthersOfTheirClassComeBackWhole() {
+        Map<Ref, byte[]> model = new HashMap<>();
+        Map<Integer, byte[]> firsts = new HashMap<>();
+        for (int i = 0; i < 100_000; i++) {
+            // There are more classes than patterns, and keys and values on both sides of each limit.
+            int type = random.nextInt(300);
+            Ref ref = Ref.of("T".repeat(type % 140) + type, "k".repeat(random.nextInt(12)));
+            byte[] first = firsts.computeIfAbsent(type, _ -> bytes(random, type % 10 == 0 ? 4090 - type % 140 : type));
+            assertThat(Arrays.equals(backup.read(ref), model.get(ref))).isTrue();
+            putInBoth(ref, model.compute(ref, (_, old) -> mutate(random, random.nextInt(4) == 0 ? first : old)));
+        }
+        Store.Staged staged = store.stage(1);
+        Store.Scan scan = copy.scan();
+        for (boolean more = true; more; ) {
+            Out chunk = new Out();
+            more = scan.next(chunk, 10_000);
+            staged.install(chunk.array(), 0, chunk.size());
+        }
+        Store.Copy third = staged.commit(new byte[0]);
+        model.forEach((ref, value) -> assertThat(third.read(ref)).isEqualTo(value));
+        assertThat(new HashSet<>(third.refs(new byte[0]))).isEqualTo(model.keySet());
+    }
+
+    @Test
+    void whatValuesHaveInCommonTakesNoMemoryButIsSpokenFor() {
+        Pages pages = new Pages();
+        Table table = new Table(pages);
+        byte[] common = bytes(random, 400);
+        for (int key = 0; key < 20_000; key++) {
+            new Change().write(table, ref(key), splice(common, 200, 16, bytes(random, 16)));
+        }
+        long spokenFor = pages.bytesSpokenFor();
+        assertThat(pages.bytes()).isLessThan(table.bytes() / 6);
+
+        for (int key = 0; key < 20_000; key++) {
+            int changed = random.nextInt(401);
+            new Change().write(table, ref(key), splice(common, 0, changed, bytes(random, changed)));
+        }
+        assertThat(pages.bytesSpokenFor()).isBetween(table.bytes(), spokenFor * 21 / 20);
+
+        for (int key = 0; key < 10_000; key++) {
+            table.cursor.seek(ref(key)).remove();
+        }
+        assertThat(pages.bytesSpokenFor()).isBetween(table.bytes(), spokenFor * 11 / 20);
+        table.clear();
+        assertThat(pages.bytesSpokenFor()).isZero();
+    }
+
+    @Test
     void aLargeValueTakesAnyEditsAtTheCostOfTheEdits() {
         byte[] value = bytes(random, 1 << 20);
         Table table = new Table(new Pages());

@@ -37,3 +37,29 @@ with the last. A caller that knows its edits passes a patch, and compares nothin
 
 **A hold that nobody had seen.** Compaction posted its next step to the loop, to let other work in between. But the loop runs
 4,096 posted tasks in one hold of its lock, so after a huge write it copied the whole value at once. A step is now a timer.
+
+# Cells without what their class has in common
+
+**Problem.** A copy of one of Kestrel's objects took 392 bytes, for 200 of state. Its key and its value each name the class, and the value names the fields
+and their types. The three copies of 2,100,000 objects were over 2 GB, a fifth of all memory in `peak`.
+
+| option | verdict |
+| --- | --- |
+| numbers for classes, in place of names | changes what is stored and sent, and a state would no longer explain itself. Not built |
+| leaving out zero bytes | [tried before](heap.md): 2% of the CPU, and it does nothing for the names |
+| a `Delta` against a sample | follows values whose strings shift their bytes, but needs a search at every write. Not built |
+| **the words that differ from the first entry of the class, at the same offsets** | chosen. No format changes, and an entry that would be no shorter stays plain |
+
+**Measured.** 750,000 such entries in 96 tables, on four cores of a busy guest. Then 1,900,000 random ones were each read, changed in two places and written.
+
+| | bytes each, new | after the changes | a read and a change, ns, in two runs |
+| --- | --- | --- | --- |
+| before | 392 | 392 | 880, 890 |
+| Kestrel's, whose arrays start as zeros | 68 | 113 | 1,210, 1,170 |
+| the same with random bytes in both arrays | 292 | 297 | 1,260, 1,020 |
+
+So **most of the benchmark's gain is from state that still has its first value**, and shrinks as its rings fill. The names alone are a quarter. After a string of another
+length nothing lines up, and only the names before it are spared. The cost is about 0.3 µs for each of a plan's 21 changes, or under 1% of its CPU. Part of it is that values
+now outgrow their cells, so a cell that is outgrown is replaced by one with a quarter to spare.
+
+**The budget gains nothing, on purpose.** A write that lengthens no state is never refused, yet it can now lengthen a cell. So the budget counts each cell as if it were plain.

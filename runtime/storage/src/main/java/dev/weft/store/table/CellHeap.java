@@ -69,6 +69,9 @@ final class CellHeap {
     /** How much more its packed cells would take if they were plain. */
     private long sparedBytes;
 
+    /** What the pages know of that. They hear only of large changes, since that takes a lock. */
+    private long toldBytes;
+
     CellHeap(Pages pages, Mover mover) {
         this.pages = pages;
         this.mover = mover;
@@ -113,8 +116,9 @@ final class CellHeap {
         int room = address == 0 || isLarge(address) ? 0 : SIZES[address >>> INDEX_BITS];
         int packed = pages.patterns.pack(entry);
         int size = packed == 0 ? entry.size() : packed;
-        boolean stays = size <= room && room <= size + size / 4 + 2 * GRAIN;
-        int chosen = stays ? address : newCell(address == 0 ? size : Math.min(size + GRAIN, entry.size()));
+        int roomy = size + size / 4 + GRAIN;
+        boolean stays = size <= room && room <= roomy + GRAIN;
+        int chosen = stays ? address : newCell(address == 0 ? size : Math.min(roomy, entry.size()));
         recount(chosen, stays ? unpackedLength(address) : 0, packed == 0 ? 0 : entry.size());
         slab(chosen).write(chosen & INDEX_MASK, entry.array(), packed == 0 ? 0 : entry.size(), size);
         return chosen;
@@ -128,13 +132,16 @@ final class CellHeap {
     /** The cell's {@link #unpackedLength} changes. */
     private void recount(int address, int before, int after) {
         if (before != after) {
-            countSpared(spared(address, after) - spared(address, before));
+            sparedBytes += spared(address, after) - spared(address, before);
+            if (Math.abs(sparedBytes - toldBytes) > MAX_SMALL) {
+                tellSpared();
+            }
         }
     }
 
-    private void countSpared(long more) {
-        sparedBytes += more;
-        pages.countSpared(more);
+    private void tellSpared() {
+        pages.countSpared(sparedBytes - toldBytes);
+        toldBytes = sparedBytes;
     }
 
     private static int spared(int address, int unpackedLength) {
@@ -185,7 +192,8 @@ final class CellHeap {
 
     void clear() {
         countInHeap(-heapBytes);
-        countSpared(-sparedBytes);
+        sparedBytes = 0;
+        tellSpared();
         large.clear();
         for (Slab slab : slabs) {
             if (slab != null) {

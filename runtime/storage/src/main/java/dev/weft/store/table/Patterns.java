@@ -12,8 +12,8 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
  * <em>pattern</em> for good. A <em>packed</em> cell has only those words of a value, of eight bytes each, that differ from the pattern's.
  *
  * <pre>
- * packed = 0 pattern:u8 keyLength:u8 valueLength:u16 restOfKey group* restOfValue
- * group  = mask:u8 word*       for eight words that both values have; the mask's bits say which of them follow
+ * packed = 0 pattern:u8 keyLength:u8 valueLength:u16 restOfKey mask word* restOfValue
+ * mask   = a bit for each word that both values have, set if the word follows
  * </pre>
  *
  * No key is empty, so any other cell is a plain entry. Packed cells never leave the process, and so are part of no format.
@@ -23,7 +23,6 @@ final class Patterns {
     private static final int HEAD_BYTES = 5;
     private static final int SLOTS = 256;
     private static final int PROBES = 8;
-    private static final int GROUP_BYTES = Byte.SIZE * Long.BYTES;
 
     /** The largest length that takes one byte in an entry. A small value's takes at most two. */
     private static final int SHORT = 127;
@@ -31,7 +30,7 @@ final class Patterns {
     /** @param prefix of its keys, with the zero byte that ends the class's name */
     @SuppressWarnings("ArrayRecordComponent") // never compared
     private record Pattern(byte[] prefix, byte[] value) {
-        /** How many bytes of a value of that length are in groups. */
+        /** How many bytes of a value of that length the mask covers. */
         int compared(int valueLength) {
             return Math.min(valueLength, value.length) & -Long.BYTES;
         }
@@ -47,7 +46,7 @@ final class Patterns {
         if (keyLength < 0) {
             return 0;
         }
-        entry.reserve(HEAD_BYTES + end + end / GROUP_BYTES + Long.BYTES);
+        entry.reserve(HEAD_BYTES + end + end / Long.SIZE);
         byte[] bytes = entry.array();
         int keyEnd = 1 + keyLength;
         int value = keyEnd + (bytes[keyEnd] < 0 ? 2 : 1);
@@ -60,25 +59,41 @@ final class Patterns {
         Bytes.setI32(bytes, end + 1, slot | keyLength << 8 | (end - value) << 16);
         int at = copy(bytes, 1 + pattern.prefix.length, keyEnd, end + HEAD_BYTES);
         int compared = pattern.compared(end - value);
-        at = writeGroups(pattern.value, compared, bytes, value, at);
+        at = writeWords(pattern.value, compared / Long.BYTES, bytes, value, at);
         int length = copy(bytes, value + compared, end, at) - end;
         return length < end ? length : 0;
     }
 
-    /** Returns where they end. */
-    private static int writeGroups(byte[] pattern, int compared, byte[] bytes, int value, int start) {
-        int at = start;
-        int maskAt = start;
-        for (int offset = 0; offset < compared; offset += Long.BYTES) {
-            if (offset % GROUP_BYTES == 0) {
-                maskAt = at++;
-                bytes[maskAt] = 0;
+    /** Writes the mask and the words, and returns where they end. Which words differ cannot be predicted, so it does not branch on that. */
+    private static int writeWords(byte[] pattern, int words, byte[] bytes, int value, int start) {
+        int at = start + Math.ceilDiv(words, Byte.SIZE);
+        for (int first = 0; first < words; first += Long.SIZE) {
+            int count = Math.min(Long.SIZE, words - first);
+            int from = first * Long.BYTES;
+            long mask = 0;
+            for (int i = 0; i < count; i++) {
+                int offset = from + i * Long.BYTES;
+                long difference = Bytes.i64(bytes, value + offset) ^ Bytes.i64(pattern, offset);
+                mask |= (difference | -difference) >>> 63 << i;
             }
-            long word = Bytes.i64(bytes, value + offset);
-            if (word != Bytes.i64(pattern, offset)) {
-                bytes[maskAt] |= (byte) (1 << (offset % GROUP_BYTES / Long.BYTES));
-                Bytes.setI64(bytes, at, word);
-                at += Long.BYTES;
+            for (int i = 0; i < count; i += Byte.SIZE) {
+                bytes[start + (first + i) / Byte.SIZE] = (byte) (mask >>> i);
+            }
+            for (; mask != 0; mask &= mask - 1, at += Long.BYTES) {
+                Bytes.setI64(bytes, at, Bytes.i64(bytes, value + from + Long.BYTES * Long.numberOfTrailingZeros(mask)));
+            }
+        }
+        return at;
+    }
+
+    /** The reverse, over a copy of the pattern. */
+    private static int readWords(int words, byte[] bytes, int value, int start) {
+        int at = start + Math.ceilDiv(words, Byte.SIZE);
+        for (int first = 0; first < words; first += Long.SIZE) {
+            int from = value + first * Long.BYTES;
+            long mask = Bytes.i64(bytes, start + first / Byte.SIZE) & (-1L >>> Math.max(0, first + Long.SIZE - words));
+            for (; mask != 0; mask &= mask - 1, at += Long.BYTES) {
+                Bytes.setI64(bytes, from + Long.BYTES * Long.numberOfTrailingZeros(mask), Bytes.i64(bytes, at));
             }
         }
         return at;
@@ -91,7 +106,7 @@ final class Patterns {
         if (length == 0) {
             return;
         }
-        buffer.reserve(length);
+        buffer.reserve(length + Long.BYTES);
         byte[] bytes = buffer.array();
         int end = start + length;
         var _ = copy(bytes, start + HEAD_BYTES, buffer.size(), end);
@@ -112,11 +127,7 @@ final class Patterns {
 
         int compared = pattern.compared(valueLength);
         System.arraycopy(pattern.value, 0, bytes, value, compared);
-        for (int group = value; group < value + compared; group += GROUP_BYTES) {
-            for (int mask = bytes[at++] & 0xFF; mask != 0; mask &= mask - 1, at += Long.BYTES) {
-                Bytes.setI64(bytes, group + Long.BYTES * Integer.numberOfTrailingZeros(mask), Bytes.i64(bytes, at));
-            }
-        }
+        at = readWords(compared / Long.BYTES, bytes, value, at);
         buffer.truncate(copy(bytes, at, at + valueLength - compared, value + compared));
     }
 

@@ -76,3 +76,33 @@ this guest gives free pages back to its host, and touching them again took 4 ms 
 
 **Limits.** Three copies remain on the primary and two on a backup. The JVM also reaches no safepoint while it clears a new
 array, so any thread that allocates 128 MB of fresh memory can stop its process for a while: 832 ms at most in those runs.
+
+# A quicker pass
+
+**Problem.** Saving only what was reported [lost writes](bugs/small-change-costs-the-whole-state.md), so a save again looks at every object. The goal for a map of 10 MB is 15 ms.
+It has 312,500 entries, and by a profile on four cores of a busy guest one save took:
+
+| | ms |
+| --- | --- |
+| the map listing its nodes | 12 |
+| asking each key whether its hash needs saving | 6 |
+| fetching and comparing the values | 21 |
+| first touches of 22 MB of new arrays, on average | 8 |
+| copying and comparing the bytes | 2 |
+
+The first touches explain why runs differ so much. While a heap still grows, they take about 100 ms of each save, and afterwards none.
+
+**Done.** `MapListing` fetches nodes and keys ahead, and notes whether all keys are plain. `Leaves` compares one field in up to 256 objects at a time.
+The two were timed only together. These are medians of a second's calls, once the heap had grown, old and new in turn:
+
+| | before, ms | after |
+| --- | --- | --- |
+| a change to one value | 69, 62, 81 | 51, 66, 63 |
+| one key added and one removed | 81, 84, 95 | 53, 70, 49 |
+
+**The goal is missed, and a wrong guess** was that overlapped misses are nearly free. Even the tightest loop took 15 to 25 ns for each object in this guest, and an entry
+has three: node, key and value. So no pass in the map's order can reach 15 ms here.
+
+**What might.** A shadow of the nodes and values in the order of their addresses would read memory in sequence. It would have to follow insertions without being sorted again,
+and the log and the state would have to be patched in place of copied. None of that was built. A patch alone would spare one of the two copies of the state, but the store then
+has its value in pieces, and the next write that comes without a patch, such as a transaction's, would send all of it.

@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.ConcurrentModificationException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -82,7 +81,7 @@ public class CollectionCodec extends TypeCodec {
             return elementsOf(elements);
         }
         if (first == null && value instanceof HashMap<?, ?> map) {
-            return keysAndValues(map);
+            return MapListing.of(map).parts;
         }
         List<@Nullable Object> parts = new ArrayList<>();
         if (first != null) {
@@ -106,22 +105,6 @@ public class CollectionCodec extends TypeCodec {
 
     private static @Nullable Object[] elementsOf(Collection<?> elements) {
         return elements instanceof BlockingQueue ? QueueLocks.elements(elements) : elements.toArray();
-    }
-
-    private static @Nullable Object[] keysAndValues(Map<?, ?> map) {
-        @Nullable Object[] parts = new Object[2 * map.size()];
-        int[] next = {0};
-        map.forEach((key, mapped) -> {
-            if (next[0] < parts.length) {
-                parts[next[0]] = key;
-                parts[next[0] + 1] = mapped;
-            }
-            next[0] += 2;
-        });
-        if (next[0] != parts.length) {
-            throw new ConcurrentModificationException();
-        }
-        return parts;
     }
 
     @Override

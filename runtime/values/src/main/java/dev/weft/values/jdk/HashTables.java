@@ -62,7 +62,14 @@ final class HashTables {
         public @Nullable Object[] write(Object value, WriteContext writer) {
             Object map = isSet ? MAP.require(value) : value;
             writer.out().varint(size(TABLE.get(map), THRESHOLD.bits(map))).i32((int) LOAD_FACTOR.bits(map));
-            return super.write(value, writer);
+            if (isSet) {
+                return super.write(value, writer);
+            }
+            MapListing listing = MapListing.of((HashMap<?, ?>) value);
+            if (!listing.hasPlainKeys) {
+                finishKeys(value, listing.parts, writer);
+            }
+            return listing.parts;
         }
 
         @Override

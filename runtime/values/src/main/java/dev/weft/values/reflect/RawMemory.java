@@ -112,6 +112,15 @@ public final class RawMemory {
         }
     }
 
+    /** Brings the object into the processor's cache, if the caller uses the result. That is a byte of its header, and means nothing. */
+    public static int touch(Object object) {
+        try {
+            return (byte) GET_BYTE.invoke(object, 0L);
+        } catch (Throwable e) {
+            throw JdkAccess.unchecked(e);
+        }
+    }
+
     public static void putBits(Object owner, long offset, int width, long bits) {
         try {
             switch (width) {

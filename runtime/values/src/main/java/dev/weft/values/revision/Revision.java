@@ -6,9 +6,6 @@ import dev.weft.values.format.Tag;
 import dev.weft.values.graph.GraphCodec;
 import dev.weft.values.graph.GraphNumbering;
 import dev.weft.values.graph.PartWriter;
-import dev.weft.values.object.ObjectCodec;
-import dev.weft.values.reflect.FieldSlot;
-import dev.weft.wire.Bytes;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.util.ArrayList;
@@ -66,7 +63,7 @@ final class Revision {
     private final WriteLog added = new WriteLog(16);
     private final PartWriter writer;
     private final Out out;
-    private final In head = new In(Bytes.NONE);
+    private final Leaves leaves;
     private final List<Edit> edits = new ArrayList<>();
 
     /** The next place in the log, and how many objects come before it. */
@@ -86,6 +83,7 @@ final class Revision {
         this.log = last.log;
         this.writer = graphs.partWriter(last.numbering, added);
         this.out = writer.out();
+        this.leaves = new Leaves(log, state);
     }
 
     /** Null if the body must be written afresh. Either way, the last save is used up. */
@@ -93,6 +91,7 @@ final class Revision {
     LastSave run() {
         Level level = keep(null);
         while (level != null) {
+            passLeaves(level);
             if (level.next < level.parts.length && level.left > 0 && level.parts[level.next] == log.values[place]) {
                 level.next++;
                 level.left--;
@@ -104,6 +103,14 @@ final class Revision {
             }
         }
         return added.unrepeatable ? null : edits.isEmpty() ? last : applyEdits();
+    }
+
+    private void passLeaves(Level level) {
+        leaves.findRun(level.parts, level.next, Math.min(level.parts.length, level.next + level.left), place);
+        level.left -= leaves.endIndex - level.next;
+        level.next = leaves.endIndex;
+        place = leaves.endPlace;
+        objects += leaves.objects;
     }
 
     /** Goes past the value in the log, which is still where it was. Returns the level to go on in. */
@@ -118,10 +125,6 @@ final class Revision {
         }
         objects++;
         Object value = Objects.requireNonNull(log.values[at]);
-        if (codec instanceof ObjectCodec object && isUnchangedLeaf(at, value, object)) {
-            place += log.counts[at];
-            return level;
-        }
         int newStart = out.size();
         @Nullable Object[] parts = writer.writeHead(value, codec);
         int start = headOf(at);
@@ -134,28 +137,6 @@ final class Revision {
         int left = log.counts[at];
         log.counts[at] = parts.length;
         return parts.length == 0 && left == 0 ? level : new Level(level, value, parts, left);
-    }
-
-    /** Whether the object is as it was, and has no parts to look into. Most are, and this writes and allocates nothing. */
-    private boolean isUnchangedLeaf(int at, Object value, ObjectCodec codec) {
-        FieldSlot[] references = codec.references();
-        if (!codec.isOnlyFields()) {
-            return false;
-        }
-        for (int i = 0; i < references.length; i++) {
-            if (log.codecs[at + 1 + i] != null || references[i].get(value) != log.values[at + 1 + i]) {
-                return false;
-            }
-        }
-        int start = headOf(at);
-        var _ = head.reset(state, start, state.length - start).count();
-        for (FieldSlot slot : codec.primitives()) {
-            int unusedBits = Long.SIZE - Byte.SIZE * slot.primitive().width();
-            if ((slot.bits(value) ^ slot.primitive().read(head)) << unusedBits != 0) {
-                return false;
-            }
-        }
-        return true;
     }
 
     /** The objects lie all over the heap. In a loop as short as this, the processor waits for many of them at once. */

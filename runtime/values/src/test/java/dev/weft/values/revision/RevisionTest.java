@@ -223,4 +223,36 @@ class RevisionTest {
             assertThat(new Revision(graphs, last).run().state()).isEqualTo(afresh(stock));
         }
     }
+
+    /** The map is large enough to be fetched ahead. It has a null key, a bucket that is a tree, and values of several classes. */
+    @Test
+    void aChangeAnywhereAmongManyLeavesIsFound() {
+        Random random = new Random(1);
+        Map<Object, Object> map = new HashMap<>();
+        List<Leaf> leaves = new ArrayList<>();
+        for (long i = 0; i < 5000; i++) {
+            leaves.add(new Leaf());
+            map.put(i == 0 ? null : i < 20 ? (Object) (i << 32 | i) : "key-" + i, leaves.getLast());
+            map.put("other-" + i / 500, i % 1000 < 500 ? new Pair(i, null) : new Item());
+        }
+        Stock stock = stock();
+        stock.tail = map;
+        Revision.LastSave last = logged(stock);
+        for (int save = 0; save < 300; save++) {
+            for (int changes = 1 << save % 9; changes > 0; changes--) {
+                Leaf leaf = leaves.get(random.nextInt(leaves.size()));
+                switch (random.nextInt(6)) {
+                    case 0 -> leaf.flag = !leaf.flag;
+                    case 1 -> leaf.letter ^= (char) (1 << random.nextInt(16));
+                    case 2 -> leaf.number ^= 1 << random.nextInt(32);
+                    case 3 -> leaf.amount ^= 1L << random.nextInt(64);
+                    case 4 -> leaf.ratio = -leaf.ratio;
+                    default -> leaf.note = "note " + save;
+                }
+            }
+            last = new Revision(graphs, last).run();
+            assertThat(Arrays.mismatch(last.state(), afresh(stock))).isEqualTo(-1);
+        }
+        assertThat(last.log().objects()).filteredOn(Leaf.class::isInstance).hasSameSizeAs(leaves);
+    }
 }

@@ -16,9 +16,6 @@ import org.jspecify.annotations.Nullable;
 final class Leaves {
     private static final int MOST = 256;
 
-    /** With more, their count in the state would take a second byte. */
-    private static final int MOST_REFERENCES = 127;
-
     private final WriteLog log;
     private final byte[] state;
 
@@ -26,6 +23,9 @@ final class Leaves {
     private final int[] places = new int[MOST];
 
     private final int[] indexes = new int[MOST];
+
+    /** Where its numbers begin in the state, which is after the length of its head. */
+    private final int[] numbers = new int[MOST];
 
     /** Where the last run has ended, in the log and among the parts, and how many objects it had. */
     int endPlace;
@@ -54,7 +54,7 @@ final class Leaves {
             if (codec == null) {
                 continue;
             }
-            if (leaf == null && codec instanceof ObjectCodec object && mayBeLeaf(object)) {
+            if (leaf == null && codec instanceof ObjectCodec object && object.isOnlyFields()) {
                 leaf = object;
                 references = object.references().length;
             }
@@ -68,10 +68,6 @@ final class Leaves {
         objects = leaf == null ? 0 : unchanged(leaf, count);
         endPlace = objects < count ? places[objects] : at;
         endIndex = objects < count ? indexes[objects] : index;
-    }
-
-    private static boolean mayBeLeaf(ObjectCodec codec) {
-        return codec.isOnlyFields() && codec.references().length <= MOST_REFERENCES;
     }
 
     private boolean hasObjects(int from, int count) {
@@ -90,12 +86,17 @@ final class Leaves {
         for (int i = 0; i < references.length; i++) {
             count = withSameReference(references[i].offset(), 1 + i, count);
         }
-        // An object's bytes end with its numbers, and then the count of its parts.
-        FieldSlot[] primitives = codec.primitives();
-        for (int i = primitives.length - 1, after = 1; i >= 0; i--) {
-            int width = primitives[i].primitive().width();
-            count = withSameNumber(primitives[i].offset(), width, after, count);
-            after += width;
+        for (int i = 0; i < count; i++) {
+            int at = log.headOf(places[i], state);
+            while (state[at] < 0) {
+                at++;
+            }
+            numbers[i] = at + 1;
+        }
+        int end = 0;
+        for (FieldSlot slot : codec.primitives()) {
+            end += slot.primitive().width();
+            count = withSameNumber(slot.offset(), slot.primitive().width(), end, count);
         }
         return count;
     }
@@ -112,13 +113,12 @@ final class Leaves {
     }
 
     /** A state begins with its body's type, so eight bytes can be read before the end of any number. */
-    private int withSameNumber(long offset, int width, int bytesAfter, int count) {
+    private int withSameNumber(long offset, int width, int end, int count) {
         int unusedBits = Long.SIZE - Byte.SIZE * width;
         for (int i = 0; i < count; i++) {
             int at = places[i];
-            int end = (at + 1 == log.size ? state.length : log.offsets[at + 1]) - bytesAfter;
             long now = RawMemory.getBits(Objects.requireNonNull(log.values[at]), offset, width);
-            if ((now ^ Bytes.i64(state, end - Long.BYTES) >>> unusedBits) << unusedBits != 0) {
+            if ((now ^ Bytes.i64(state, numbers[i] + end - Long.BYTES) >>> unusedBits) << unusedBits != 0) {
                 return i;
             }
         }

@@ -6,7 +6,6 @@ import dev.weft.values.format.Tag;
 import dev.weft.values.graph.GraphCodec;
 import dev.weft.values.graph.GraphNumbering;
 import dev.weft.values.graph.PartWriter;
-import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -127,7 +126,7 @@ final class Revision {
         Object value = Objects.requireNonNull(log.values[at]);
         int newStart = out.size();
         @Nullable Object[] parts = writer.writeHead(value, codec);
-        int start = headOf(at);
+        int start = log.headOf(at, state);
         int end = offset(place);
         if (Arrays.equals(out.array(), newStart, out.size(), state, start, end)) {
             out.truncate(newStart);
@@ -272,19 +271,5 @@ final class Revision {
 
     private int offset(int at) {
         return at == log.size ? state.length : log.offsets[at];
-    }
-
-    /** Where the value's bytes go on after its type. */
-    private int headOf(int at) {
-        int start = log.offsets[at];
-        start += state[start] == Tag.HASHED ? 1 + Integer.BYTES : 0;
-        if (state[start] >= Tag.FIRST_TYPE) {
-            return start + 1;
-        }
-        In in = new In(state, start, state.length - start);
-        if (in.count() == Tag.NEW_TYPE) {
-            in.skip(in.count());
-        }
-        return in.position();
     }
 }

@@ -1,8 +1,10 @@
 package dev.weft.values.revision;
 
 import dev.weft.values.codec.TypeCodec;
+import dev.weft.values.format.Tag;
 import dev.weft.values.graph.ObjectTable;
 import dev.weft.values.graph.WriteListener;
+import dev.weft.wire.In;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -106,6 +108,20 @@ final class WriteLog implements WriteListener, ObjectTable {
             due += counts[next] - 1;
         }
         return next;
+    }
+
+    /** Where the value's bytes go on after its type. */
+    int headOf(int at, byte[] state) {
+        int start = offsets[at];
+        start += state[start] == Tag.HASHED ? 1 + Integer.BYTES : 0;
+        if (state[start] >= Tag.FIRST_TYPE) {
+            return start + 1;
+        }
+        In in = new In(state, start, state.length - start);
+        if (in.count() == Tag.NEW_TYPE) {
+            in.skip(in.count());
+        }
+        return in.position();
     }
 
     private void reserve(int more) {

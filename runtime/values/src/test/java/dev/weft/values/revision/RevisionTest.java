@@ -14,12 +14,15 @@ import dev.weft.values.reflect.RawMemory;
 import dev.weft.wire.Out;
 import java.time.DayOfWeek;
 import java.time.Instant;
+import java.util.AbstractSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -254,5 +257,33 @@ class RevisionTest {
             assertThat(Arrays.mismatch(last.state(), afresh(stock))).isEqualTo(-1);
         }
         assertThat(last.log().objects()).filteredOn(Leaf.class::isInstance).hasSameSizeAs(leaves);
+    }
+
+    static final class Days extends AbstractSet<Integer> {
+        byte bits = 1;
+
+        @Override
+        public Iterator<Integer> iterator() {
+            return BitSet.valueOf(new byte[] {bits}).stream().iterator();
+        }
+
+        @Override
+        public int size() {
+            return Integer.bitCount(bits & 0xFF);
+        }
+    }
+
+    @Test
+    void aChangeToALeafWithAChecksumAfterItsNumbersIsFound() {
+        Stock stock = stock();
+        Days days = new Days();
+        stock.tail = days;
+        for (int bits = 0; bits < 256; bits++) {
+            days.bits = 21;
+            Revision.LastSave last = logged(stock);
+            days.bits = (byte) bits;
+            assertThat(Arrays.mismatch(new Revision(graphs, last).run().state(), afresh(stock)))
+                    .isEqualTo(-1);
+        }
     }
 }

@@ -140,6 +140,46 @@ A cycle costs about 0.5 µs for each live object, whatever their size. These gai
 | The serial collector or G1, with 10 or 16 MB young | half of it survives each time: pauses of 30 to 130 ms, and 120 to 146 µs a plan. The serial one saved the carrier a tenth |
 | Copying only regions that are 70% garbage; those that are 5% | 49 to 55 µs, against 51 to 65 |
 
+## Where the memory is
+
+By `smaps`, `pagemap` and the JVM's native tracking, in `peak` on 4 nodes with 1,000,000 objects or fewer, at 3,300 to 3,850 plans a second. Each node then has about its share of the full load.
+They were on 4 cores of a busy guest, and overloaded while they warmed up.
+
+| a node | MB |
+| --- | --- |
+| heap that threads have allocated in: 448 of growth, and what came during a wait for a turn or a slow cycle | 540 to 600 |
+| heap that the collector has copied into, at its far end. Survivors go to and fro between two stretches | 160 to 190 |
+| stray regions; see below | 50 to 90 |
+| the tables' cells, before they were [packed](tables.md#cells-without-what-their-class-has-in-common) | 266 |
+| the collector's marks | 40 |
+| the class cache and the JVM itself, mostly shared but counted for each process | 60 |
+| compiled code, classes, stacks and the rest | 60 to 80 |
+
+Only 92 MB of that heap was live: 38 of byte arrays, 13 of buckets, and about 35 of frames, segments and resident objects. The driver took 650 MB for 61 live, the other client 324 for 13,
+each controller 170 and the command 140. Buffers of the log and the links were too small to show.
+
+Packing the cells took all processes from 6,402 to 5,443 MB for 1,000,000 objects, in one pair of runs with no kill. The p99 was 56 ms in both, and the CPU 889 and 846 µs a plan, which is within the noise.
+
+The rest of the way to 8 GB is heap, and no free way to shrink that was found. These were only reasoned through:
+
+| option | why not |
+| --- | --- |
+| Less growth | 8 GB needs about 290 MB, and so half as many cycles again. Allocation is too flat to make up for that: no site has a tenth |
+| Letting the collector uncommit | It does so after every requested cycle, from the busy end of the heap, and a region comes back without its large page |
+| Giving a burst's memory back by `madvise`, on arrays that are allocated for that | Large arrays lie at the unused end of the heap. A smaller one keeps its header's page, which the kernel makes large again |
+| A smaller reserve for the collector, so that its stretch adjoins the threads' | The same option bounds what one cycle may copy, so a large live heap would end in a full collection |
+
+## Why a long run's memory rises
+
+It is no leak. In five minutes of that load, all processes went from 5,491 to 6,018 MB, while a node's heap held 83 to 93 MB after a collection at the start and 86 to 91 at the end. There are three causes, and each has a bound.
+
+- **Stray regions.** Shenandoah reserves the top 5% of the heap for copying. When the copying is over, it lends the threads as many of those regions as it is about to free, from the reserve's bottom, and the threads
+  allocate from the top of what they have. So each cycle touches 2 to 8 MB at a place that depends on how much it freed. `pagemap` showed regions 198, 256 and 336 MB into the reserve, after cycles that had freed about that much. They cannot exceed one growth.
+- **Records.** A heap keeps the most that it ever used, and a longer run meets a longer stall. One node's went up by 32 MB at once.
+- **Cells** now grow as a state leaves its first values, up to the size that they always had.
+
+**Wrong guess: that the driver leaks.** Its heap kept 2 MB more after each cycle, from about when a profiler was attached to it. In 200 s without one, it stayed between 49 and 55 MB.
+
 ## An idle JVM
 
 400 idle nodes took 5.1 cores, for 80,000 wake-ups a second.

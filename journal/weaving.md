@@ -66,6 +66,18 @@ Weaving took 11.4 s of CPU in a Spring Boot start, and no part of it over a seve
 Checking each class's own dependencies would survive an edit, but reading those took 1.4 s. A second start takes 4.6 s against 2.8 s unwoven, in three runs each; the aim was 1.5 times.
 Before two small mends, a second of that went to `Births`, since one of Tomcat's constructors reads a transient field that leads to the whole server.
 
+On four busy cores a small web application later took 4.1, 3.7 and 3.6 s, against 2.3, 2.2 and 2.6. By one profile, its main thread had 1.1 s more to do:
+
+| | ms |
+| --- | --- |
+| `Births`, nearly all for that constructor, of `ApplicationFilterConfig` | 350 |
+| before `main`: listing and checksumming the jars, and patching sockets | 290 |
+| reading woven classes from the cache | 150 |
+| parsing and verifying larger classes | 150 |
+| weaving the classes that are not kept, such as generated ones | 110 |
+
+A limit on what `Births` walks would reach the aim. But past it an object would have to be refused, which breaks programs that work, or trusted, which loses data. So nothing was changed.
+
 ## The packages of `objects`
 
 **Problem.** Its 42 classes were nearly all in one cycle. The lowest of them found the thread runtime through `ObjectSpace`, which holds

@@ -5,6 +5,7 @@ import dev.weft.values.reflect.FieldSlot;
 import dev.weft.values.reflect.RawMemory;
 import java.util.ConcurrentModificationException;
 import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +41,7 @@ final class MapListing implements BiConsumer<@Nullable Object, @Nullable Object>
         parts = new Object[2 * size];
     }
 
-    static MapListing of(HashMap<?, ?> map) {
+    static MapListing of(Map<?, ?> map) {
         MapListing listing = new MapListing(map.size());
         if (map.size() >= LARGE_SIZE && map.getClass() == HashMap.class) {
             listing.table = (Object[]) TABLE.require(map);

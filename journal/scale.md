@@ -359,3 +359,11 @@ The simulation's figures are in `docs/scale.md`. A node's frames do not grow. Tw
 
 Not done: a failover still waits for a silent client, since it may be inside a block whose monitor was on the lost node. Clients that never lock a remote object could be left out, if their first such block had to ask the controllers.
 Connections are still between nodes, and keys are still listed shard by shard.
+
+## The eighth round: the late interrupts again
+
+The questions, each of which needs machines that are nearly full of a tunnel's work. A rehearsal on five comes first.
+
+1. Where does each late interrupt among 400 nodes spend its time: in a node's pause, in waiting for a core, in a route, in the network, or on a core that its host did not run?
+2. With that cause removed, does the step hold?
+3. Only if it does: are CPU a plan and p50 at 1,000 nodes within 1.25 times those at 400?

@@ -365,5 +365,6 @@ Connections are still between nodes, and keys are still listed shard by shard.
 The questions, each of which needs machines that are nearly full of a tunnel's work. A rehearsal on five comes first.
 
 1. Where does each late interrupt among 400 nodes spend its time: in a node's pause, in waiting for a core, in a route, in the network, or on a core that its host did not run?
-2. With that cause removed, does the step hold?
-3. Only if it does: are CPU a plan and p50 at 1,000 nodes within 1.25 times those at 400?
+2. A machine that falls behind sends twice its usual packets. Which are they, and do fewer probes help? With that change, does the step hold?
+3. On a full machine the optimising compiler takes as much as the carriers. Does any rank keep it from that?
+4. Only if the step holds: are CPU a plan and p50 at 1,000 nodes within 1.25 times those at 400?

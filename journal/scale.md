@@ -368,3 +368,52 @@ The questions, each of which needs machines that are nearly full of a tunnel's w
 2. A machine that falls behind sends twice its usual packets. Which are they, and do fewer probes help? With that change, does the step hold?
 3. On a full machine the optimising compiler takes as much as the carriers. Does any rank keep it from that?
 4. Only if the step holds: are CPU a plan and p50 at 1,000 nodes within 1.25 times those at 400?
+
+No change to the product came of it, and the step missed twice, so 1,000 nodes did not run. The two runs are in `docs/scale.md`.
+
+Each member logged every copy of an interrupt that it got. On each machine a real-time thread read the scheduler's figures every 50 ms, with the time that the host held back (*steal*).
+
+- **Steal explains nearly all of it.** Of 2,365 and 2,491 late interrupts that were traced, 98% and 95% met a machine with a quarter or more of steal during that very interrupt. Five machines had 73% of the first run's heads, and two had half of the second's.
+  We did not count how many timely interrupts also pass such a machine.
+- **Some no code could save.** On the worst machine even the real-time thread was kept from a core for over 100 ms 79 times, and once for 487.
+- **Pauses of the JVM are no longer a cause.** Eight of those interrupts met over 50 ms of them.
+- Most of the second run's late interrupts in the warm-up were of one client, whose own host took half of its cores.
+
+The seventh round had 114 late, and a p50 of 1.4 times the floor, on machines with as much steal on average. The two builds never ran on the same machines, so **a regression is not ruled out**. Nor was the tracing's own cost measured.
+
+### A wrong guess: probes
+
+Once a starved machine was far enough behind, it sent 9,500 packets a second in place of 4,400. TCP's retransmissions were up to 900 of them. We blamed the links: each probes as soon as TCP has not acknowledged its bytes, and
+all 1,600 of a machine would do so at once. [The patch](attempts/later-probes.patch) waits 500 ms more for the acknowledgement, and complains at the same time as before.
+
+One cluster switched between the two rules every 20 s. For half of each period, a real-time loop took part of both cores on eight machines.
+
+| the loop takes | probes a second that such a machine gets: old, new | late interrupts in each period: old | new |
+| --- | --- | --- | --- |
+| 36% or 46% | 23, 17 | 54, 14, 12, 23 | 24, 11, 131, 5 |
+| 58% or 66% | 33, 20 | 45, 119, 48 | 42, 78, 173 |
+
+So probes were 2% of its frames at most, and the patch was not kept. But the loop never set off the flood. It takes the cores in even turns of 50 ms, and a host takes them for hundreds at a time.
+Messages were counted by type only in these trials, so **what the flood consists of is still unknown**, and the patch may yet help there.
+
+### The compiler's rank
+
+A cold machine that is full gives the optimising compiler 0.4 cores, nearly as much as its carriers. Each node has its own session, and the kernel shares cores by session before it looks at ranks. Five settings ran side by side, on 20 machines each,
+while a new cluster's load rose to the full rate within a minute. The cores are of the 20 s in which the machines were fullest.
+
+| sessions; the compiler | compiler, cores | carriers that wait for a core | interrupts over 100 ms: median machine, worst | longest pause, ms |
+| --- | --- | --- | --- | --- |
+| one each; nice 10, as now | 0.47 | 2.2 | 9, 241 | 57 |
+| one each; `SCHED_IDLE` | 0.44 | 2.5 | 10, 151 | 90 |
+| one for all; nice 10 | 0.41 | 2.3 | 14, 2,418 | 154 |
+| one for all; nice 19 | 0.41 | 1.9 | 7, 70 | 146 |
+| one for all; `SCHED_IDLE` | 0.40 | 2.0 | 11, 39 | 248 |
+
+No rank takes much from the compiler or helps the median machine, and each had longer pauses. The worst machines cannot rank them, since the hot keys were not spread evenly.
+That cluster was overloaded: it fell to half the offered rate, with a p99 of 35 s.
+
+### What should come next
+
+- **Placement by slack.** A machine that stays short of CPU should give its primaries away, and take none back on rejoining. The same few machines were starved for minutes. That should mend the p99, but not the interrupts of the first seconds.
+- Count messages by type on a machine that is stopped for 300 ms at a time, to explain the flood.
+- Run the seventh round's build and this one in turn, on the same machines.

@@ -78,6 +78,9 @@ And three by running it:
 - The census did not count a waiter that had no Java thread.
 - A poll for whether a waiter had been woken kept every `wait()` from unwinding. Only the count of threads showed it.
 
+A path's callee was first named by a hash code, so `stepAa` took the path of `stepBB` and ran its writes twice. A 64-bit fingerprint made that unlikely.
+It is now the method's interned name, which is as cheap to compare and cannot collide. Two paths with one hash would still share their lines in a trace, and nothing else.
+
 Whatever is kept by Java thread must be forgotten between jobs, in `Visits.runJob`. The notes of `FrameMemo` and `Attention` merged in without a conflict, and would have passed from one logical thread to the next.
 
 ## Not built

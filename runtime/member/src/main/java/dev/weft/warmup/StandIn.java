@@ -100,7 +100,7 @@ final class StandIn implements Invoking, Lifecycle, Encoding, Undoing {
         if (resumes) {
             return !Reply.isUnwound(threads.resumeCall(frame));
         }
-        frame.offerPath(FramePath.FIRST_PATH, 0);
+        frame.offerPath(FramePath.FIRST_PATH, null);
         Ref next = anyObject(hopsLeft);
         byte[] request = {(byte) hopsLeft};
         return !Reply.isUnwound(frame.canUnwind() ? threads.callOrUnwind(next, request) : threads.call(next, request));
@@ -112,7 +112,7 @@ final class StandIn implements Invoking, Lifecycle, Encoding, Undoing {
             if (resumes) {
                 return threads.resumeWait(frame) != Locking.Wait.GOES_ON;
             }
-            frame.offerPath(FramePath.FIRST_PATH | FramePath.HAS_HANDLER, 0);
+            frame.offerPath(FramePath.FIRST_PATH | FramePath.HAS_HANDLER, null);
             onWaiting.run();
             if (frame.canUnwind()) {
                 return threads.awaitOrUnwind(frame.ref(), 0);

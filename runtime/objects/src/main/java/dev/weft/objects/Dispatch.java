@@ -17,7 +17,6 @@ import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FramePath;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
-import dev.weft.values.bytecode.Fingerprints;
 import dev.weft.values.lending.LentValues;
 import java.lang.invoke.MethodHandle;
 import java.util.Objects;
@@ -32,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Dispatch {
     /** The callee of a {@link FramePath} that leads to {@code Object.wait}. */
-    public static final long WAIT = Fingerprints.hash("java/lang/Object.wait");
+    public static final String WAIT = "java/lang/Object.wait";
 
     private final Threads threads;
     private final Messages messages;
@@ -231,7 +230,7 @@ public final class Dispatch {
     private Object encode(Identity target, Operation operation, @Nullable Object[] arguments, boolean isOwnCall) {
         Frame frame = threads.frame();
         if (frame != null) {
-            frame.confirmPath(operation.signatureHash, target);
+            frame.confirmPath(operation.signature, target);
         }
         Peeks.calling(operation);
         Messages.Request request = messages.request(operation, arguments, isOwnCall);

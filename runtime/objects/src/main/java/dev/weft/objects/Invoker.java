@@ -219,7 +219,7 @@ final class Invoker implements Invoking {
             path |= FramePath.NEEDS_STACK;
         }
         frame.setCode(operation);
-        frame.offerPath(path, operation.keyHash);
+        frame.offerPath(path, operation.key);
     }
 
     /** The method has thrown. If it has borrowed values, and none go back with the exception, that is thrown again to end the loan first. */

@@ -72,7 +72,9 @@ final class Traces {
 
     private final Map<Stack, StackTraceElement[]> named = new ConcurrentHashMap<>();
 
-    private final Map<Long, StackTraceElement[]> byPath = new ConcurrentHashMap<>();
+    private record Calling(long path, Operation callee) {}
+
+    private final Map<Calling, StackTraceElement[]> byPath = new ConcurrentHashMap<>();
 
     /** Cuts the trace of a throwable that is about to leave its frame, unless the application has seen or set it. */
     void trim(Throwable thrown) {
@@ -164,7 +166,7 @@ final class Traces {
             return recordedFrame(new Throwable());
         }
         // One site may call several classes, and the stack ends in the prologue of the method that it has called.
-        Long key = path + operation.keyHash;
+        Calling key = new Calling(path, operation);
         StackTraceElement[] frame = byPath.get(key);
         if (frame == null) {
             frame = recordedFrame(new Throwable());

@@ -83,7 +83,7 @@ final class Interpreter {
 
     /** A third of the steps stand for code that the weaver cannot unwind. */
     private static boolean canUnwind(Frame frame, Step step) {
-        frame.offerPath(FramePath.FIRST_PATH | ((step.plan.id + step.id) % 3 == 0 ? FramePath.NEEDS_STACK : 0), 1);
+        frame.offerPath(FramePath.FIRST_PATH | ((step.plan.id + step.id) % 3 == 0 ? FramePath.NEEDS_STACK : 0), "step");
         return frame.canUnwind();
     }
 

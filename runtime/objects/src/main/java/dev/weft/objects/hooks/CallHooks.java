@@ -25,12 +25,12 @@ public final class CallHooks {
     }
 
     /** Begins a method that hands a {@link FramePath} on, and returns the path to it. */
-    public static long pathTo(@Nullable Frame frame, long method) {
+    public static long pathTo(@Nullable Frame frame, String method) {
         return frame == null ? FramePath.UNKNOWN_PATH : frame.takePath(method);
     }
 
     /** Such a method is about to call one of its class's helpers. */
-    public static void callingHelper(@Nullable Frame frame, long path, long site, long helper) {
+    public static void callingHelper(@Nullable Frame frame, long path, long site, String helper) {
         if (frame != null) {
             frame.offerPath(FramePath.extend(path, site), helper);
         }
@@ -38,7 +38,7 @@ public final class CallHooks {
 
     /** Such a method is about to call what may be a handle. */
     public static void callingShared(
-            @Nullable Object target, @Nullable Frame frame, long path, long site, long signature) {
+            @Nullable Object target, @Nullable Frame frame, long path, long site, String signature) {
         Identity identity = Identity.of(target);
         if (frame != null && identity != null && identity.body() == null) {
             frame.offerPath(FramePath.extend(path, site), signature, identity);

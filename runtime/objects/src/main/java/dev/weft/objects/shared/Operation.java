@@ -36,10 +36,10 @@ public final class Operation {
     /** Names it in measurements and traces, by the shared class, which need not be the one that declares it. */
     public final MethodName method;
 
-    /** The fingerprints of a method's {@link #methodKey} and of its signature. They name it as the callee of a path. */
-    public final long keyHash;
+    /** A method's {@link #methodKey} and its signature, both interned. They name it as the callee of a path. */
+    public final String key;
 
-    public final long signatureHash;
+    public final String signature;
 
     public final String argumentsName;
     public final String resultName;
@@ -73,10 +73,8 @@ public final class Operation {
         this.writes = writes;
         this.name = member.getDeclaringClass().getName() + "." + member.getName();
         this.method = new MethodName(shared.getName(), member.getName());
-        String signature = member instanceof Method declared ? signatureOf(declared) : member.getName();
-        this.signatureHash = Fingerprints.hash(signature);
-        this.keyHash =
-                Fingerprints.hash(methodKey(member.getDeclaringClass().getName().replace('.', '/'), signature));
+        this.signature = (member instanceof Method declared ? signatureOf(declared) : member.getName()).intern();
+        this.key = methodKey(member.getDeclaringClass().getName().replace('.', '/'), signature).intern();
         this.argumentsName = (isMethod() ? "the arguments of " : "the new value of ") + name;
         this.resultName = (isMethod() ? "the result of " : "the value of ") + name;
         long bit = isMethod() || Modifier.isTransient(member.getModifiers()) ? 0 : 1L << SharedType.bit((Field) member);

@@ -118,7 +118,7 @@ final class PathSites {
             pathSlot = site.newLocal(TypeKind.LONG);
             frameSlot = site.newLocal(TypeKind.REFERENCE);
             site.hook("currentFrame");
-            site.code.astore(frameSlot).aload(frameSlot).loadConstant(Fingerprints.hash(key));
+            site.code.astore(frameSlot).aload(frameSlot).loadConstant(key);
             site.hook("pathTo");
             site.code.lstore(pathSlot);
         }
@@ -171,13 +171,13 @@ final class PathSites {
                     .aload(frameSlot)
                     .lload(pathSlot)
                     .loadConstant(number)
-                    .loadConstant(Fingerprints.hash(signature(call)));
+                    .loadConstant(signature(call));
             site.hook("callingShared");
             site.loadArguments(call.typeSymbol(), slots);
         } else {
-            long helper = waits(call)
+            String helper = waits(call)
                     ? Dispatch.WAIT
-                    : Fingerprints.hash(Operation.methodKey(site.owner.info.name(), signature(call)));
+                    : Operation.methodKey(site.owner.info.name(), signature(call));
             site.code.aload(frameSlot).lload(pathSlot).loadConstant(number).loadConstant(helper);
             site.hook("callingHelper");
         }

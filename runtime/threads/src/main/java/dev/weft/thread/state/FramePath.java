@@ -5,7 +5,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A call's <em>path</em>: a hash of the call sites that lead from its method to the shared object that it is now calling. Equal paths have equal
  * stack traces, so an exception that comes back needs no walk of the stack. Woven code hands a path from each method to the next. A path
- * goes with a 64-bit hash of its callee, so it is lost if any other code comes between the two.
+ * goes with the name of its callee, so it is lost if any other code comes between the two. Names are interned and compared exactly, since
+ * a wrong match would unwind a method that cannot be rewound.
  *
  * <p>This is a layer of every {@link Frame}. Only the frame's own thread uses it.
  */
@@ -29,7 +30,7 @@ public abstract sealed class FramePath extends FrameMarks permits FrameStack {
     public static final long FLAGS = HAS_HANDLER | NEEDS_STACK | MAY_HOLD_PART;
 
     private long path;
-    private long callee;
+    private @Nullable String callee;
 
     /** The handle on which the callee is called. It is compared exactly, since keys are the application's data, and could share a hash. */
     private @Nullable Object handle;
@@ -44,28 +45,29 @@ public abstract sealed class FramePath extends FrameMarks permits FrameStack {
         return path == UNKNOWN_PATH ? path : (mixed & ~FLAGS) | ((path | site) & FLAGS) | FIRST_PATH;
     }
 
-    /** The thread's next step is to call that callee. */
-    public final void offerPath(long next, long to) {
+    /** The thread's next step is to call that callee. With none, the path is that of a call which has begun. */
+    public final void offerPath(long next, @Nullable String to) {
         offerPath(next, to, null);
     }
 
     /** The same, for a method of a handle. */
-    public final void offerPath(long next, long to, @Nullable Object onHandle) {
+    public final void offerPath(long next, @Nullable String to, @Nullable Object onHandle) {
         path = next;
         callee = to;
         handle = onHandle;
     }
 
     /** A method begins, and takes the path that leads to it. */
-    public final long takePath(long method) {
+    public final long takePath(String method) {
         confirmPath(method, null);
         return endPath();
     }
 
     /** A call of a shared object begins. The frame keeps its path until {@link #endPath}, if that was meant for this callee. */
-    public final void confirmPath(long called, @Nullable Object onHandle) {
+    @SuppressWarnings("ReferenceEquality")
+    public final void confirmPath(String called, @Nullable Object onHandle) {
         path = callee == called && handle == onHandle ? path : UNKNOWN_PATH;
-        callee = 0;
+        callee = null;
         handle = null;
     }
 
@@ -88,6 +90,6 @@ public abstract sealed class FramePath extends FrameMarks permits FrameStack {
     /** Whether the application's code in this frame may see what is thrown now. */
     public final boolean mayCatch() {
         // A path that is still on offer has not been taken by the code that runs.
-        return callee != 0 || (path & (FIRST_PATH | HAS_HANDLER)) != FIRST_PATH;
+        return callee != null || (path & (FIRST_PATH | HAS_HANDLER)) != FIRST_PATH;
     }
 }

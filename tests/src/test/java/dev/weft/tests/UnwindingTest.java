@@ -106,6 +106,43 @@ class UnwindingTest {
             }
         }
 
+        void cleansUpAfterItsHelper(Hop far) {
+            try {
+                isRefused(far);
+            } finally {
+                synchronized (this) {
+                    log.add("cleaned " + wasRewound());
+                }
+            }
+        }
+
+        private static void isRefused(Hop far) {
+            far.refuse("no");
+        }
+
+        void isRefusedAfterItsHandler(Hop far) {
+            try {
+                far.refuse("first");
+            } catch (IllegalStateException e) {
+                log.add(e.getMessage());
+            }
+            far.refuse("second");
+            log.add("went on");
+        }
+
+        synchronized String addsToItsInterruption(Box gate) {
+            try {
+                gate.add(1);
+                while (true) {
+                    wait();
+                }
+            } catch (InterruptedException e) {
+                e.addSuppressed(new IllegalStateException("closing"));
+                e.initCause(new IllegalStateException("cause"));
+                return e.getSuppressed().length + " " + e.getCause().getMessage() + " " + wasRewound();
+            }
+        }
+
         String goesThroughHelpers(Hop far) {
             return "(" + own(far, 2) + ")";
         }
@@ -358,6 +395,31 @@ class UnwindingTest {
         assertThatThrownBy(() -> hops.get(0).isRefusedInABlock(hops.get(1), hops.get(2)))
                 .hasMessage("no");
         assertThat(Weft.start(() -> hops.get(2).log()).join()).isEmpty();
+    }
+
+    @Test
+    void anExceptionRunsTheHandlersThatCoverItsCallAndNoOthers() {
+        List<Hop> hops = apart(2);
+        Hop near = hops.getFirst();
+
+        assertThatThrownBy(() -> near.cleansUpAfterItsHelper(hops.getLast())).hasMessage("no");
+        assertThatThrownBy(() -> near.isRefusedAfterItsHandler(hops.getLast()))
+                .hasMessage("second")
+                .hasStackTraceContaining("isRefusedAfterItsHandler");
+        assertThat(near.log()).containsExactly("cleaned true", "first");
+    }
+
+    @Test
+    void anUnwoundWaitersExceptionTakesACauseAndSuppressedOnes() throws Exception {
+        List<Box> boxes = Box.apart(2);
+        Hop hop = Hop.beside(boxes.getFirst());
+        LogicalThread<String> waiter = Weft.start(() -> hop.addsToItsInterruption(boxes.getLast()));
+        boxes.getLast().awaitCount(1);
+        assertThat(hop.log()).isEmpty(); // it has released the monitor, so it waits
+
+        waiter.interrupt();
+
+        assertThat(waiter.join()).isEqualTo("1 cause true");
     }
 
     @Test

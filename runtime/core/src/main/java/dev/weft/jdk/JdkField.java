@@ -57,6 +57,8 @@ public enum JdkField {
     THROWABLE_BACKTRACE(Throwable.class, "backtrace", Object.class),
     THROWABLE_DEPTH(Throwable.class, "depth", int.class),
     THROWABLE_STACK_TRACE(Throwable.class, "stackTrace", StackTraceElement[].class),
+    THROWABLE_CAUSE(Throwable.class, "cause", Throwable.class),
+    THROWABLE_SUPPRESSED(Throwable.class, "suppressedExceptions", List.class),
     THROWABLE_MESSAGE(Throwable.class, "detailMessage", String.class),
     STACK_FRAME_FORMAT(StackTraceElement.class, "format", byte.class),
     ENUM_HASH(Enum.class, "hash", int.class),

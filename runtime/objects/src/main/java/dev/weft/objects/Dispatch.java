@@ -85,7 +85,7 @@ public final class Dispatch {
         try {
             switch (threads.resumeWait(frame)) {
                 case GOES_ON -> frame.beginUnwinding(site);
-                case INTERRUPTED -> throw messages.thrown(site.interruption());
+                case INTERRUPTED -> throw Traces.interruption(site.trace());
                 case OVER -> {}
             }
         } finally {
@@ -115,6 +115,40 @@ public final class Dispatch {
         return dispatch.resultOrUnwind(frame, target, site, dispatch.threads.resumeCall(frame));
     }
 
+    /** Whether the call of a frame that is to be rewound will throw, and no handler would run. Rewinding could then change nothing. */
+    static boolean failsUnseen(Frame frame) {
+        UnwindingSites.Site site = (UnwindingSites.Site) frame.callSite();
+        if (site.isGuarded() || site.callee() == null) {
+            return false;
+        }
+        // A frame further out may read a dead thread's trace, which would lack this one's lines.
+        return frame.isDead() ? frame.outer == null : frame.arrivedResult().length > 0 && Messages.isThrown(frame.arrivedResult());
+    }
+
+    /** Ends a call that {@link #failsUnseen}. An exception that only passes is returned, since each compiled frame is slow to unwind. */
+    static PassingException failUnseen(Frame frame) throws Throwable {
+        frame.skipRewinding();
+        UnwindingSites.Site site = (UnwindingSites.Site) frame.callSite();
+        Ref target = Objects.requireNonNull(frame.segment.pendingCall()).ref;
+        byte[] reply = site.dispatch().threads.resumeCall(frame);
+        frame.segment.checkAlive();
+        PassingException passing = maybePass(frame, site, reply);
+        if (passing != null) {
+            return passing;
+        }
+        Object thrown = site.dispatch().decode(target, Objects.requireNonNull(site.callee()), reply, null, site);
+        throw (Throwable) Objects.requireNonNull(thrown);
+    }
+
+    private static @Nullable PassingException maybePass(Frame frame, UnwindingSites.Site site, byte[] reply) {
+        byte[] passed = site.asCaller() == null ? null : Messages.maybePassOn(site.asCaller(), reply);
+        if (passed == null) {
+            return null;
+        }
+        var _ = frame.endPath();
+        return new PassingException(passed);
+    }
+
     /** The frame's methods have thrown this on their way back to its call, which must still be ended. The thread fails. */
     static void failRewinding(Frame frame, Throwable thrown) throws Throwable {
         try (var _ = frame.segment.loop().lock()) {
@@ -132,10 +166,9 @@ public final class Dispatch {
             frame.beginUnwinding(site);
             return callee.blankResult;
         }
-        byte[] passed = site.asCaller() == null ? null : Messages.maybePassOn(site.asCaller(), reply);
-        if (passed != null) {
-            var _ = frame.endPath();
-            throw new PassingException(passed);
+        PassingException passing = maybePass(frame, site, reply);
+        if (passing != null) {
+            throw passing;
         }
         return result(target, callee, reply, null, site);
     }

@@ -190,20 +190,27 @@ final class Invoker implements Invoking {
     /** Runs the rest of a method that has unwound. */
     private byte[] rewind(Frame frame, Identity identity) throws Throwable {
         Operation operation = (Operation) Objects.requireNonNull(frame.code());
-        Object result;
+        Object result = null;
+        Throwable failure = null;
         try {
-            result = operation.rewind(frame);
-            if (frame.isUnwinding()) {
-                return Reply.UNWOUND.payload();
+            if (Dispatch.failsUnseen(frame)) {
+                failure = Dispatch.failUnseen(frame);
+            } else {
+                result = operation.rewind(frame);
+                if (frame.isUnwinding()) {
+                    return Reply.UNWOUND.payload();
+                }
+                awaitRoomForResult(frame, operation);
             }
-            awaitRoomForResult(frame, operation);
         } catch (Throwable thrown) {
             if (frame.isRewinding()) {
                 Dispatch.failRewinding(frame, thrown);
             }
-            return threw(frame, identity, operation, null, thrown);
+            failure = thrown;
         }
-        return returned(frame, identity, operation, null, result);
+        return failure == null
+                ? returned(frame, identity, operation, null, result)
+                : threw(frame, identity, operation, null, failure);
     }
 
     private void prepare(Frame frame, Identity identity, Operation operation, boolean borrows) {

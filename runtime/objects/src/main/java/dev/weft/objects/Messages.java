@@ -279,7 +279,7 @@ final class Messages {
             return (Throwable) Objects.requireNonNull(values.read(reply)[0]);
         }
         boolean calledAMethod = reply.bool();
-        StackTraceElement[] caller = (StackTraceElement[]) Objects.requireNonNull(value(reply.bytes()));
+        StackTraceElement[] caller = traces.ofCaller(reply.bytes(), this::value);
         return Traces.stitch(passed(reply), calledAMethod, () -> caller);
     }
 

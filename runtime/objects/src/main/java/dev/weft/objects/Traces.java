@@ -3,6 +3,7 @@ package dev.weft.objects;
 import dev.weft.jdk.JdkField;
 import dev.weft.objects.shared.Operation;
 import dev.weft.thread.state.FramePath;
+import dev.weft.values.reflect.RawMemory;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -10,8 +11,10 @@ import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +56,10 @@ final class Traces {
     private static final VarHandle DEPTH = JdkField.THROWABLE_DEPTH.handle();
     private static final VarHandle ELEMENTS = JdkField.THROWABLE_STACK_TRACE.handle();
 
+    private static final VarHandle CAUSE = JdkField.THROWABLE_CAUSE.handle();
+    private static final VarHandle SUPPRESSED = JdkField.THROWABLE_SUPPRESSED.handle();
+    private static final List<?> NONE_SUPPRESSED = (List<?>) SUPPRESSED.get(new Throwable());
+
     /** What {@link #ELEMENTS} holds until somebody asks for a trace, or sets one. */
     private static final Object UNNAMED = ELEMENTS.get(new Throwable());
 
@@ -75,6 +82,41 @@ final class Traces {
     private record Calling(long path, Operation callee) {}
 
     private final Map<Calling, StackTraceElement[]> byPath = new ConcurrentHashMap<>();
+
+    @SuppressWarnings("ArrayRecordComponent") // compared by content
+    private record Encoded(byte[] bytes) {
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof Encoded encoded && Arrays.equals(bytes, encoded.bytes);
+        }
+
+        @Override
+        public int hashCode() {
+            return Arrays.hashCode(bytes);
+        }
+    }
+
+    private final Map<Encoded, StackTraceElement[]> callers = new ConcurrentHashMap<>();
+
+    /** The elements of a frame that an exception has passed through. They are read once, so the array is shared and must not change. */
+    StackTraceElement[] ofCaller(byte[] bytes, Function<byte[], @Nullable Object> reader) {
+        Encoded key = new Encoded(bytes);
+        StackTraceElement[] frame = callers.get(key);
+        if (frame == null) {
+            frame = (StackTraceElement[]) Objects.requireNonNull(reader.apply(bytes));
+            keep(callers, key, frame);
+        }
+        return frame;
+    }
+
+    /** What {@code wait} throws, with a trace that is known. The constructor would walk the stack. */
+    static InterruptedException interruption(StackTraceElement[] trace) {
+        InterruptedException made = (InterruptedException) RawMemory.blank(InterruptedException.class);
+        CAUSE.set(made, made);
+        SUPPRESSED.set(made, NONE_SUPPRESSED);
+        ELEMENTS.set(made, trace.clone());
+        return made;
+    }
 
     /** Cuts the trace of a throwable that is about to leave its frame, unless the application has seen or set it. */
     void trim(Throwable thrown) {

@@ -2,8 +2,8 @@ package dev.weft.objects;
 
 import dev.weft.objects.shared.Operation;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.FramePath;
 import dev.weft.thread.state.FrameStack;
-import dev.weft.wire.Bytes;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +27,7 @@ final class UnwindingSites {
      * @param stack empty if it is too deep
      * @param trace the part of that which an exception shows
      * @param asCaller see {@link Messages#caller}. Null for {@code wait}, and if a handler on the path may look at an exception
-     * @param interruption for {@code wait}: a reply with its {@link InterruptedException}. Reading that is far quicker than a walk of the stack
+     * @param isGuarded see {@link FramePath#IS_GUARDED}
      */
     @SuppressWarnings("ArrayRecordComponent") // never compared
     record Site(
@@ -36,7 +36,7 @@ final class UnwindingSites {
             List<StackTraceElement> stack,
             StackTraceElement[] trace,
             byte @Nullable [] asCaller,
-            byte[] interruption)
+            boolean isGuarded)
             implements FrameStack.CallSite {}
 
     private record Key(
@@ -72,21 +72,16 @@ final class UnwindingSites {
         Operation caller = (Operation) Objects.requireNonNull(frame.code());
         Site site = sites.get(new Key(caller, frame.path(), callee));
         if (site == null && sites.size() < MAX_SITES) {
-            site = newSite(callee, callingStack(), frame.mayCatch());
+            site = newSite(frame, callee, callingStack());
             sites.put(new Key(caller, frame.path(), callee), site);
         }
         return site == null || site.stack.isEmpty() ? null : site;
     }
 
-    private Site newSite(@Nullable Operation callee, List<StackTraceElement> stack, boolean mayCatch) {
+    private Site newSite(Frame frame, @Nullable Operation callee, List<StackTraceElement> stack) {
         StackTraceElement[] trace = Traces.innermostFrame(stack.toArray(StackTraceElement[]::new));
-        if (callee != null) {
-            return new Site(
-                    dispatch, callee, stack, trace, mayCatch ? null : messages.caller(callee, trace), Bytes.NONE);
-        }
-        InterruptedException interrupted = new InterruptedException();
-        interrupted.setStackTrace(trace);
-        return new Site(dispatch, null, stack, trace, null, messages.threw(interrupted));
+        byte[] asCaller = callee == null || frame.mayCatch() ? null : messages.caller(callee, trace);
+        return new Site(dispatch, callee, stack, trace, asCaller, (frame.path() & FramePath.IS_GUARDED) != 0);
     }
 
     private static List<StackTraceElement> callingStack() {

@@ -163,6 +163,7 @@ final class PathSites {
         long number = (Fingerprints.hash(key + index) & ~FramePath.FLAGS)
                 | FramePath.NEEDS_STACK
                 | FramePath.MAY_HOLD_PART
+                | FramePath.IS_GUARDED
                 | (hasHandler ? FramePath.HAS_HANDLER : 0);
         if (callsOut(site.owner, site.operands, index, call)) {
             int[] slots = site.storeArguments(call.typeSymbol());

@@ -47,7 +47,7 @@ import java.util.stream.IntStream;
  * </pre>
  *
  * <p>Each site begins as one that {@link FramePath#NEEDS_STACK}. Only those that get this code lose that bit, and they lose
- * {@link FramePath#MAY_HOLD_PART} too if the types of their values rule that out.
+ * {@link FramePath#MAY_HOLD_PART} too if the types of their values rule that out, and {@link FramePath#IS_GUARDED} if no handler covers them.
  */
 final class UnwindSites {
     /** The JVM compiles no method of over 8,000 bytes. */
@@ -192,7 +192,7 @@ final class UnwindSites {
             CodeElement element = listing.elements.get(i);
             Site site = sites.get(Math.min(next, sites.size() - 1));
             if (i == site.number) {
-                long lost = FramePath.NEEDS_STACK | (holdsNoPart(site) ? FramePath.MAY_HOLD_PART : 0);
+                long lost = FramePath.NEEDS_STACK | (holdsNoPart(site) ? FramePath.MAY_HOLD_PART : 0) | (isGuarded(site) ? 0 : FramePath.IS_GUARDED);
                 code.loadConstant((long) ((ConstantInstruction) element).constantValue() & ~lost);
             } else if (!(element instanceof StackMapTableAttribute)) {
                 code.with(element);
@@ -205,6 +205,10 @@ final class UnwindSites {
                 unwind(code, site, next++);
             }
         }
+    }
+
+    private boolean isGuarded(Site site) {
+        return listing.catches.stream().anyMatch(range -> listing.covers(range, site.call));
     }
 
     /** The weaver's own locals, which have the frame and the holds of shared monitors, give the application nothing. */

@@ -26,8 +26,11 @@ public abstract sealed class FramePath extends FrameMarks permits FrameStack {
     /** The bit of a path on which some method's locals or operands may lead to a part of the state. */
     public static final long MAY_HOLD_PART = 8;
 
+    /** The bit of a path on which an exception may meet a handler of any kind, if only that of a {@code synchronized} block. */
+    public static final long IS_GUARDED = 16;
+
     /** A path has each of these bits if any of its sites has. */
-    public static final long FLAGS = HAS_HANDLER | NEEDS_STACK | MAY_HOLD_PART;
+    public static final long FLAGS = HAS_HANDLER | NEEDS_STACK | MAY_HOLD_PART | IS_GUARDED;
 
     private long path;
     private @Nullable String callee;

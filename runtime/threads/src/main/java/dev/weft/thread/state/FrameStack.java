@@ -1,6 +1,8 @@
 package dev.weft.thread.state;
 
+import dev.weft.thread.head.Outcall;
 import dev.weft.thread.head.PendingCall;
+import dev.weft.thread.message.Reply;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -117,6 +119,18 @@ public abstract sealed class FrameStack extends FramePath permits Frame {
         SavedLocals taken = Objects.requireNonNull(saved);
         saved = taken.next();
         return taken;
+    }
+
+    /** What the frame's call has brought back from another member. It is empty if that is nothing yet, or a large value. */
+    public final byte[] arrivedResult() {
+        Reply reply = ((Frame) this).segment.pendingCall() instanceof Outcall call ? call.reply() : null;
+        return reply == null || reply.kind() != Reply.Kind.DONE ? Reply.EMPTY : reply.payload();
+    }
+
+    /** No method is to be called again after all, since the call has failed and none has a handler. */
+    public final void skipRewinding() {
+        saved = null;
+        rewinding = false;
     }
 
     /** The innermost method is back at its call. */

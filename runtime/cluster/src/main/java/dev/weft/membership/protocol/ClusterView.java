@@ -77,7 +77,8 @@ public final class ClusterView implements View, Writable {
                 .toList();
         Map<ThreadId, String> reasons = new LinkedHashMap<>();
         condemned.forEach(thread -> reasons.put(thread.thread(), thread.reason()));
-        condemnedReasons = Collections.unmodifiableMap(reasons);
+        // Every call looks in it, and the empty one hashes nothing.
+        condemnedReasons = reasons.isEmpty() ? Collections.emptyMap() : Collections.unmodifiableMap(reasons);
         Map<Long, StuckOn> byMember = new TreeMap<>();
         Stream.concat(base.stuckOn.stream(), delta.stuck().stream()).forEach(on -> byMember.put(on.member(), on));
         // An evicted member may hold its lease, and run its stuck threads, until the eviction is stable.

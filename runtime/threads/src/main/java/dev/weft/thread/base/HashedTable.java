@@ -28,6 +28,20 @@ public abstract class HashedTable<K, V> {
         return tags[slot] == 0 ? null : valueAt(slot);
     }
 
+    /**
+     * Null if no key has that hash. Otherwise it is nearly always the value of the one that has, and the caller must check. Unlike
+     * {@link #get}, it makes no virtual call and reads both arrays at once.
+     */
+    @SuppressWarnings("unchecked") // only put brings values
+    public final @Nullable V likely(long hash) {
+        int tag = tagOf(hash);
+        int slot = home(tag);
+        while (values[slot] != null && tags[slot] != tag) {
+            slot = next(slot);
+        }
+        return (V) values[slot];
+    }
+
     /** Replaces the value that has the same key, if there is one. */
     public final void put(V value) {
         K key = keyOf(value);
@@ -74,7 +88,11 @@ public abstract class HashedTable<K, V> {
     }
 
     private int tag(K key) {
-        return (int) HashCommon.mix(hash(key)) | Integer.MIN_VALUE;
+        return tagOf(hash(key));
+    }
+
+    private static int tagOf(long hash) {
+        return (int) HashCommon.mix(hash) | Integer.MIN_VALUE;
     }
 
     private int home(int tag) {

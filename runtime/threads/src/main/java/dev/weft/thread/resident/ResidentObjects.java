@@ -89,11 +89,12 @@ public final class ResidentObjects {
     }
 
     public @Nullable ResidentObject get(Ref ref) {
-        return table.get(ref);
+        ResidentObject likely = table.likely(ref.hash());
+        return likely == null || likely.ref.equals(ref) ? likely : table.get(ref);
     }
 
     public @Nullable ResidentObject get(int shard, Ref ref) {
-        return hasAnyOf(shard) ? table.get(ref) : null;
+        return hasAnyOf(shard) ? get(ref) : null;
     }
 
     public boolean hasAnyOf(int shard) {

@@ -102,7 +102,9 @@ public final class ThreadSegments {
     }
 
     public @Nullable ThreadSegment get(ThreadId id) {
-        return tableOf(id).get(id);
+        Table table = tableOf(id);
+        ThreadSegment likely = table.likely(table.hash(id));
+        return likely == null || likely.id.equals(id) ? likely : table.get(id);
     }
 
     private Table tableOf(ThreadId id) {

@@ -41,8 +41,7 @@ public final class Causality {
     public boolean packRecords(ThreadSegment segment, long peer, Out records) {
         RecordSet deps = segment.deps();
         if (deps.isEmpty()) {
-            sets.tellSaves(peer, records);
-            return true;
+            return sets.pack(deps, 0, peer, records);
         }
         if (!local.isNode(peer)) {
             // A failover does not ask clients what they hold, so a client could bring back a record that was given up.
@@ -51,12 +50,7 @@ public final class Causality {
         // A queue that forms during a wait spreads along nested monitors, so their holder does not wait for one to
         // show.
         boolean holdsOthersUp = segment.contended() > 0 || segment.callChain().holdsSeveral();
-        byte[] set = sets.encode(deps, holdsOthersUp ? RecordSets.LARGE_BOUND : RecordSets.SMALL_BOUND);
-        if (set != null) {
-            sets.tellSaves(peer, records);
-            records.raw(set, 0, set.length);
-        }
-        return set != null;
+        return sets.pack(deps, holdsOthersUp ? RecordSets.LARGE_BOUND : RecordSets.SMALL_BOUND, peer, records);
     }
 
     /** The head has brought these records. They stand for all that it had when it last left this member. */

@@ -35,6 +35,7 @@ public final class MemberRecords implements RecordSets {
     private final SetWalk walk = new SetWalk(homeSaves);
     private final RecordCache cache = new RecordCache();
     private final Remembered remembered = new Remembered(this::shorten);
+    private final Records cursor = new Records();
     private final KeepRequests requests;
     private final Keeper keeper;
     private final Rescue rescue;
@@ -70,17 +71,29 @@ public final class MemberRecords implements RecordSets {
 
     @Override
     public byte @Nullable [] encode(RecordSet set, int bound) {
-        if (set.isEmpty()) {
-            return Bytes.NONE;
-        }
         if (!walk.collect(set, null, bound)) {
             return null;
         }
         byte[] encoded = walk.encode();
-        if (encoded.length > SMALL_BOUND && local.loop.heldNanos() - nextFlushNanos >= 0) {
+        flushIfLarge();
+        return encoded;
+    }
+
+    @Override
+    public boolean pack(RecordSet set, int bound, long peer, Out to) {
+        if (!walk.collect(set, null, bound)) {
+            return false;
+        }
+        tellSaves(peer, to);
+        walk.appendTo(to);
+        flushIfLarge();
+        return true;
+    }
+
+    private void flushIfLarge() {
+        if (walk.bytes() > SMALL_BOUND && local.loop.heldNanos() - nextFlushNanos >= 0) {
             flushNearestHome();
         }
-        return encoded;
     }
 
     /** That shrinks what the next visitor inherits. A node that only passes the records on would gain nothing by saving them. */
@@ -95,8 +108,7 @@ public final class MemberRecords implements RecordSets {
         }
     }
 
-    @Override
-    public void tellSaves(long peer, Out set) {
+    void tellSaves(long peer, Out set) {
         long now = local.loop.heldNanos();
         if (homeSaves.hasNews(now) && local.isNode(peer)) {
             homeSaves.tell(peer, now, set);
@@ -114,7 +126,7 @@ public final class MemberRecords implements RecordSets {
         boolean hasNews = false;
         long highestRound = 0;
         int count = 0;
-        for (Records cursor = new Records().over(set); cursor.next(); ) {
+        for (cursor.over(set); cursor.next(); ) {
             highestRound = Math.max(highestRound, cursor.round());
             if (homeSaves.covers(cursor.shard(), cursor.stamp())) {
                 continue;
@@ -243,6 +255,7 @@ public final class MemberRecords implements RecordSets {
         if (local.expelled() == null) {
             walk.use(local.membership.horizon());
             arrived = new CarriedRecord[ROOM];
+            cursor.over(Bytes.NONE);
             remembered.forgetBehind(walk.horizon());
             if (remembered.isEmpty()) {
                 cache.clear();

@@ -32,8 +32,11 @@ public interface RecordSets {
      */
     byte @Nullable [] encode(RecordSet set, int bound);
 
-    /** Writes what the peer, if it is a node, has not been told of this node's latest saves. An encoded set may follow. */
-    void tellSaves(long peer, Out set);
+    /**
+     * As {@link #encode}, for a head that goes to the peer. It first writes what that, if it is a node, has not been told of this node's
+     * latest saves. False, with nothing written, if the records take more than the bound.
+     */
+    boolean pack(RecordSet set, int bound, long peer, Out to);
 
     /**
      * Takes in and remembers what another node has encoded. The array is kept, and must never change. Call this in the hold

@@ -2,6 +2,7 @@ package dev.weft.thread.records;
 
 import dev.weft.model.Horizon;
 import dev.weft.wire.Bytes;
+import dev.weft.wire.Out;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
@@ -228,13 +229,23 @@ final class SetWalk {
         return foundCount == 0 ? Bytes.NONE : encodeInto(new byte[bytes()]);
     }
 
+    void appendTo(Out to) {
+        to.reserve(bytes());
+        copyTo(to.array(), to.size());
+        to.truncate(to.size() + bytes());
+    }
+
     byte[] encodeInto(byte[] set) {
-        int at = 0;
+        copyTo(set, 0);
+        return set;
+    }
+
+    private void copyTo(byte[] set, int start) {
+        int at = start;
         for (int i = 0; i < foundCount; i++) {
             found[i].copyTo(set, at);
             at += found[i].length;
         }
-        return set;
     }
 
     /** The log has been given them, so it has the whole set. */

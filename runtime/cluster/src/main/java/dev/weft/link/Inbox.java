@@ -1,5 +1,6 @@
 package dev.weft.link;
 
+import dev.weft.wire.Bytes;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import org.jspecify.annotations.Nullable;
@@ -69,28 +70,29 @@ final class Inbox {
     }
 
     private void deliver(byte[] bytes, int from, int length) {
-        In stream = new In(bytes, from, length);
+        int end = from + length;
         In message = new In(bytes);
         int next = from;
         int missing = 0;
         boolean held = false;
-        while (stream.remaining() >= Integer.BYTES) {
-            int size = stream.i32();
-            if (size > stream.remaining()) {
-                missing = size - stream.remaining();
+        while (end - next >= Integer.BYTES) {
+            int size = Bytes.i32(bytes, next);
+            int start = next + Integer.BYTES;
+            if (size > end - start) {
+                missing = size - (end - start);
                 break;
             }
-            message.reset(bytes, stream.skip(size), size);
+            message.reset(bytes, start, size);
             if (!sink.offer(lane, message.varint(), message)) {
                 held = true;
                 break;
             }
-            next = stream.position();
+            next = start + size;
         }
         if (!held) {
             accepted = received;
         }
-        int rest = from + length - next;
+        int rest = end - next;
         if (rest == 0) {
             pending = null;
         } else if (pending == null || next > from) {

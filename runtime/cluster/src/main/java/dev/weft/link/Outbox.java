@@ -2,7 +2,6 @@ package dev.weft.link;
 
 import dev.weft.wire.Out;
 import dev.weft.wire.Writable;
-import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,10 +11,22 @@ import org.jspecify.annotations.Nullable;
  * starts again from {@code acked}, so the receiver may see bytes twice but never a gap.
  */
 final class Outbox {
-    private final ArrayDeque<Out> chunks = new ArrayDeque<>(2);
+    private static final class Chunk {
+        final Out bytes;
+
+        @Nullable
+        Chunk next;
+
+        Chunk(Out bytes) {
+            this.bytes = bytes;
+        }
+    }
+
+    private @Nullable Chunk first;
+    private @Nullable Chunk last;
 
     /** An acknowledged chunk, kept to be filled again. */
-    private @Nullable Out spare;
+    private @Nullable Chunk spare;
 
     /** The offset of the first chunk. */
     private long start;
@@ -32,20 +43,29 @@ final class Outbox {
     /** The huge rest becomes a chunk, which is too large to be added to or filled again. */
     void add(long epoch, Writable start, Out rest) {
         write(epoch, start, rest.size());
-        chunks.add(rest);
+        append(new Chunk(rest));
         end += rest.size();
     }
 
     private void write(long epoch, Writable message, int restBytes) {
-        Out tail = chunks.peekLast();
-        if (tail == null || tail.size() >= Wire.FRAGMENT_BYTES) {
-            tail = spare != null ? spare : new Out(tail == null ? 256 : Wire.FRAGMENT_BYTES + 4_096);
+        Chunk tail = last;
+        if (tail == null || tail.bytes.size() >= Wire.FRAGMENT_BYTES) {
+            tail = spare != null ? spare : new Chunk(new Out(tail == null ? 256 : Wire.FRAGMENT_BYTES + 4_096));
             spare = null;
-            chunks.add(tail);
+            append(tail);
         }
-        int before = tail.size();
-        Wire.writeMessage(tail, epoch, message, restBytes);
-        end += tail.size() - before;
+        int before = tail.bytes.size();
+        Wire.writeMessage(tail.bytes, epoch, message, restBytes);
+        end += tail.bytes.size() - before;
+    }
+
+    private void append(Chunk chunk) {
+        if (last == null) {
+            first = chunk;
+        } else {
+            last.next = chunk;
+        }
+        last = chunk;
     }
 
     long backlog() {
@@ -59,7 +79,8 @@ final class Outbox {
     /** Writes the next DATA entry. Requires {@link #canSend}. */
     void sendFragment(Out frame, int lane) {
         long skip = sent - start;
-        for (Out chunk : chunks) {
+        for (Chunk each = first; each != null; each = each.next) {
+            Out chunk = each.bytes;
             if (skip < chunk.size()) {
                 long room = Math.min(Wire.FRAGMENT_BYTES, acked + Wire.WINDOW_BYTES - sent);
                 int length = (int) Math.min(chunk.size() - skip, room);
@@ -80,11 +101,16 @@ final class Outbox {
         boolean news = offset > acked;
         acked = Math.max(acked, offset);
         sent = Math.max(sent, acked);
-        while (!chunks.isEmpty() && start + chunks.getFirst().size() <= acked) {
-            Out chunk = chunks.removeFirst();
-            start += chunk.size();
-            if (chunk.array().length <= 2 * Wire.FRAGMENT_BYTES) {
-                chunk.truncate(0);
+        while (first != null && start + first.bytes.size() <= acked) {
+            Chunk chunk = first;
+            first = chunk.next;
+            if (first == null) {
+                last = null;
+            }
+            start += chunk.bytes.size();
+            if (chunk.bytes.array().length <= 2 * Wire.FRAGMENT_BYTES) {
+                chunk.bytes.truncate(0);
+                chunk.next = null;
                 spare = chunk;
             }
         }

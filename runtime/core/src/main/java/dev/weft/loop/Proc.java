@@ -1,14 +1,15 @@
 package dev.weft.loop;
 
+import java.io.FileInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 
 /** Reads what Linux says of a process or a thread, from its folder in {@code /proc}. */
 public final class Proc {
     private static final double TICKS_PER_SECOND = 100;
+    private static final int LONGEST_FILE_BYTES = 2_048;
 
     /** Fields of proc_pid_stat(5). The state is {@code R} for one that runs or waits for a core. */
     public record Stat(String name, char state, double cpuSeconds, int niceness, int threads, long startTicks) {}
@@ -44,9 +45,11 @@ public final class Proc {
         return fields.length < 2 ? Usage.NONE : new Usage(Long.parseLong(fields[0]), Long.parseLong(fields[1]));
     }
 
+    /** The kernel gives such a file in one read. A busy loop asks ten times a second, and a channel would take it through far more code. */
     private static String read(Path file) {
-        try {
-            return Files.readString(file, StandardCharsets.ISO_8859_1);
+        byte[] bytes = new byte[LONGEST_FILE_BYTES];
+        try (var in = new FileInputStream(file.toString())) {
+            return new String(bytes, 0, Math.max(0, in.read(bytes)), StandardCharsets.ISO_8859_1);
         } catch (IOException e) {
             return "";
         }

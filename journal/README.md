@@ -75,6 +75,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [One carrier, and helpers only when the application needs them](scheduler.md)
 - [When the loop reads, writes and sleeps](rhythm.md)
 - [A batch begins with cold caches](cold-batches.md)
+- [Trimming a plan by its profile](trims.md)
 - [Where a virtual thread showed through](virtual-threads.md)
 - [A concurrent collector, and a heap that follows its live data](heap.md)
 - [Collecting in turn](collecting-in-turn.md)

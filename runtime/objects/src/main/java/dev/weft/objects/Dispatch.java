@@ -122,7 +122,9 @@ public final class Dispatch {
             return false;
         }
         // A frame further out may read a dead thread's trace, which would lack this one's lines.
-        return frame.isDead() ? frame.outer == null : frame.arrivedResult().length > 0 && Messages.isThrown(frame.arrivedResult());
+        return frame.isDead()
+                ? frame.outer == null
+                : frame.arrivedResult().length > 0 && Messages.isThrown(frame.arrivedResult());
     }
 
     /** Ends a call that {@link #failsUnseen}. An exception that only passes is returned, since each compiled frame is slow to unwind. */

@@ -74,7 +74,8 @@ public final class Operation {
         this.name = member.getDeclaringClass().getName() + "." + member.getName();
         this.method = new MethodName(shared.getName(), member.getName());
         this.signature = (member instanceof Method declared ? signatureOf(declared) : member.getName()).intern();
-        this.key = methodKey(member.getDeclaringClass().getName().replace('.', '/'), signature).intern();
+        this.key = methodKey(member.getDeclaringClass().getName().replace('.', '/'), signature)
+                .intern();
         this.argumentsName = (isMethod() ? "the arguments of " : "the new value of ") + name;
         this.resultName = (isMethod() ? "the result of " : "the value of ") + name;
         long bit = isMethod() || Modifier.isTransient(member.getModifiers()) ? 0 : 1L << SharedType.bit((Field) member);

@@ -176,9 +176,7 @@ final class PathSites {
             site.hook("callingShared");
             site.loadArguments(call.typeSymbol(), slots);
         } else {
-            String helper = waits(call)
-                    ? Dispatch.WAIT
-                    : Operation.methodKey(site.owner.info.name(), signature(call));
+            String helper = waits(call) ? Dispatch.WAIT : Operation.methodKey(site.owner.info.name(), signature(call));
             site.code.aload(frameSlot).lload(pathSlot).loadConstant(number).loadConstant(helper);
             site.hook("callingHelper");
         }

@@ -192,7 +192,9 @@ final class UnwindSites {
             CodeElement element = listing.elements.get(i);
             Site site = sites.get(Math.min(next, sites.size() - 1));
             if (i == site.number) {
-                long lost = FramePath.NEEDS_STACK | (holdsNoPart(site) ? FramePath.MAY_HOLD_PART : 0) | (isGuarded(site) ? 0 : FramePath.IS_GUARDED);
+                long lost = FramePath.NEEDS_STACK
+                        | (holdsNoPart(site) ? FramePath.MAY_HOLD_PART : 0)
+                        | (isGuarded(site) ? 0 : FramePath.IS_GUARDED);
                 code.loadConstant((long) ((ConstantInstruction) element).constantValue() & ~lost);
             } else if (!(element instanceof StackMapTableAttribute)) {
                 code.with(element);

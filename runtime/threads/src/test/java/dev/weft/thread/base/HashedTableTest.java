@@ -37,7 +37,9 @@ class HashedTableTest {
             int key = random.nextInt(12);
             assertThat(table.get(key)).isEqualTo(expected.get(key));
             Value likely = table.likely(key % 4);
-            assertThat(expected.values().stream().filter(each -> each.key % 4 == key % 4).toList())
+            assertThat(expected.values().stream()
+                            .filter(each -> each.key % 4 == key % 4)
+                            .toList())
                     .matches(alike -> likely == null ? alike.isEmpty() : alike.contains(likely));
             assertThat(table.size()).isEqualTo(expected.size());
             assertThat(table.values()).containsExactlyInAnyOrderElementsOf(expected.values());

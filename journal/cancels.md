@@ -71,4 +71,5 @@ Now a reply has a kind for that. `tryLock` keeps it apart from the end of its ow
 - A thread with no scope dropped its count of used signals at a hop, so a transaction that began again could lose its cancel. Random faults seldom get there, so `CancelsTest` builds the case.
 
 The loop lock also hid the status from another thread's `isInterrupted()`. With twelve threads at once, 78 of 1,490 that were interrupted at their start read as not interrupted for a while.
-Since that method asks `HiddenInterrupts` too, none of 3,144 has.
+Since that method asks `HiddenInterrupts` too, none of 3,144 had, until one test run had one miss.
+By reading, the status was hidden at the first look, the thread had no segment at the second, and its head had left by the third. The hidden status is now read first too. That miss was not reproduced.

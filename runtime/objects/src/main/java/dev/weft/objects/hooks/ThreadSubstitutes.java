@@ -26,12 +26,16 @@ public final class ThreadSubstitutes {
 
     public static boolean isInterrupted(Thread thread) {
         JavaThreads.refreshStatus();
-        if (thread.isInterrupted()) {
+        return thread.isInterrupted() || (isInterruptedOutOfSight(thread) && !overrides(thread, "isInterrupted"));
+    }
+
+    /** The thread may make its first call, or end, at any moment. So its own status is read both before and after its head's. */
+    private static boolean isInterruptedOutOfSight(Thread thread) {
+        if (HiddenInterrupts.isInterrupted(thread)) {
             return true;
         }
         ThreadStatus status = JavaThreads.status(thread);
-        return (status == null ? HiddenInterrupts.isInterrupted(thread) : status.interrupted())
-                && !overrides(thread, "isInterrupted");
+        return status == null ? HiddenInterrupts.isInterrupted(thread) : status.interrupted();
     }
 
     public static void interrupt(Thread thread) {

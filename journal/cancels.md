@@ -50,8 +50,15 @@ There the end of `within` restores outer deadlines, and refuses if an interrupt 
 | a hop that needs nothing passes the packed numbers on unopened | 3.0% of the nodes' samples. A fifth was varints, and a fifth the timer |
 | the same as bytes, with two fixed fields for the time (chosen) | 0.721 and 0.735 against 0.706, at 7,700 a second in overload |
 
-So the goal is not shown to be met. The runs with deadlines also fell further behind, at 7,165 and 7,528 plans a second against 7,737. The next step is to set no timer for a far deadline until the head has stayed a while:
-of a plan's dozen stays only one is long.
+Those runs with deadlines also fell further behind, at 7,165 and 7,528 plans a second against 7,737. Whole runs differ by more than the goal, so the rest went by the share of this code in profiles.
+They were taken at 7,700 plans a second on 8 cores, with 28,500 live threads, and leave out the collector's work.
+
+| change | result |
+| --- | --- |
+| a reply waits for its saves without a Java thread, as it does with no deadline (kept) | That parking had been 0.24% of the nodes' samples in a starved run. What is left is 2.1% of the nodes' and 3.1% of the clients', or 2.3% in all |
+| set the timer only at the end of the batch, since of a plan's dozen stays only one is long | 2.7% of the nodes' samples, taken earlier in a run, and the timers cost no less. **Wrong guess:** that a head has left by then |
+
+Timers are still 0.6% of the nodes' samples. Most of the rest is first touches of cold objects on a return.
 
 **Plain objects.** No wait for a JVM monitor can be ended. Refusing `cancel` and `within` there would refuse most unit tests, so only `tryLock` always is. The others are refused
 when they find the thread queueing for a shared object, and it still is 200 ms later. A shorter wait is one that a cancel on a cluster might have missed too.

@@ -53,6 +53,43 @@ The rest is spread over the decision, the messages of the end, and frames that k
 **Wrong guess: that the limit was the hot monitors,** which are kept through two saves. [Passing them on with the unsaved decision](attempts/early-release.patch) is safe in 600 seeds, and has two mutants.
 It got 5,300 plans through. At 4,000 its p99 was 65 ms, against 63 and 241. On `hot --atomic` at 700 a second it was 8.3 s and 0.8 s, against 32 ms and 1.7 s. That is no gain that these runs can show, for one more guest in each owner's log.
 
+### A second try
+
+These had 3 nodes, 1,000,000 objects and 4 cores. Two clusters ran at once, on cores of their own and one busy disk, for 8 s at each rate. No rate was held, even by plain `plan`, whose p99 was at best 68 ms.
+
+| plans | cores | p99 at 4,500, ms | p99 at 6,000, ms | most that got through |
+| --- | --- | --- | --- | --- |
+| plain | second set | | 80 | 11,900 |
+| `--atomic`, two runs | first set | 90, 95 | 5,771, 2,290 | 6,700, 6,100 |
+| `--atomic` | second set | 105 | 4,184 | 5,500 |
+| with the patch above, shorter decisions and the backups' change below | first set | 59 | 646 | 6,300 |
+| the same, and a first probe that comes later while none finds a cycle | second set | 88 | 4,932 | 5,800 |
+
+So transactions get 46 to 57% of plain `plan` through. **The first pair made the patch look like a gain, which went away when the two swapped cores.** On `hot --atomic` it got 202 plans a second through against 179, on shared cores.
+It stays out. A reader also found a gap in it: an object in which only a transient field has changed passes on without the decision, and would keep that change if the decision were lost.
+
+One more plan a second costs about 0.2 ms of CPU, against 0.11 for a plain one. Profiles at 4,000 a second on 8 cores show where that goes on the nodes:
+
+| what a transaction adds | µs a plan |
+| --- | --- |
+| replacing its intents on their primaries | 32 |
+| the backups' work for those and for the decision | 35 |
+| writing and deleting the decision | 10 |
+| the transaction's state in calls and returns | 11 |
+| compaction | 8 |
+| the collector | 9 |
+| frames that keep their stacks | too little to see, since rewinding costs as much as thawing |
+
+| change | result |
+| --- | --- |
+| Backups put off adding and deleting small keys, as they do patches (kept). Each decision had made them catch up twice | Applying fell from 27% of what the threads' own code takes to 20%, in one profile each. That is 1 to 2% of all CPU |
+| One probe for all who have long queued behind one holder | Probes were under 4% of the CPU, with thousands queued on `hot`. Not worth its code |
+
+No such change can reach 70%. It needs one record for each object, and probably one wait for a save. An intent that stays in place needs its decision for as long, or a missing decision that means "committed".
+One wait needs the decision to be written before the reply leaves for the origin. That is possible for `@Atomic`, where no code of the caller's runs in between.
+
+### Mutants
+
 The scenario `transfers` caught nine mutants, the rarest at seed 105. It did not catch a borrower that drops its intent in 67 seeds, so that has a unit test.
 Seven more mutants, of the sweeper, the settler and the backup's reader, were caught by seed 13 or a unit test. One that lets threads into an object in doubt only crashes, so it is not kept.
 

@@ -89,7 +89,7 @@ final class CopyState {
 
     /** Takes another copy's change. The tail keeps between one and two times the limit. */
     void follow(long changeStamp, byte[] change, int offset, int length, int tailLimit) {
-        if (length > tailLimit || !Change.isRoutine(change, offset, length)) {
+        if (length > tailLimit || !Change.isRoutine(table, change, offset, length)) {
             apply(changeStamp, change, offset, length, length > Bytes.HUGE);
             addToTail(change, offset, length, tailLimit);
             return;

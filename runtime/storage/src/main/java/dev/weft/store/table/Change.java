@@ -216,11 +216,16 @@ public final class Change {
         return length > 0 && (change[offset] != 0 || isByHash(change, offset, length));
     }
 
-    /** Whether it patches a small entry or adds guests. Neither frees memory that somebody could be waiting for. */
-    public static boolean isRoutine(byte[] change, int offset, int length) {
-        return length >= KEYLESS_HEAD_BYTES
-                && change[offset] == 0
-                && (change[offset + 1] == PATCH_BY_HASH || change[offset + 1] == GUESTS);
+    /** Whether it changes a small entry or adds guests. Neither frees memory that somebody could be waiting for. */
+    public static boolean isRoutine(Table table, byte[] change, int offset, int length) {
+        if (length < KEYLESS_HEAD_BYTES) {
+            return false;
+        }
+        if (change[offset] == 0) {
+            return change[offset + 1] == PATCH_BY_HASH || change[offset + 1] == GUESTS;
+        }
+        return length <= CellHeap.MAX_SMALL
+                && table.cursor.seek(new In(change, offset, length)).large() == null;
     }
 
     /** The hash in a {@link Table} of the key of the change that comes next. */

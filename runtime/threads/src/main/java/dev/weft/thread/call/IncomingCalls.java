@@ -205,7 +205,7 @@ public final class IncomingCalls {
      */
     private static void awaitSavesWithoutThread(Incoming call) {
         ThreadSegment segment = call.segment;
-        if (segment.pendingCall() == null && call.unwinds() && segment.signals() == null && !segment.isInterrupted()) {
+        if (segment.pendingCall() == null && call.unwinds() && !segment.isInterrupted()) {
             segment.receive(call, segment.callChain());
             segment.detachThread();
         }

@@ -74,7 +74,7 @@ public final class SegmentSignals extends Signals {
         if (packed == null) {
             packed = close();
         } else {
-            nowNanos = segment.loop().nanoTime();
+            nowNanos = segment.loop().heldNanos();
         }
         refreshAt(NEVER);
         if (packed.length > 0) {

@@ -80,3 +80,4 @@ Now a reply has a kind for that. `tryLock` keeps it apart from the end of its ow
 The loop lock also hid the status from another thread's `isInterrupted()`. With twelve threads at once, 78 of 1,490 that were interrupted at their start read as not interrupted for a while.
 Since that method asks `HiddenInterrupts` too, none of 3,144 had, until one test run had one miss.
 By reading, the status was hidden at the first look, the thread had no segment at the second, and its head had left by the third. The hidden status is now read first too. That miss was not reproduced.
+The wait for a member to join again took the status off unannounced too, and now hides it in the same way. That has no test of its own.

@@ -4,7 +4,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** The threads whose interrupt status is off only so that they can park for the loop lock. No other thread may take that status for used up. */
+/** The threads whose interrupt status is off only so that they can park for the loop lock, or until their member has joined again. No other thread may take that status for used up. */
 public final class HiddenInterrupts {
     private static final Set<Thread> THREADS = ConcurrentHashMap.newKeySet();
     private static final AtomicLong RESTORED = new AtomicLong();
@@ -24,7 +24,7 @@ public final class HiddenInterrupts {
     }
 
     /** Returns whether the calling thread had its status set. {@link #restore} must then follow. */
-    static boolean hide() {
+    public static boolean hide() {
         if (!Thread.currentThread().isInterrupted()) {
             return false;
         }
@@ -32,7 +32,7 @@ public final class HiddenInterrupts {
         return Thread.interrupted();
     }
 
-    static void restore() {
+    public static void restore() {
         Thread.currentThread().interrupt();
         RESTORED.incrementAndGet();
         THREADS.remove(Thread.currentThread());

@@ -1,6 +1,7 @@
 package dev.weft.thread;
 
 import dev.weft.ThreadFailedError;
+import dev.weft.loop.HiddenInterrupts;
 import dev.weft.loop.Loop;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.state.ThreadSegment;
@@ -137,14 +138,14 @@ final class CurrentIncarnation {
                     }
                 }
                 LockSupport.park(this);
-                interrupted |= Thread.interrupted();
+                interrupted |= HiddenInterrupts.hide();
             }
         } finally {
             try (var _ = loop.lock()) {
                 awaitingJoin.remove(thread);
             }
             if (interrupted) {
-                thread.interrupt();
+                HiddenInterrupts.restore();
             }
         }
     }

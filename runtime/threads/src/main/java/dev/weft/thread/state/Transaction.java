@@ -89,7 +89,10 @@ public final class Transaction {
 
     /** A return takes the call chain along too, since the monitors that the call has taken stay in it. */
     public byte[] depart(ThreadSegment segment, boolean returning) {
-        Out out = new Out(returning ? 384 : 32).varint(birth).varint(attempt - birth).varint(repeats);
+        Out out = new Out(returning ? 384 : 32)
+                .varint(birth)
+                .varint(attempt - birth)
+                .varint(repeats);
         out.u8(state.ordinal()).string(refusal).bool(suspended);
         out.varint(decisionShard + 1L)
                 .varint(objects)

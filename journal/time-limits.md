@@ -198,9 +198,13 @@ Each row is one run of that command with the mended check. It had 8 cores to its
 | the first four changes | 38,193 | 378 | about 320 | 28 | 9 |
 | and the fifth | 37,997 | 1,169 | 1,156 | 46 | 3 |
 | and the sixth, for any long outage | 36,369 | 3,288 | 0 | 134 | 47 |
+| all six, as kept (15c72563) | 55,746 | 1, at 5.2 s | 0 | 21 | 1 |
 
-In the last run all but 51 followed the first kill, 3 s into the load. Interrupts were late before it, and its barrier took 7.5 s. Failing whole queues can only add to such a load,
-so the rule now needs a shard without a quorum.
+In the fourth run all but 51 followed the first kill, 3 s into the load. Interrupts were late before it, and its barrier took 7.5 s. Failing whole queues can only add to such a load,
+so the rule now needs a shard without a quorum. In the last, 20 of the late interrupts came in the first 9 s of load, at up to 299 ms. **So the check still fails.**
+
+The outside check, once each: `partitions` and `majority` had no violation before these changes. With them `overlap`, `cold` and `killall` had no late error, but 5, 11 and 4 late interrupts.
+All but one were of moving heads near a fault, as when they [wait for a failover](interrupts.md#ending-a-wait-for-a-failover).
 
 Two guesses were wrong. Counting the wait for room in short outages too failed waiters that had just parked on a starved node, which gave the second row's 9.
 And we suspected that waking every stalled thread at each tick kept the cold nodes busy. In a profile of power cuts that was about 1% of the CPU. The compilers took 38%, and starting processes 11%.
@@ -214,6 +218,9 @@ With the first four changes, 5 of 40,691 seeds had a late error.
 | 2 | A link held a heartbeat back for over 2 s while its sender was lost, and it counted as 0.8 s old | The controllers' clocks also give a least age, which counts in full. The greatest age cannot: it grows without bound for a clock that is not heard |
 | 2 | A call queued at an exposed object whose disk had stalled. Each save ahead of it waited 0.3 s before it tried another node | A node that has a stalled log and no ready one asks another at once |
 | 1 | A wait at a drain's gate counted as a pace, and the next callee kept freezing | None. A drain must fail nobody |
+
+Afterwards 6 of 91,430 were late, which is no better than the 1 in 20,000 to 40,000 of earlier sweeps. We did not trace those. Three have a drain, and two of them also a node that keeps freezing.
+A gate could gain a call only the time that it took, if the origin were told how long that was.
 
 ## A complaint from the past
 

@@ -75,11 +75,12 @@ In one hold, a call left an entry in a field, and a second took it out and waite
 | --- | --- |
 | A call takes over the walks of its hold's ended calls | Built. It covers reads and iterators too. We thought that it was enough, until a test handed the entry to another thread, and lost the write again |
 | Claim the parts before an undoing, if the body has a map and a living call holds any part | Built. The write barrier then refuses a change to a stale entry, however it came. It turns the barrier on in that process, so objects without maps are left out |
+| At each snapshot, pass walks between the threads that have used one field since they last saved | Built, since the barrier stops neither stale reads nor an iterator's `remove`. A save that is alone in its object only tests for others |
 | Fail every call that holds any part, if anybody has walked the collection while the object was in use | Not built. One refusal would fail healthy waiters that never touched that collection |
 | Judge by each field's declared type whether it can lead to an entry | Not built. It needs a list of types, and any open class may have such a field |
 
-A stale iterator that came from another thread is still not found, and is among the [known issues](../docs/known-issues.md). The cost of the two changes was not timed.
-`UndoingTest.norOneThatFoundItInAFieldAfterAnEarlierCall` and `anEntryFromAnotherThreadCannotBeChangedAfterAnUndoing` failed before.
+A stale iterator that came from another thread through its own collection is still not found, and is among the [known issues](../docs/known-issues.md). The cost of these changes was not timed.
+`UndoingTest.norOneThatFoundItInAFieldAfterAnEarlierCall` and `norOneThatTookItDuringAnothersHold` failed before.
 
 ### A node that had stopped stalling
 

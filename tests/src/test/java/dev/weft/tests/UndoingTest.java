@@ -1172,7 +1172,7 @@ class UndoingTest {
     }
 
     @Test
-    void anEntryFromAnotherThreadCannotBeChangedAfterAnUndoing() throws Exception {
+    void norOneThatTookItDuringAnothersHold() throws Exception {
         Purse purse = Weft.get(Purse.class, UUID.randomUUID().toString());
         Box gate = Box.fresh();
         LogicalThread<Integer> taker;
@@ -1183,8 +1183,71 @@ class UndoingTest {
         }
         assertThatThrownBy(purse::spoil).isInstanceOf(RefusedError.class);
         gate.add(1);
-        assertThatThrownBy(() -> taker.join(EVENTUALLY)).hasCauseInstanceOf(RefusedError.class);
+        assertThatThrownBy(() -> taker.join(EVENTUALLY)).hasCauseInstanceOf(ThreadFailedError.class);
         assertThat(purse.first()).isOne();
+    }
+
+    @Shared
+    @SuppressWarnings("UnusedVariable")
+    static class Relay {
+        private final Queue<String> jobs = new ConcurrentLinkedQueue<>(List.of("a", "b"));
+        private final Map<String, Object> notes = new TreeMap<>(Map.of("a", 1));
+        private @Nullable Object passed;
+        private @Nullable Object unsavable;
+
+        synchronized void leave(boolean inItself) {
+            if (inItself) {
+                notes.put("passed", notes.entrySet().iterator().next());
+            } else {
+                passed = jobs.iterator();
+            }
+        }
+
+        @SuppressWarnings("unchecked")
+        boolean change(boolean inItself, Box gate) throws InterruptedException {
+            if (inItself) {
+                var entry = (Map.Entry<String, Object>) Objects.requireNonNull(notes.remove("passed"));
+                gate.awaitCount(gate.add(1) + 1);
+                entry.setValue(99);
+            } else {
+                Iterator<?> each = (Iterator<?>) Objects.requireNonNull(passed);
+                passed = null;
+                var _ = each.next();
+                gate.awaitCount(gate.add(1) + 1);
+                each.remove();
+            }
+            return true;
+        }
+
+        synchronized void spoil() {
+            jobs.add("c");
+            notes.put("a", 0);
+            unsavable = Thread.currentThread();
+        }
+    }
+
+    private static void changeByAnothersNodeAfterARefusal(boolean inItself) throws Exception {
+        Relay relay = Weft.get(Relay.class, UUID.randomUUID().toString());
+        Box gate = Box.fresh();
+        LogicalThread<Boolean> taker;
+        synchronized (relay) {
+            relay.leave(inItself);
+            taker = Weft.start(() -> relay.change(inItself, gate));
+            gate.awaitCount(1);
+        }
+        assertThatThrownBy(relay::spoil).isInstanceOf(RefusedError.class);
+        gate.add(1);
+        var _ = taker.join(EVENTUALLY);
+    }
+
+    @Test
+    void norOneThatHasAnothersIterator() {
+        assertThatThrownBy(() -> changeByAnothersNodeAfterARefusal(false)).hasCauseInstanceOf(ThreadFailedError.class);
+    }
+
+    @Test
+    void anEntryThatCameThroughItsOwnMapCannotBeChangedAfterAnUndoing() {
+        assertThatThrownBy(() -> changeByAnothersNodeAfterARefusal(true)).hasCauseInstanceOf(RefusedError.class);
     }
 
     @Test

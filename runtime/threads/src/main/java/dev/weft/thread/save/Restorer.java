@@ -206,7 +206,7 @@ public final class Restorer {
         }
         changes.diff.detach(changes.lentBy(Frame::isDead) & undone);
         boolean differs = changes.diff.differing(undone) != 0;
-        long walked = spared.stream().mapToLong(frame -> frame.walked).reduce(0, (a, b) -> a | b);
+        long walked = spared.stream().mapToLong(Frame::allWalks).reduce(0, (a, b) -> a | b);
         Replaced replaced;
         try (var _ = StuckUndoing.maybeWatch(saver, () -> letOthersOut(resident, saver))) {
             replaced = app.undoing().restore(body, state, ~undone, walked);
@@ -280,7 +280,7 @@ public final class Restorer {
         return (replaced.unmarked() && frame.hasUsedState())
                 || (replaced.movable() && frame.mayHoldMovedPart())
                 || ((frame.touched() | frame.readOnly) & replaced.fields()) != 0
-                || (frame.walked & replaced.refilled()) != 0
+                || (frame.allWalks() & replaced.refilled()) != 0
                 || (frame.reachable() & replaced.refilledBelow()) != 0;
     }
 

@@ -20,6 +20,9 @@ public abstract sealed class FrameMarks extends FrameTimes permits FramePath {
     /** The fields of whose collections the call may have an iterator, an entry or a view. No save clears them; see {@link FrameStack#endWalks}. */
     public long walked;
 
+    /** The same, by way of {@linkplain PassedWalks another thread}. Savers write this, under the lock. */
+    long passedWalks;
+
     /** The fields that hold an array of primitives which was stored into, and to which no local variable leads. */
     public long filled;
 
@@ -130,6 +133,10 @@ public abstract sealed class FrameMarks extends FrameTimes permits FramePath {
     }
 
     // Reading them
+
+    public final long allWalks() {
+        return walked | passedWalks;
+    }
 
     /** The fields that the call may have changed and not saved. */
     public final long touched() {

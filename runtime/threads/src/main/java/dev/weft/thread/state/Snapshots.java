@@ -92,8 +92,14 @@ public final class Snapshots {
         }
         // Read without the lock: a segment that turns active after the claim keeps out by itself.
         ThreadSegment first = resident.frames.active;
-        if (first != null && (first != saver || saver.nextActive != null)) {
+        boolean othersRun = first != null && (first != saver || saver.nextActive != null);
+        if (othersRun) {
             stopOthers(saver, resident, harmless);
+        }
+        if (othersRun
+                || resident.frames.anyWatchedOrUnsaved()
+                || (resident.holder != null && resident.holder != saver)) {
+            PassedWalks.note(saver, resident);
         }
         if (resident.locks().areUsed() && !isBesidePrivateLocks()) {
             try (var _ = saver.loop().lock()) {

@@ -5,7 +5,7 @@
 `hot` saturated near 11,000 plans a second, where its hottest lock is held all the time. `plan` missed 32,000 by its p99, with cores to spare. By calculation
 its hottest lock is then held most of the time too, since a hop waits for a whole batch.
 
-All figures are from 3 nodes on 4 cores of an AMD guest whose other cores were busy. The ways alternated every 2 s in a running cluster. **The noise is large**, so ranges are given.
+All figures are from 3 nodes on 4 cores of an AMD guest whose other cores were busy. Unless it says otherwise, the ways alternated every 2 s in a running cluster. **The noise is large**, so ranges are given.
 
 A hop of an urgent thread took 144 µs from its sending until it was read, and 54 until it left again. Half of the first figure came from the hops that took over 100 µs.
 The longest holds took 60 ms in seconds when no batch took over 12. We took those for waits in the next tier's queue.
@@ -37,6 +37,14 @@ Counting lone queuers then gave 0.6% in one set of windows, and 12% in a set tha
 | before | 9.3 | 22 | 5% | 255 |
 | after | 5.2 | 13 | 2% | 295 |
 
+The finished code then ran in turn with a4c44a5f, on `hot` with 600,000 objects, a warm-up of 20 s and windows of 8. Some fixes to faults also lie between the two. No run had a violation.
+
+| plans a second | p99 before, ms | p99 after | CPU a plan before, µs | after |
+| --- | --- | --- | --- | --- |
+| 4,500 | 838, 33, 16 | 45, 19, 16 | 481 to 556 | 729 to 737 |
+| 6,000 | 852, 256, 314 | 44, 22, 25 | 440 to 448 | 558 to 569 |
+| 7,500 | 10,445, 7,635, 8,131 | 805, 147, 44 | 435 to 550 | 456 to 461 |
+
 The price is the CPU of polling, on cores that would be idle.
 
 ## What failed
@@ -56,6 +64,7 @@ In one run the second before had holds of 0.6 ms and no plan over 16 ms. That se
 
 A warm chunk takes 0.2 ms. The first took 2 to 19 ms, and several of the next forty took 2 to 8. Each node's compilers worked for 320 to 340 ms in that second, and about 100 in the next.
 The JDK's sort and its caller were 150 to 220 ms of that. Buckets are now sorted by bins, whose code took 90 to 125 ms to compile, so **the burst is smaller but not gone**.
+The stall was not traced on 8 nodes.
 
 | wrong guess | why |
 | --- | --- |

@@ -55,4 +55,4 @@ Runs that shared a disk had p99s of 300 to 950 ms, with no known cause. So a pro
 Copies that were filled together free no file until the last has had its snapshot. Then most of the log goes at once, and at about the same time on every node.
 So files are now deleted at about 60 MB a second, and those that wait can still become spares. **That burst was not caught in a cluster,** since the traced runs ended before their first compaction did, or just as it did.
 
-One stall is not the disk's deletions: `hot` had a p99 of 384 ms between 25 and 30 s into its load, before any file was freed. That is when placement by load first acts, but it was not traced.
+One stall is not the disk's deletions: `hot` had a p99 of 384 ms between 25 and 30 s into its load, before any file was freed. We suspected placement by load, but it is more likely [the first compaction](hot-locks.md#the-stall).

@@ -80,7 +80,7 @@ In one hold, a call left an entry in a field, and a second took it out and waite
 | Judge by each field's declared type whether it can lead to an entry | Not built. It needs a list of types, and any open class may have such a field |
 
 A stale iterator that came from another thread through its own collection is still not found, and is among the [known issues](../docs/known-issues.md). The cost of these changes was not timed.
-`UndoingTest.norOneThatFoundItInAFieldAfterAnEarlierCall` and `norOneThatTookItDuringAnothersHold` failed before.
+`UndoingTest.norOneThatFoundItInAFieldAfterAnEarlierCall` and `norOneThatTookItDuringAnothersHold` failed before. Without their changes, so do `norOneThatHasAnothersIterator` and `anEntryThatCameThroughItsOwnMapCannotBeChangedAfterAnUndoing`.
 
 ### A node that had stopped stalling
 
@@ -89,3 +89,27 @@ The map calls a node stalling for 30 s after its last freeze, and the leader too
 
 The leader now evicts only while the node's renewal is overdue, and none of the 30 does. By the code, that comes about 0.3 s later. In all 30 seeds of `straggler_goes_on`, the node hears of it within 5 s of its first freeze.
 A limit on the report's age was not built: a new leader does not know that age.
+
+## The last changes of 0.5.0
+
+Every change to the code from a4c44a5f to 42003ad4 was read by somebody other than its author, most before they landed. The fixes of the two sections above were not.
+
+| found by reading | outcome |
+| --- | --- |
+| Comparing a large state's leaves took an object's numbers to end its head. An application's own set has a checksum after them, so one change in 256 to a `byte` would have passed for none | Fixed before it landed (5def02b7) |
+| An early commit freed an object whose transient field alone had changed, with no dependency on the decision | That design did not land |
+
+No test or judge got weaker. `CancelsTest` reverses one expectation, with the rule that it tests. `FixturesTest` leaves out the migration only for this release's own data.
+`lag-then-old-disk` is logged from when each node stops, so its excuses are shorter, and its errors are timed from later.
+
+The promises are P1 to P10 and the two rules of the [guarantees](../docs/guarantees.md), with transactions' atomicity. `weft check` judges a record of each call against them all. The second check's judge
+has no transactions, and its kills drop nothing from the page cache. Neither judges `within`, forks, timers or writes without the monitor, and these runs had no zones.
+All shared 8 overloaded cores with builds and other clusters, so their times say little.
+
+| code | run | lost or wrong | late |
+| --- | --- | --- | --- |
+| a4c44a5f | `weft check --root --nodes 5 --rate 300 --live 300 --seconds 200 --victims node --seed 4801 --faults blips,pause,kill,old-disk,empty-disk,isolate,lost-tail`; 55 faults | nothing | one transfer's error, at 6.3 s; one failure was excused without proof |
+| a4c44a5f | the second check's kills of everything; 711,911 cases | nothing | 521, at up to 8.4 s |
+| 25393262 | its cold and emptied nodes; 803,217 cases | nothing | 1,593. Of those, 1,556 were calls with waits for locks, at up to 59 s. We did not trace them |
+| all those changes | the first command for 170 s, with all victims, `power-cut,machine` too and seed 4802; 38 faults | nothing | one interrupt, at 229 ms |
+| all those changes | the second check's kills of everything; 831,366 cases | nothing | 18, and no error among them |

@@ -38,7 +38,7 @@ table look-up on every `synchronized` and `==`. So woven reflection leaves both 
 ## Real libraries on a node
 
 **Problem.** jsprit took 1.8 times as long as unwoven on one thread, 3.8 on four, and 490 after a read of 10,000 strings. The aim was 1.25, and was missed:
-[the figures](../docs/performance.md#single-operations) are 1.3 to 1.5, and about 2 while any thread of the node is armed. Below are best times in ms, one run each on three busy cores.
+[the figures](../docs/performance.md#single-operations) are mostly 1.3 to 1.6, and 1.5 to 3.2 while any thread of the node is armed. Below are best times in ms, one run each on three busy cores.
 
 | | jsprit | on four threads, after a read | JGraphT | Choco |
 | --- | --- | --- | --- | --- |

@@ -110,6 +110,46 @@ It saves up to a tenth of the CPU, but a leader waits for its core while others 
 
 | not built | why |
 | --- | --- |
-| Fixed cores where several nodes share each, as on machines of 2 cores with 4 nodes | It alone gained both CPU and latency, but in four windows with no kill. It is the next thing to try |
+| Fixed cores where several nodes share each, as on machines of 2 cores with 4 nodes | It alone gained both CPU and latency, but in four windows with no kill. With a kill on 6 cores it gained nothing; see below |
 | Reading the hot code ahead at the start of each batch | Only a profiler knows which lines are hot |
 | No reports to trackers among a few nodes | The broadcasts in their place would cost about half as much, by the profile |
+
+## Fixed cores and shorter gaps, through a kill
+
+The full `peak` ran as four clusters side by side, on an older EPYC than above. A script bound the carriers from outside, and evened out their load each second.
+These are single runs, and only those of one round compare. The guest's CPUs together waited 376, 86 and 14 s for the host's in the three rounds. No run held the rate.
+
+| round | cores | variant | CPU | p50 | p99 | slowest error, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 8 | the defaults | 831 | 84 | 672 | 1.6 |
+| | 8 | half the gap | 852 | 84 | 603 | 1.8 |
+| | 6 | the defaults | 708 | 402 | 4,719 | 2.0 |
+| | 6 | half the gap, and each carrier bound to one core | 738 | 2,152 | 6,128 | 1.9 |
+| 2 | 8 | half the gap, and each node's carrier bound to a core of its own | 917 | **28** | **82** | 1.9 |
+| | 8 | capped gaps, and more guessing | 849 | 34 | 271 | 2.4 |
+| | 6 | the same | 715 | 70 | 3,551 | 4.5 |
+| | 6 | capped gaps, and each carrier bound to two cores | 715 | 148 | 2,509 | 1.8 |
+| 3 | 8 | capped gaps | 873 | 41 | 99 | 1.9 |
+| | 8 | and each carrier bound to two cores | 849 | 41 | 154 | 2.0 |
+| | 6 | capped gaps | 736 | 102 | 2,171 | 2.6 |
+| | 6 | gaps of up to 1.5 ms, commits two gaps apart, more guessing, and each carrier bound to one core; one violation, with a cancel of 201 ms | 719 | 94 | 4,846 | 4.5 |
+
+Capped gaps are at most 0.9 ms on 8 cores and 1 ms on 6, with commits three gaps apart. More guessing means trap limits of 1, and inlining of 6, 60, 1000.
+
+- **More guessing loses at the kill.** On 6 cores the optimising compilers then took 0.12 to 0.15 cores, against 0.03 to 0.04, and the slowest error nearly reached its limit.
+- **Binding helped only where each node had a core to itself.** It was not built. The application runs on the carrier, so it would count one processor, and pass the binding on to its threads.
+- **The optimising compilers are still at work when the window opens.** They took 0.12 to 0.17 cores in its first 18 s, and 0.02 to 0.04 in its last 30.
+- **The log's threads wait for a core three to seven times as long as they run.** On 8 cores that is more waiting than all nodes' carriers do.
+- **Collections are not the whole tail.** With capped gaps on 8 cores, plans that met no cycle had a p99 of 86 ms, and the others of 111.
+
+Two more runs drew six settings at random every 2.5 s: the gap, the commits' spacing, the batch's length, binding, the alert for urgent threads, and the threads' ranks and slices.
+**That method fails on a busy host.** The clusters fell seconds behind, and each window inherited the last one's backlog, so latency ranked nothing.
+Of the ways to bind, only one clearly shortened a node's mean batch each time. The figures are in ms.
+
+| | 8 cores | 8 cores, starved host | 7 cores, starved host |
+| --- | --- | --- | --- |
+| the kernel chooses | 1.37 | 1.88 | 2.28 |
+| bound to its own core while it sleeps | 1.40 | 1.72 | 1.75 |
+| bound to it all the time | 0.87 | 1.30 | 1.61 |
+
+So the defaults stay. What is worth building next is a lasting binding that is lifted before code that could count the processors or start a thread.

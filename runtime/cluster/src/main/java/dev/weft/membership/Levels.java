@@ -12,8 +12,11 @@ public record Levels(int oldest, int newest) implements Writable {
     /** The level of a cluster that was made before there were any. */
     public static final int FIRST = 1;
 
+    /** The level of all that 0.5.0 cannot read. {@code docs/formats.md} lists that. */
+    public static final int SECOND = 2;
+
     /** A release that changes a message or a stored format raises the newest, and keeps speaking the last release's. */
-    public static final Levels OWN = new Levels(FIRST, 1);
+    public static final Levels OWN = new Levels(FIRST, SECOND);
 
     public boolean has(int level) {
         return oldest <= level && level <= newest;

@@ -154,7 +154,7 @@ final class Bodies implements Lifecycle {
     }
 
     @Override
-    public void deleted(Object body) {
+    public void deleted(Object body, ThreadId deleter) {
         Identity identity = Identity.require(body);
         boolean isInside = false;
         for (Frame frame = space.threads.frame(); frame != null; frame = frame.outer) {
@@ -173,6 +173,11 @@ final class Bodies implements Lifecycle {
                 // Deleting it is a way to be rid of what cannot be saved.
             }
         }
-        Parts.deleted(identity);
+        Parts.deleting(identity, deleter);
+    }
+
+    @Override
+    public void deletionEnded(Object body, boolean saved) {
+        Parts.deletionEnded(Identity.require(body), saved);
     }
 }

@@ -34,8 +34,13 @@ final class StateEncoder implements Encoding {
         Identity identity = Identity.require(body);
         long walk = Parts.saving(identity);
         byte[] state = values.save(body);
-        Parts.savedWhole(identity, walk);
+        Parts.encodedWhole(identity, walk);
         return state;
+    }
+
+    @Override
+    public void savedForGood(Object body) {
+        Parts.savedWhole(Identity.require(body));
     }
 
     @Override

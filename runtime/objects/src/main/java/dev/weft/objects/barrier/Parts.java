@@ -2,6 +2,7 @@ package dev.weft.objects.barrier;
 
 import dev.weft.RefusedError;
 import dev.weft.loop.SpinLock;
+import dev.weft.model.ThreadId;
 import dev.weft.objects.barrier.Claims.Claim;
 import dev.weft.objects.shared.Constructions;
 import dev.weft.objects.shared.CurrentThreads;
@@ -11,6 +12,7 @@ import dev.weft.objects.shared.SharedType;
 import dev.weft.thread.api.Threads;
 import dev.weft.thread.jvm.FrameMemo;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.TaskGroup;
 import dev.weft.values.Values;
 import dev.weft.values.graph.ObjectTable;
 import dev.weft.values.identity.IdentityHashes;
@@ -55,7 +57,7 @@ import org.jspecify.annotations.Nullable;
  *       the change came before the claim, and so before the save that first has the part; see {@link Claims#publish}.
  *   <li>A change by the owner marks the fields that lead to the part, so it is saved as any other write.
  *   <li>A claim outlasts its body and an undoing, so a change to the object that was left behind is refused. It ends only
- *       when the owner is deleted, or has been saved whole without the part, or has it in its state again.
+ *       when no undoing can bring the part back: once the owner's deletion is saved, or a whole state without the part.
  * </ol>
  *
  * <p>Nothing here may block. A thread that has left its carrier is kept off it while its object is saved, and the saver
@@ -119,6 +121,12 @@ public final class Parts {
 
         /** Claims that no walk from this one on has met are over. */
         private volatile long oldestWalk;
+
+        /** The walk of the last whole state that was encoded, which may yet be refused or undone. */
+        private volatile long encodedWalk;
+
+        /** The thread that has deleted the object, while that can still be undone. The claims are over only for that thread. */
+        private volatile @Nullable ThreadId deleter;
 
         /** An undoing has begun, so the body no longer shows what is a part. */
         private volatile boolean undoing;
@@ -236,17 +244,25 @@ public final class Parts {
         }
     }
 
-    /** Comes before any save of the body. Returns what to tell {@link #savedWhole}. */
+    /** Comes before any save of the body. Returns what to tell {@link #encodedWhole}. */
     public static long saving(Identity identity) {
         Owner owner = ownerOf(identity);
         return owner == null ? 0 : claimAll(identity, owner);
     }
 
-    /** The saved state now has only the parts that this walk met. */
-    public static void savedWhole(Identity identity, long walk) {
+    /** A whole state has been encoded, with the parts that this walk met. */
+    public static void encodedWhole(Identity identity, long walk) {
         Owner owner = ownerOf(identity);
-        if (owner != null && walk > owner.oldestWalk) {
-            owner.oldestWalk = walk;
+        if (owner != null) {
+            owner.encodedWalk = walk;
+        }
+    }
+
+    /** No undoing goes back beyond that state now, so the parts that it lacks are free. */
+    public static void savedWhole(Identity identity) {
+        Owner owner = ownerOf(identity);
+        if (owner != null && owner.encodedWalk > owner.oldestWalk) {
+            owner.oldestWalk = owner.encodedWalk;
         }
     }
 
@@ -289,7 +305,7 @@ public final class Parts {
         }
     }
 
-    /** Comes before {@link #deleted} if a method goes on in the body. A comparison would miss a store of the old value. */
+    /** Comes before {@link #deleting} if a method goes on in the body. A comparison would miss a store of the old value. */
     public static void deletedFromInside(Identity identity) {
         watch(identity);
         Owner owner = ownerOf(identity);
@@ -304,8 +320,26 @@ public final class Parts {
         return owner == null ? 0 : owner.changedSinceDeletion;
     }
 
-    public static void deleted(Identity identity) {
-        savedWhole(identity, Long.MAX_VALUE);
+    /** That thread has deleted the body's object. {@link #deletionEnded} follows, unless the object fails over. */
+    public static void deleting(Identity identity, ThreadId deleter) {
+        Owner owner = ownerOf(identity);
+        if (owner != null) {
+            owner.deleter = deleter;
+        }
+    }
+
+    /** A saved deletion frees all the parts. One that is undone brings back copies of them, so nobody may change these. */
+    public static void deletionEnded(Identity identity, boolean saved) {
+        Owner owner = ownerOf(identity);
+        if (owner == null) {
+            return;
+        }
+        if (saved) {
+            owner.oldestWalk = Long.MAX_VALUE;
+        } else {
+            owner.identity.clear();
+        }
+        owner.deleter = null;
     }
 
     /**
@@ -424,7 +458,18 @@ public final class Parts {
     }
 
     private static boolean isCurrent(Claim claim) {
-        return claim.rival != null || claim.walk >= claim.owner.oldestWalk;
+        return claim.rival != null || (!isDeleterOf(claim.owner) && claim.walk >= claim.owner.oldestWalk);
+    }
+
+    /** Whether the calling thread is deleting the owner, or runs a task that the deleting hold has given out. */
+    private static boolean isDeleterOf(Owner owner) {
+        ThreadId deleter = owner.deleter;
+        if (deleter == null) {
+            return false;
+        }
+        Frame frame = CurrentThreads.frame();
+        return (frame != null && deleter.equals(frame.thread()))
+                || TaskGroup.current().all().anyMatch(hold -> hold.isOpen() && hold.ref.equals(owner.name));
     }
 
     private static long claimAll(Identity identity, Owner owner) {
@@ -542,7 +587,7 @@ public final class Parts {
         private boolean isHeld(Claim claim, Object part) {
             Owner last = claim.owner;
             Identity identity = last.identity.get();
-            if (last.name instanceof Copy) {
+            if (last.name instanceof Copy || isDeleterOf(last)) {
                 return false;
             }
             if (claim.walk < last.oldestWalk || identity == null) {
@@ -633,7 +678,7 @@ public final class Parts {
         Owner rival = claim.rival;
         Identity identity = owner.identity.get();
         if (rival == null) {
-            if (claim.walk < owner.oldestWalk) {
+            if (!isCurrent(claim)) {
                 noteIfDeleted(claim, part);
                 return false;
             }

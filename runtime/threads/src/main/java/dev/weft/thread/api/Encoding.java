@@ -10,6 +10,9 @@ public interface Encoding {
     /** The body's state. Unchanged state gives equal bytes. Throws an error that names a field that cannot be saved. */
     byte[] save(Object body);
 
+    /** The state that {@link #save} last gave has been released or committed. It may run under the lock. */
+    default void savedForGood(Object body) {}
+
     /** Lays the body beside that state, which is its last saved one. */
     StateDiff compare(Object body, byte[] state);
 

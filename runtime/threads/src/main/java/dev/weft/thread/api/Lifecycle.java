@@ -60,7 +60,10 @@ public interface Lifecycle {
     default void abandon(Object body, ThreadId thread) {}
 
     /** The body's object has been deleted, so changes to the body no longer count. */
-    default void deleted(Object body) {}
+    default void deleted(Object body, ThreadId deleter) {}
+
+    /** That deletion is saved, or else undone. It may run under the lock. */
+    default void deletionEnded(Object body, boolean saved) {}
 
     /** How many times the thread holds the application's locks that it has taken in the body. */
     default int heldLocks(Object body, ThreadId thread) {

@@ -90,12 +90,16 @@ public final class Deletions {
             if (existed && !inHold) {
                 saves.delete(segment, resident);
             }
-            if (resident.body() != null) {
-                app.lifecycle().deleted(resident.body());
+            Object body = resident.body();
+            if (body != null) {
+                app.lifecycle().deleted(body, segment.id);
             }
             try (var _ = segment.loop().lock()) {
                 resident.deleteInHold();
                 resident.dropBody();
+                if (body != null) {
+                    resident.whenDeletionEnds(saved -> app.lifecycle().deletionEnded(body, saved));
+                }
             }
             return existed;
         } finally {

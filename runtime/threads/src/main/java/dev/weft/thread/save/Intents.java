@@ -99,9 +99,10 @@ public final class Intents {
         }
     }
 
-    private static void committed(ResidentObject resident) {
+    private void committed(ResidentObject resident) {
         Objects.requireNonNull(resident.kept()).markCommitted();
-        resident.settleDeletion();
+        resident.settleDeletion(true);
+        saves.savedForGood(resident);
         resident.holdSaved();
     }
 }

@@ -98,7 +98,7 @@ public final class Restorer {
             stopTasks(resident);
             if (deleted) {
                 failUsersOfNewBody(saver, resident);
-                resident.settleDeletion();
+                resident.settleDeletion(false);
                 resident.dropBody(); // the next use loads the last save
             }
             if (resident.holder() == saver) {

@@ -100,7 +100,7 @@ public final class Saves {
             }
             write(holder, resident, null, null);
             try (var _ = local.loop.lock()) {
-                resident.settleDeletion();
+                resident.settleDeletion(true);
                 resident.holdSaved();
             }
             return true;
@@ -182,7 +182,16 @@ public final class Saves {
         byte[] state = app.encoding().save(body);
         requireNoUpdate(resident, body); // a thread that waited in a queue may have woken meanwhile
         Growth.requireRoom(local, resident, state);
+        Snapshots.markWhole(resident);
         return state;
+    }
+
+    /** The object's last snapshot can no longer be undone. */
+    void savedForGood(ResidentObject resident) {
+        Object body = resident.body();
+        if (body != null) {
+            app.encoding().savedForGood(body);
+        }
     }
 
     /** The same, for an intent. An undoing may still go back to the committed state, and no call's changes count as saved. */
@@ -275,9 +284,12 @@ public final class Saves {
                 write(segment, resident, state, intent);
             }
             written = true;
+            if (resident.kept() == null && Snapshots.isWhole(resident)) {
+                savedForGood(resident);
+            }
             if (kind == release && resident.holder() == segment) {
                 resident.holdSaved(); // before the next saver looks, or it would leave these fields to this release
-                resident.settleDeletion();
+                resident.settleDeletion(true);
             }
         } finally {
             if (resident.frames.isCovering()) {

@@ -1,6 +1,7 @@
 package dev.weft.thread.state;
 
 import dev.weft.thread.base.Retention;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,9 @@ public abstract sealed class ResidentBody extends ResidentHold permits ResidentR
     private Retention retention = Retention.NOT_AT_ALL;
     private boolean costlyToLoad;
     private boolean deletedInHold;
+
+    /** Is told whether the hold's deletions are saved. Null for none. */
+    private @Nullable Consumer<Boolean> afterDeletion;
 
     private ResidentObject resident() {
         return (ResidentObject) this;
@@ -139,8 +143,22 @@ public abstract sealed class ResidentBody extends ResidentHold permits ResidentR
         return deletedInHold;
     }
 
+    /** The action is told whether the deletion is saved or undone, and at once if no undoing can bring the object back. */
+    public final void whenDeletionEnds(Consumer<Boolean> action) {
+        if (deletedInHold) {
+            afterDeletion = afterDeletion == null ? action : afterDeletion.andThen(action);
+        } else {
+            action.accept(true);
+        }
+    }
+
     /** The hold that deleted the object is saved, or is being undone. */
-    public final void settleDeletion() {
+    public final void settleDeletion(boolean saved) {
         deletedInHold = false;
+        Consumer<Boolean> action = afterDeletion;
+        if (action != null) {
+            afterDeletion = null;
+            action.accept(saved);
+        }
     }
 }

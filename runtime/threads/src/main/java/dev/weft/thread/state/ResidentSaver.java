@@ -21,6 +21,9 @@ public abstract sealed class ResidentSaver extends ResidentRecords permits Resid
     /** Whether the saver's thread was inside a load when it began. */
     boolean saverWasLoading;
 
+    /** Whether the saver has encoded the whole of the live state. */
+    boolean savesWhole;
+
     /** While set, no other thread runs in the object. Those threads read it without the lock. */
     volatile @Nullable ThreadSegment frozenBy;
 

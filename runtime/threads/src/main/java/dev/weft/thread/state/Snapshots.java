@@ -65,6 +65,7 @@ public final class Snapshots {
             return resident.sleep(segment);
         }
         resident.saver = segment;
+        resident.savesWhole = false;
         resident.setFrozenBy(segment);
         segment.countSnapshots(1);
         // It may read a copy of the state, and so asks its keys as a load does.
@@ -197,6 +198,15 @@ public final class Snapshots {
                 && !segment.isKeptOut()
                 && (segment.isMounted() || segment.isOrdinary())
                 && thread.getState() == Thread.State.RUNNABLE;
+    }
+
+    /** The saver has encoded the whole of the live state, and not just some fields. */
+    public static void markWhole(ResidentObject resident) {
+        resident.savesWhole = true;
+    }
+
+    public static boolean isWhole(ResidentObject resident) {
+        return resident.savesWhole;
     }
 
     public static void thaw(ResidentObject resident) {

@@ -1,0 +1,2 @@
+/** Tests that an undoing leaves nobody with a part that is no longer the state's. */
+package dev.weft.tests.undoing;

@@ -22,6 +22,8 @@ import javax.tools.ToolProvider;
 import org.assertj.core.api.AbstractThrowableAssert;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Changes to a class after which its saved state could be given another meaning. Each version is the members of {@code Body}. */
 class MisreadingTest {
@@ -423,5 +425,26 @@ class MisreadingTest {
         }
         Version without = version("");
         EvolvedCodec.keepingFields(() -> assertThat(without.load(state)).isNotNull());
+    }
+
+    /** A program that cannot name the subtype begins with the supertype, whose statics come from the subtype's. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "abstract static class Row { static final Row NONE = Full.EMPTY; }"
+                        + " static class Full extends Row { static final Row EMPTY = new Full(); int size;"
+                        + " static Row one() { return new Full(); } }",
+                "abstract static class Row { static final Row NONE = Full.EMPTY; }"
+                        + " static class Full extends Row { static final Full EMPTY = new Full();"
+                        + " static Row one() { return EMPTY; } }",
+                "interface Row { Row NONE = Full.EMPTY; default void show() {} }"
+                        + " record Full(int size) implements Row { static final Row EMPTY = new Full(0);"
+                        + " static Row one() { return new Full(1); } }",
+                "interface Row { Row NONE = Full.EMPTY; default void show() {} }"
+                        + " enum Full implements Row { EMPTY, ONE; static Row one() { return ONE; } }"
+            })
+    void aLoadInitialisesASupertypeBeforeItsSubtype(String types) throws Exception {
+        String members = types + " Row row = Row.NONE; { row = Full.one(); }";
+        assertThat(opened(members, members, "(Row.NONE != null)")).isEqualTo("true");
     }
 }

@@ -2,6 +2,7 @@ package dev.weft.objects.shared;
 
 import dev.weft.RefusedError;
 import dev.weft.spi.SharedClasses;
+import dev.weft.values.reflect.SupertypesFirst;
 import java.util.Collections;
 import java.util.Map;
 import java.util.WeakHashMap;
@@ -21,6 +22,7 @@ public final class RefusedClasses {
 
     static void initialise(Class<?> type) {
         try {
+            SupertypesFirst.prepare(type);
             Class.forName(type.getName(), true, type.getClassLoader());
         } catch (ClassNotFoundException | NoClassDefFoundError e) {
             repeatRefusal(type);

@@ -6,6 +6,7 @@ import dev.weft.values.format.ValueException;
 import dev.weft.values.identity.IdentityHashes;
 import dev.weft.values.reflect.Classes;
 import dev.weft.values.reflect.Supertypes;
+import dev.weft.values.reflect.SupertypesFirst;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.util.ArrayList;
@@ -26,6 +27,7 @@ public final class EnumCodec extends TypeCodec {
         if (Classes.isJdk(type)) {
             IdentityHashes.fixJdkEnum(type);
         }
+        SupertypesFirst.prepare(type);
         for (Object constant : type.getEnumConstants()) {
             constants.put(((Enum<?>) constant).name(), (Enum<?>) constant);
             Out head = new Out();

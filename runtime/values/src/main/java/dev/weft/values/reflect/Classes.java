@@ -26,6 +26,7 @@ public final class Classes {
     /** False if the class cannot be used in this process, as a client's own may not on a node. */
     public static boolean initialise(Class<?> type) {
         try {
+            SupertypesFirst.prepare(type);
             Class.forName(type.getName(), true, type.getClassLoader());
             return true;
         } catch (ClassNotFoundException | LinkageError e) {

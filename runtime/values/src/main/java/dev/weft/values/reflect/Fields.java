@@ -74,6 +74,7 @@ public final class Fields {
 
     /** The target of a static field is ignored. */
     public static @Nullable Object read(Field field, @Nullable Object target) {
+        SupertypesFirst.prepare(field.getDeclaringClass());
         try {
             MethodHandle getter = JdkAccess.LOOKUP.unreflectGetter(field);
             return Modifier.isStatic(field.getModifiers()) ? getter.invoke() : getter.invoke(target);

@@ -75,6 +75,7 @@ public final class RawMemory {
 
     /** An object with every field at its default. */
     public static Object blank(Class<?> type) {
+        SupertypesFirst.prepare(type);
         try {
             return (Object) ALLOCATE.invoke(type);
         } catch (Throwable e) {

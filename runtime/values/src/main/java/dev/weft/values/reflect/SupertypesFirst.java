@@ -1,0 +1,62 @@
+package dev.weft.values.reflect;
+
+import dev.weft.jdk.JdkAccess;
+import java.lang.reflect.Modifier;
+import java.util.stream.Stream;
+
+/**
+ * Initialises a class's supertypes, one by one from the top, before a reader first uses the class.
+ *
+ * <p>A reader may begin with a class that no program can name, as a library's hidden subclass. The JVM would then run the supertype's
+ * initialiser inside the subclass's, where it finds the subclass's statics still null.
+ */
+public final class SupertypesFirst {
+    private static final ClassValue<Boolean> DONE = new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+            if (!type.isInterface() && !Classes.isJdk(type)) {
+                prepare(type.getSuperclass());
+                initialise(type.getSuperclass());
+                initialiseInterfaces(type);
+            }
+            return true;
+        }
+    };
+
+    private SupertypesFirst() {}
+
+    /** It initialises only what the JVM would with the class, and not the class itself. */
+    public static void prepare(Class<?> type) {
+        var _ = DONE.get(type);
+    }
+
+    private static void initialiseInterfaces(Class<?> type) {
+        for (Class<?> face : type.getInterfaces()) {
+            if (!Classes.isJdk(face)) {
+                initialiseInterfaces(face);
+                if (goesWithItsClasses(face)) {
+                    initialise(face);
+                }
+            }
+        }
+    }
+
+    /** The JVM initialises an interface with its classes if it has an instance method with a body. */
+    private static boolean goesWithItsClasses(Class<?> face) {
+        try {
+            return face.getDeclaredFields().length > 0
+                    && Stream.of(face.getDeclaredMethods())
+                            .anyMatch(method -> (method.getModifiers() & (Modifier.ABSTRACT | Modifier.STATIC)) == 0);
+        } catch (NoClassDefFoundError _) {
+            return true; // it names an optional library, so reflection cannot list its members
+        }
+    }
+
+    private static void initialise(Class<?> type) {
+        try {
+            Class.forName(type.getName(), true, type.getClassLoader());
+        } catch (ClassNotFoundException e) {
+            throw JdkAccess.unchecked(e);
+        }
+    }
+}

@@ -1,8 +1,10 @@
 package dev.weft.objects;
 
+import dev.weft.Shared;
 import dev.weft.objects.shared.SharedInterfaces;
 import dev.weft.objects.shared.SharedObject;
 import dev.weft.values.naming.AppLambdas;
+import dev.weft.values.reflect.Classes;
 import dev.weft.values.reflect.Fields;
 import dev.weft.values.reflect.JdkValues;
 import java.io.Serializable;
@@ -22,21 +24,11 @@ final class CallbackTypes {
         }
     };
 
-    /** {@code Void} stands for none. */
-    private static final ClassValue<Class<?>> HOSTS_OF_REFERENCES = new ClassValue<>() {
-        @Override
-        protected Class<?> computeValue(Class<?> type) {
-            Class<?> host = AppLambdas.maybeHost(type);
-            return host != null && AppLambdas.isInstanceMethodReference(type) ? host : Void.class;
-        }
-    };
-
     /** For a class of callbacks, the shared class or interface around it. */
     private static final ClassValue<Class<?>> MAKERS = new ClassValue<>() {
         @Override
         protected Class<?> computeValue(Class<?> type) {
-            Class<?> host =
-                    Objects.requireNonNull(type.isHidden() ? AppLambdas.maybeHost(type) : type.getEnclosingClass());
+            Class<?> host = Objects.requireNonNull(maybeHost(type));
             return isCallback(host) ? get(host) : host;
         }
     };
@@ -72,26 +64,37 @@ final class CallbackTypes {
         return HAS_DATA.get(type);
     }
 
-    /** Whether a lambda of this class that has captured that shared object is a callback such as {@code this::method}. */
-    static boolean isMethodReference(Class<?> lambda, Object receiver) {
-        Class<?> host = HOSTS_OF_REFERENCES.get(lambda);
-        return host != Void.class && (host.isInstance(receiver) || isSharedCode(host));
+    /** For a class of callbacks: whether it was written in the class of that shared object. */
+    static boolean isWrittenIn(Class<?> type, Object shared) {
+        return MAKERS.get(type).isInstance(shared);
     }
 
     /** Whether it is a class of callbacks with data that was written in the class of that shared object. */
     static boolean mayBeMadeBy(Class<?> type, Object shared) {
-        return hasData(type) && MAKERS.get(type).isInstance(shared);
+        return hasData(type) && isWrittenIn(type, shared);
     }
 
-    /** The compiler leaves out the outer object of a member class that never uses it. Such a class is plain data. */
-    private static boolean isCallback(Class<?> type) {
+    static boolean isCallback(Class<?> type) {
+        return Classes.isLambdaOrInner(type)
+                && !type.isRecord()
+                && !Throwable.class.isAssignableFrom(type)
+                && isSharedCode(maybeHost(type));
+    }
+
+    /** The class whose code makes objects of the type. Kotlin names it only in the name of a class that it has inlined there. */
+    private static @Nullable Class<?> maybeHost(Class<?> type) {
         if (type.isHidden()) {
-            return isSharedCode(AppLambdas.maybeHost(type));
+            return AppLambdas.maybeHost(type);
         }
-        boolean isInner = type.isMemberClass()
-                ? Fields.of(type).stream().anyMatch(CallbackTypes::isOuterObject)
-                : !type.isRecord();
-        return isInner && !Throwable.class.isAssignableFrom(type) && isSharedCode(type.getEnclosingClass());
+        int inlined = type.getName().indexOf("$$inlined$");
+        // The names of a method, and perhaps of its lambdas, stand between the class's and that mark.
+        for (int end = inlined; end > 0; end = type.getName().lastIndexOf('$', end - 1)) {
+            Class<?> host = Class.forName(type.getModule(), type.getName().substring(0, end));
+            if (host != null) {
+                return host;
+            }
+        }
+        return type.getEnclosingClass();
     }
 
     private static boolean isSharedCode(@Nullable Class<?> type) {
@@ -100,12 +103,13 @@ final class CallbackTypes {
                         || (type.isInterface() ? SharedInterfaces.includes(type) : isCallback(type)));
     }
 
+    /** A superclass of a shared class may have plain objects too, and so may its other subclasses. */
     private static boolean isFixed(Field field) {
         Class<?> type = field.getType();
         return Modifier.isFinal(field.getModifiers())
                 && (type.isPrimitive()
                         || type.isEnum()
-                        || SharedObject.class.isAssignableFrom(type)
+                        || type.isAnnotationPresent(Shared.class)
                         || JdkValues.contains(type.getName()));
     }
 }

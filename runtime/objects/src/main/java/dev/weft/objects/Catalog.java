@@ -136,14 +136,8 @@ final class Catalog implements Values.References {
     }
 
     @Override
-    public void captured(Object inner, Object value) {
-        Identity identity = Identity.of(value);
-        if (identity == null || identity.body() != null) {
-            return;
-        }
-        if (CallbackTypes.isMethodReference(inner.getClass(), value)) {
-            identity.markBoundToOwnMethod();
-        }
+    public void innerObjectRead(Object inner) {
+        OwnCall.markHandlesOf(inner);
     }
 
     @Override

@@ -183,7 +183,7 @@ public final class Dispatch {
     }
 
     private Object beginPlainly(Identity target, Operation operation, @Nullable Object[] arguments) {
-        boolean isOwnCall = OwnCall.begins(target, operation);
+        boolean isOwnCall = OwnCall.begins(target, operation, arguments);
         ClassInits.requireNone();
         Frame own = ownFrame(target);
         if (own != null) {

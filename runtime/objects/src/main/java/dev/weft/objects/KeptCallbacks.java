@@ -3,7 +3,6 @@ package dev.weft.objects;
 import dev.weft.objects.barrier.KeptCopies;
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Identity;
-import dev.weft.objects.shared.SharedObject;
 import dev.weft.thread.state.Frame;
 import dev.weft.values.object.Reachable;
 import dev.weft.values.reflect.FieldSlot;
@@ -86,7 +85,7 @@ final class KeptCallbacks implements CapturedCopies {
         KeptCopies.markExclusive(
                 callbacks,
                 graphRoots.stream()
-                        .map(root -> root instanceof SharedObject ? Reachable.linksOf(root) : root)
+                        .map(root -> Identity.of(root) != null ? Reachable.linksOf(root) : root)
                         .toList());
     }
 }

@@ -3,12 +3,15 @@ package dev.weft.tests.differential;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.local.ClusterSpec;
+import dev.weft.tests.differential.programs.KotlinCallbacks;
 import dev.weft.tests.harness.Command;
 import dev.weft.tests.harness.ExpectedFailure;
 import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.TestCluster;
+import java.io.IOException;
 import java.lang.reflect.Method;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -16,6 +19,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Compares every program's outcomes in one JVM with those on a cluster that fails over and restarts. */
 class DifferentialTest {
@@ -37,16 +41,21 @@ class DifferentialTest {
             .toList();
 
     @TestFactory
-    Stream<DynamicTest> outcomesAgree() throws InterruptedException {
+    Stream<DynamicTest> outcomesAgree(@TempDir Path kotlinClasses) throws IOException, InterruptedException {
+        List<Path> app = new ArrayList<>(APP);
+        if (Rounds.programs(FILTER).values().stream()
+                .anyMatch(one -> one.getDeclaringClass() == KotlinCallbacks.class)) {
+            app.addAll(KotlinCompiler.compile("differential/Callbacks.kt", kotlinClasses));
+        }
         String plain;
         String clustered;
-        try (Command single = TestCluster.runSingle(APP, Rounds.class, FILTER, "0", "1", "2");
-                TestCluster cluster = TestCluster.start("differential", ClusterSpec.of(3, APP))) {
+        try (Command single = TestCluster.runSingle(app, Rounds.class, FILTER, "0", "1", "2");
+                TestCluster cluster = TestCluster.start("differential", ClusterSpec.of(3, app))) {
             Command first = cluster.run(Rounds.class, FILTER, "0");
             clustered = first.awaitSuccess();
             cluster.local().kill(first.awaitLine(Rounds.HOME).substring(Rounds.HOME.length()));
             clustered += "\n" + cluster.run(Rounds.class, FILTER, "1").awaitSuccess();
-            cluster.restart(APP);
+            cluster.restart(app);
             clustered += "\n" + cluster.run(Rounds.class, FILTER, "2").awaitSuccess();
             plain = single.awaitSuccess();
         }

@@ -25,7 +25,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The code of one class of callbacks: its own and inherited methods, and the lambdas and inner objects that it makes. */
-final class CallbackCode {
+public final class CallbackCode {
     /** The frame of a lambda's own class is hidden, and is all that shows of a method reference. */
     static final StackWalker STACK =
             StackWalker.getInstance(Set.of(Option.RETAIN_CLASS_REFERENCE, Option.SHOW_HIDDEN_FRAMES));
@@ -135,6 +135,15 @@ final class CallbackCode {
      * the thread is in acts for that object, whoever has called it.
      */
     boolean isChanging(Object target) {
+        return isActingOn(target.getClass());
+    }
+
+    /** As {@link #isChanging}, for a class of callbacks and a call on an object of the target class. */
+    public static boolean isCalling(Class<?> callback, Class<?> target) {
+        return ALL.get(callback).isActingOn(target);
+    }
+
+    private boolean isActingOn(Class<?> target) {
         Frame frame = CurrentThreads.frame();
         Object body = frame == null ? null : frame.maybeBody();
         return STACK.walk(frames -> frames.takeWhile(one -> !isMethodOf(body, one, target))
@@ -147,10 +156,10 @@ final class CallbackCode {
                 .anyMatch(owner -> codes.stream().anyMatch(code -> code.includes(owner))));
     }
 
-    private boolean isMethodOf(@Nullable Object body, StackFrame frame, Object target) {
+    private boolean isMethodOf(@Nullable Object body, StackFrame frame, Class<?> target) {
         Class<?> owner = frame.getDeclaringClass();
         return owner.isInstance(body)
-                && !owner.isInstance(target)
+                && !owner.isAssignableFrom(target)
                 && !owner.isAssignableFrom(type)
                 && !Classes.isJdk(owner)
                 && METHODS.get(owner).contains(frame.getMethodName());

@@ -7,7 +7,6 @@ import dev.weft.objects.barrier.Parts;
 import dev.weft.objects.barrier.Stores;
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Identity;
-import dev.weft.objects.shared.SharedObject;
 import dev.weft.objects.task.TaskSignals;
 import dev.weft.thread.jvm.WriteBarrier;
 import dev.weft.thread.state.Frame;
@@ -313,7 +312,7 @@ public final class BarrierHooks {
 
     /** Before an update that may leave the container torn while it calls back. */
     public static @Nullable Frame updating(@Nullable Object container) {
-        return container instanceof SharedObject ? null : beginUpdate(container, true, null);
+        return Identity.of(container) != null ? null : beginUpdate(container, true, null);
     }
 
     /** Before a bulk removal. A concurrent collection is whole at each callback of that, unless it must order a heap again. */

@@ -47,6 +47,9 @@ public final class Identity {
     /** Whether this handle is the receiver in a copy of a reference such as {@code this::method}. */
     private boolean isBoundToOwnMethod;
 
+    /** The class of the callback whose copy was read with this handle for its {@code this}; null for none. */
+    private @Nullable Class<?> callback;
+
     /** Whether a thread has lent values from this body. Only that thread needs to see it. */
     private boolean hasLent;
 
@@ -155,6 +158,14 @@ public final class Identity {
 
     public void markBoundToOwnMethod() {
         isBoundToOwnMethod = true;
+    }
+
+    public @Nullable Class<?> maybeCallback() {
+        return callback;
+    }
+
+    public void markAsThisOf(Class<?> callbackType) {
+        callback = callbackType;
     }
 
     public boolean hasLent() {

@@ -4,8 +4,10 @@ import dev.weft.Atomic;
 import dev.weft.inspect.MethodName;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FrameReports;
+import dev.weft.values.bytecode.ClassFiles;
 import dev.weft.values.bytecode.Fingerprints;
 import dev.weft.values.bytecode.WholeCode;
+import dev.weft.values.naming.Captures;
 import dev.weft.values.reflect.JdkValues;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
@@ -16,6 +18,7 @@ import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One thing that can be asked of a shared object: a method, or the reading or writing of a field. */
@@ -225,14 +228,19 @@ public final class Operation {
                 .asType(SHAPE);
     }
 
-    /** A static lambda body gets the body in place of its first argument of that class, which has come as a handle. */
+    /** A static lambda body gets the body in place of its argument for {@code this}, which has come as a handle. */
     private static MethodHandle link(MethodHandles.Lookup lookup, Method method) throws IllegalAccessException {
         Class<?> owner = method.getDeclaringClass();
         if (!Modifier.isStatic(method.getModifiers())) {
             return lookup.unreflectSpecial(method, owner).asFixedArity();
         }
         MethodHandle direct = lookup.unreflect(method).asFixedArity();
-        int self = direct.type().parameterList().indexOf(owner);
+        int self = Stream.ofNullable(ClassFiles.maybeOf(owner))
+                .flatMap(model -> model.methods().stream())
+                .filter(body -> signatureOf(method).equals("" + body.methodName() + body.methodType()))
+                .map(Captures::parameterForThis)
+                .findFirst()
+                .orElse(direct.type().parameterList().indexOf(owner));
         int[] order = IntStream.range(0, method.getParameterCount())
                 .map(index -> index == self ? 0 : index + 1)
                 .toArray();

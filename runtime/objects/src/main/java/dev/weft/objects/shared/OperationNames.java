@@ -3,9 +3,12 @@ package dev.weft.objects.shared;
 import dev.weft.values.bytecode.ClassFiles;
 import dev.weft.values.bytecode.Fingerprints;
 import dev.weft.values.bytecode.WholeCode;
+import dev.weft.values.naming.Captures;
 import dev.weft.values.naming.FormerNames;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.lang.classfile.MethodModel;
+import java.lang.constant.ClassDesc;
+import java.lang.reflect.AccessFlag;
 import java.lang.reflect.Member;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
@@ -64,10 +67,19 @@ final class OperationNames {
             for (MethodModel method : methods) {
                 String code =
                         WholeCode.of(method, owner.getClassLoader()) + WholeCode.unnumbered("" + method.methodType());
-                names.put("" + method.methodName() + method.methodType(), code + twins.merge(code, 1, Integer::sum));
+                names.put(
+                        "" + method.methodName() + method.methodType(),
+                        code + twins.merge(code, 1, Integer::sum) + placeOfThis(method));
             }
             return names;
         });
+    }
+
+    /** Release 0.5.0 takes a static body's first parameter of its class for {@code this}. It must not find a body for which that is wrong. */
+    private static String placeOfThis(MethodModel body) {
+        int self = body.flags().has(AccessFlag.STATIC) ? Captures.parameterForThis(body) : -1;
+        List<ClassDesc> parameters = body.methodTypeSymbol().parameterList();
+        return self < 0 || parameters.indexOf(parameters.get(self)) == self ? "" : " this " + self;
     }
 
     void addTo(Map<String, Operation> byKey, Long2ObjectMap<Operation> byId) {

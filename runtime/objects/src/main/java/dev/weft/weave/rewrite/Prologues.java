@@ -1,7 +1,9 @@
 package dev.weft.weave.rewrite;
 
 import dev.weft.objects.shared.Operation;
+import dev.weft.values.naming.Captures;
 import dev.weft.weave.analysis.CallsToSelf;
+import dev.weft.weave.analysis.PartsOfSelf;
 import dev.weft.weave.analysis.Polls;
 import dev.weft.weave.code.Boxing;
 import dev.weft.weave.code.Names;
@@ -15,7 +17,6 @@ import java.lang.classfile.TypeKind;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LoadInstruction;
-import java.lang.classfile.instruction.LocalVariable;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.DirectMethodHandleDesc;
 import java.lang.constant.MethodHandleDesc;
@@ -97,11 +98,11 @@ final class Prologues {
                 return false;
             }
         }
-        return !mayGetAPart(site);
+        return !mayGetAPart(site, 0);
     }
 
-    private static boolean mayGetAPart(WovenMethod site) {
-        return CallsToSelf.mayGetAPart(site.owner.hierarchy, site.listing, site.operands);
+    private static boolean mayGetAPart(WovenMethod site, int self) {
+        return PartsOfSelf.mayGetOne(site.owner.hierarchy, site.listing, site.operands, self);
     }
 
     /** {@code frame = frameIn(identity); if (frame == null) return call(this, key, arguments);} */
@@ -139,7 +140,7 @@ final class Prologues {
         code.loadConstant(handle(site));
         code.aload(0);
         finish(site, "inside", here);
-        if (!site.owner.pathToOuter.isEmpty() && mayGetAPart(site)) {
+        if (!site.owner.pathToOuter.isEmpty() && mayGetAPart(site, 0)) {
             Label home = code.newLabel();
             code.aload(outer);
             site.hook("isAway");
@@ -154,23 +155,18 @@ final class Prologues {
      * sent to that object, as a method is. Any other runs where it is called, so that its arguments are not copied.
      */
     private static void kotlinLambda(WovenMethod site) {
-        MethodTypeDesc type = site.method.methodTypeSymbol();
-        int index = type.parameterList().indexOf(site.owner.desc);
-        if (index < 0
-                || site.owner.info.isInterface()
+        if (site.owner.info.isInterface()
                 || !Operation.isKotlinLambda(
                         site.method.methodName().stringValue(),
                         site.method.flags().flagsMask())) {
             return;
         }
         CodeBuilder code = site.code;
-        int self = code.parameterSlot(index);
-        if (site.listing.elements.stream()
-                .noneMatch(element -> element instanceof LocalVariable local
-                        && local.slot() == self
-                        && (local.name().equalsString("this$0") || local.name().equalsString("$this")))) {
+        int index = Captures.parameterForThis(site.method);
+        if (index < 0) {
             return;
         }
+        int self = code.parameterSlot(index);
         Label here = code.newLabel();
         code.aload(self);
         if (needsItsObject(site, self)) {
@@ -195,7 +191,7 @@ final class Prologues {
                 return true;
             }
         }
-        return mayGetAPart(site);
+        return mayGetAPart(site, self);
     }
 
     private static MethodHandleDesc handle(WovenMethod site) {

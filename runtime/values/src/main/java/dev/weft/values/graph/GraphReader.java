@@ -379,9 +379,6 @@ final class GraphReader implements Settling.Graph {
                 DeferredOrders.meetBody();
                 parent.lowest = 0;
             }
-            if (parent.codec().is(TypeCodec.INNER) || parent.value().getClass().isHidden()) {
-                codecs.captured(parent.value(), plain);
-            }
             parent.parts()[part] = plain;
             return parent;
         }
@@ -405,8 +402,7 @@ final class GraphReader implements Settling.Graph {
                 || parent.codec().is(TypeCodec.CONSTANT)) {
             noteChanges(parent, codec, type, value, node.head());
         }
-        TypeCodec today = codec instanceof EvolvedCodec ? codecs.of(value.getClass()) : codec;
-        if (today.is(TypeCodec.INNER) && codecs.isCallbackWithData(value)) {
+        if (codec.is(TypeCodec.INNER) && codecs.isCallbackWithData(value)) {
             callbacks().add(number);
         }
         node.number = number;
@@ -487,6 +483,9 @@ final class GraphReader implements Settling.Graph {
         node.filledFrom = node.leftAlone ? -1 : node.head().position();
         if (!node.leftAlone && (reuse == null || !reuse.patches(node, this))) {
             node.codec().fill(node, this);
+            if (node.codec().is(TypeCodec.INNER)) {
+                codecs.innerObjectRead(node.value());
+            }
             // A lent original keeps the fields that the borrower's version of its class lacks.
             int rebuilds = reuse != null && live == null && reuse.refills(node.number) ? 0 : TypeCodec.REBUILDS;
             if (node.resolves || node.codec().is(TypeCodec.SETTLES | TypeCodec.ORDERED | rebuilds)) {

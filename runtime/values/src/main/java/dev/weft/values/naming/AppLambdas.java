@@ -198,14 +198,6 @@ public final class AppLambdas {
         }
     }
 
-    /** Whether the lambda is a reference to an instance method, and so has no body of its own. */
-    public static boolean isInstanceMethodReference(Class<?> type) {
-        SerializedLambda lambda = describe(type);
-        return lambda.getImplMethodKind() != MethodHandleInfo.REF_invokeStatic
-                && lambda.getImplMethodKind() != MethodHandleInfo.REF_newInvokeSpecial
-                && !WholeCode.isNumbered(lambda.getImplMethodName());
-    }
-
     /** Whether the lambda has a body, and its first captured value is the object whose code has made it. */
     public static boolean capturesThis(Class<?> type) {
         SerializedLambda lambda = describe(type);
@@ -218,7 +210,7 @@ public final class AppLambdas {
         return describe(type).getImplMethodName();
     }
 
-    private static SerializedLambda describe(Class<?> type) {
+    static SerializedLambda describe(Class<?> type) {
         try {
             MethodHandle replace =
                     JdkAccess.LOOKUP.findVirtual(type, "writeReplace", MethodType.methodType(Object.class));

@@ -67,7 +67,7 @@ public final class EvolvedCodec extends TypeCodec {
     private EvolvedCodec(TypeLayout savedLayout, ObjectCodec today, SortedMap<String, FieldEntry> written) {
         super(
                 today.layout().withFields(written.values()),
-                REBUILDS | today.traitsAmong(SETTLES | ORDERED | HOOKED | RESOLVES | TABLE));
+                REBUILDS | today.traitsAmong(SETTLES | ORDERED | HOOKED | RESOLVES | TABLE | INNER));
         this.today = today;
         this.savedLazyVals = savedLayout.lazyVals();
         this.saved = savedLayout.fields();

@@ -113,9 +113,9 @@ public final class CodecRegistry {
         return references.capturedCopies();
     }
 
-    /** See {@link SharedReferences#captured}. */
-    public void captured(Object inner, Object value) {
-        references.captured(inner, value);
+    /** See {@link SharedReferences#innerObjectRead}. */
+    public void innerObjectRead(Object inner) {
+        references.innerObjectRead(inner);
     }
 
     /** Whether both stand for one shared object. */

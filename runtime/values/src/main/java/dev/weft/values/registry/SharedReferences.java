@@ -41,6 +41,6 @@ public interface SharedReferences {
         return new CapturedCopies() {};
     }
 
-    /** A lambda or an inner object is being read, and holds this value, which may be a new handle. */
-    default void captured(Object inner, Object value) {}
+    /** A lambda or an inner object has been filled. The handles in its fields are new, and only it has them. */
+    default void innerObjectRead(Object inner) {}
 }

@@ -1,0 +1,125 @@
+package dev.weft.weave.analysis;
+
+import dev.weft.objects.shared.Use;
+import dev.weft.weave.code.Listing;
+import dev.weft.weave.code.Names;
+import dev.weft.weave.code.Operands;
+import dev.weft.weave.hierarchy.Hierarchy;
+import java.lang.classfile.ClassModel;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.StoreInstruction;
+import java.lang.classfile.instruction.TypeCheckInstruction;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * Finds out whether a callback may get a part of its own object: as a method's result, from a field, or through a lambda that it
+ * makes. It follows the object through casts, locals, a compiler's static methods, and the constructors of nested classes.
+ */
+public final class PartsOfSelf {
+    private final Hierarchy hierarchy;
+    private final Listing listing;
+    private final Operands operands;
+    private final boolean isResultDropped;
+    private final BitSet followed = new BitSet();
+
+    /** The parameters of other methods into which the object has been followed. */
+    private final Set<String> entered;
+
+    private PartsOfSelf(
+            Hierarchy hierarchy, Listing listing, Operands operands, boolean isResultDropped, Set<String> entered) {
+        this.hierarchy = hierarchy;
+        this.listing = listing;
+        this.operands = operands;
+        this.isResultDropped = isResultDropped;
+        this.entered = entered;
+    }
+
+    /** For a method that has its object, or an inner object of that, in this parameter's slot. */
+    public static boolean mayGetOne(Hierarchy hierarchy, Listing listing, Operands operands, int slot) {
+        PartsOfSelf parts = new PartsOfSelf(hierarchy, listing, operands, false, new HashSet<>());
+        return parts.viaLocal(-1, slot) || parts.viaOuterObject();
+    }
+
+    private boolean viaOuterObject() {
+        return IntStream.range(0, listing.size()).anyMatch(i -> CallsToSelf.givesOuter(listing, i) && viaValueOf(i));
+    }
+
+    private boolean viaLocal(int store, int slot) {
+        return listing.loadsAfter(store, slot).stream().anyMatch(this::viaValueOf);
+    }
+
+    private boolean viaValueOf(int producer) {
+        Operands.Value value = operands.output(producer);
+        if (value == null || followed.get(producer)) {
+            return false;
+        }
+        followed.set(producer);
+        return value.consumers.stream().anyMatch(consumer -> viaUse(consumer, value));
+    }
+
+    private boolean viaUse(int index, Operands.Value self) {
+        int place = operands.inputs(index).indexOf(self);
+        return switch (listing.at(index)) {
+            case InvokeDynamicInstruction site ->
+                site.bootstrapMethod().owner().displayName().equals("LambdaMetafactory");
+            case TypeCheckInstruction cast -> cast.opcode() == Opcode.CHECKCAST && isShared(self) && viaValueOf(index);
+            case StoreInstruction store -> isShared(self) && viaLocal(index, store.slot());
+            case FieldInstruction read ->
+                read.opcode() == Opcode.GETFIELD
+                        && hierarchy.isShareable(read.owner().asInternalName())
+                        && !hierarchy.isImmutable(read.typeSymbol())
+                        && new Uses(listing, operands).of(index) != Use.PEEK;
+            case InvokeInstruction call
+            when call.opcode() == Opcode.INVOKESTATIC ->
+                isShared(self)
+                        && call.name().stringValue().contains("$")
+                        && viaParameter(call, place, isDropped(index));
+            case InvokeInstruction call
+            when call.name().equalsString(Names.CONSTRUCTOR) ->
+                call.owner().asInternalName().contains("$") && viaParameter(call, place, true);
+            case InvokeInstruction call ->
+                place == 0
+                        && isShared(self)
+                        && !call.name().equalsString("getClass")
+                        && !hierarchy.isImmutable(call.typeSymbol().returnType())
+                        && !isDropped(index);
+            case null, default -> false;
+        };
+    }
+
+    /** False for an inner object, whose own methods each have a prologue. */
+    private boolean isShared(Operands.Value self) {
+        return hierarchy.mayBeShared(self.type);
+    }
+
+    private boolean isDropped(int call) {
+        int next = listing.next(call);
+        return listing.is(next, Opcode.POP) || (isResultDropped && listing.is(next, Opcode.ARETURN));
+    }
+
+    private boolean viaParameter(InvokeInstruction call, int slot, boolean dropsResult) {
+        String owner = call.owner().asInternalName();
+        String signature = call.name().stringValue() + call.type().stringValue();
+        ClassModel model = hierarchy.isWoven(owner) && entered.add(owner + "." + signature + slot + dropsResult)
+                ? hierarchy.wovenModel(owner)
+                : null;
+        for (MethodModel method : model == null ? List.<MethodModel>of() : model.methods()) {
+            if (Polls.signature(method).equals(signature) && method.code().isPresent()) {
+                Listing code = new Listing(method.code().get());
+                Operands inputs = new Operands(
+                        call.owner().asSymbol(), method, method.code().get(), code);
+                PartsOfSelf callee = new PartsOfSelf(hierarchy, code, inputs, dropsResult, entered);
+                return callee.viaLocal(-1, slot) || callee.viaOuterObject();
+            }
+        }
+        return false;
+    }
+}

@@ -1,0 +1,80 @@
+package dev.weft.tests.differential.programs;
+
+import dev.weft.tests.differential.Run;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+
+/** Callbacks from Kotlin's own compiler. Their classes are in {@code Callbacks.kt}, which is compiled as the suite starts. */
+public final class KotlinCallbacks {
+    private KotlinCallbacks() {}
+
+    @SuppressWarnings("unchecked")
+    private static Object show(Run run, String way) throws ClassNotFoundException {
+        Class<?> carrier = Class.forName("callbacks.Carrier");
+        Class<?> dock = Class.forName("callbacks.Dock");
+        var _ = ((BiFunction<Object, String, ?>) run.fresh(carrier, 1)).apply(run.fresh(dock, 0), way);
+        StringBuilder shown = new StringBuilder();
+        // What round 0 wrote must outlast the kill and the restart.
+        for (Run round : new Run[] {run, new Run(run.program(), 0, run.tags())}) {
+            shown.append(((Supplier<?>) round.fresh(carrier, 1)).get()).append(' ');
+            shown.append(((Supplier<?>) round.fresh(dock, 0)).get()).append(' ');
+        }
+        return shown;
+    }
+
+    public static Object reference(Run run) throws ClassNotFoundException {
+        return show(run, "reference");
+    }
+
+    public static Object privateReference(Run run) throws ClassNotFoundException {
+        return show(run, "privateReference");
+    }
+
+    public static Object referenceWithADefault(Run run) throws ClassNotFoundException {
+        return show(run, "referenceWithADefault");
+    }
+
+    public static Object referenceForJava(Run run) throws ClassNotFoundException {
+        return show(run, "referenceForJava");
+    }
+
+    public static Object defaultArgument(Run run) throws ClassNotFoundException {
+        return show(run, "defaultArgument");
+    }
+
+    public static Object inlinedCode(Run run) throws ClassNotFoundException {
+        return show(run, "inlinedCode");
+    }
+
+    public static Object extension(Run run) throws ClassNotFoundException {
+        return show(run, "extension");
+    }
+
+    public static Object madeInInlinedCode(Run run) throws ClassNotFoundException {
+        return show(run, "madeInInlinedCode");
+    }
+
+    public static Object inlinedIntoAnotherLambda(Run run) throws ClassNotFoundException {
+        return show(run, "inlinedIntoAnotherLambda");
+    }
+
+    public static Object anonymousObject(Run run) throws ClassNotFoundException {
+        return show(run, "anonymousObject");
+    }
+
+    public static Object partByADefaultArgument(Run run) throws ClassNotFoundException {
+        return show(run, "partByADefaultArgument");
+    }
+
+    public static Object partByInlinedCode(Run run) throws ClassNotFoundException {
+        return show(run, "partByInlinedCode");
+    }
+
+    public static Object partMadeInInlinedCode(Run run) throws ClassNotFoundException {
+        return show(run, "partMadeInInlinedCode");
+    }
+
+    public static Object partBesideAnotherCarrier(Run run) throws ClassNotFoundException {
+        return show(run, "partBesideAnotherCarrier");
+    }
+}

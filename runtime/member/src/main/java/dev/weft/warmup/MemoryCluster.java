@@ -35,7 +35,8 @@ public final class MemoryCluster implements AutoCloseable {
                         wrapper.apply((ThreadRuntime) runtime),
                         MemoryView.NODE_NAME,
                         KnownClasses.NONE,
-                        carrier);
+                        carrier,
+                        () -> true);
                 return space.application();
             });
             client = members.joinClient(_ -> space().application());

@@ -1,6 +1,7 @@
 package dev.weft.objects;
 
 import dev.weft.model.Ref;
+import dev.weft.objects.barrier.BorrowedStores;
 import dev.weft.objects.barrier.LateStores;
 import dev.weft.objects.barrier.Stores;
 import dev.weft.objects.shared.Identity;
@@ -103,9 +104,15 @@ final class LendingCall implements LentValues.Lender {
         return LateStores.storing(originals, lockedMeanwhile);
     }
 
+    @Override
+    public void storedAgain(Object original) {
+        BorrowedStores.storing(original);
+    }
+
     /** Does what woven code does around a change. A collection calls its keys while it is half filled, and no save may see that. */
     @Override
     public void change(List<Object> originals, Runnable action) {
+        originals.forEach(Stores::unfixing); // another version of its class may have a field that is not final
         originals.forEach(Stores::before);
         int updates = 0;
         boolean completed = false;

@@ -1,6 +1,7 @@
 package dev.weft.objects;
 
 import dev.weft.RefusedError;
+import dev.weft.objects.barrier.BorrowedStores;
 import dev.weft.objects.shared.Immutables;
 import dev.weft.objects.shared.Operation;
 import dev.weft.thread.jvm.OutOfMemory;
@@ -15,6 +16,7 @@ import dev.weft.wire.Scratch;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,7 +59,11 @@ final class Messages {
     private final Scratch scratch = new Scratch();
     private final Traces traces = new Traces();
 
-    Messages(Values values) {
+    /** Whether the cluster's level lets a reply name the objects that a callback has stored into and left as they were. */
+    private final BooleanSupplier reportsStores;
+
+    Messages(Values values, BooleanSupplier reportsStores) {
+        this.reportsStores = reportsStores;
         this.values = values;
     }
 
@@ -74,9 +80,7 @@ final class Messages {
             lendsAll |= isOwnCall && argument != null && !Immutables.isAtom(argument);
         }
         Out out = scratch.take();
-        LentValues lent = lendsAll
-                ? maybeLend(out, operation, arguments, Arrays.asList(arguments), operation.mayReturnAnObject())
-                : null;
+        LentValues lent = lendsAll ? maybeLend(out, operation, arguments, Arrays.asList(arguments), true) : null;
         if (lent == null) {
             List<Object> callbacks = copy(out, operation, arguments);
             if (!isOwnCall && !callbacks.isEmpty()) {
@@ -134,7 +138,11 @@ final class Messages {
     /** The same, for a request that lends values. */
     BorrowedValues borrow(In request) {
         skipMark(request);
-        return values.borrow(request);
+        BorrowedValues borrowed = values.borrow(request);
+        if (reportsStores.getAsBoolean()) {
+            borrowed.watchStores(BorrowedStores::watch);
+        }
+        return borrowed;
     }
 
     private static void skipMark(In request) {

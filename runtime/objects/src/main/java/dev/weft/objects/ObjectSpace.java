@@ -12,6 +12,7 @@ import dev.weft.values.ValueCodec;
 import dev.weft.values.Values;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Joins an application's woven classes to the thread runtime of one process. */
@@ -36,7 +37,7 @@ public final class ObjectSpace implements AutoCloseable {
 
     /** Calls nothing on {@code threads}, which may still be under construction. */
     public ObjectSpace(ClassLoader loader, Threads threads, String nodeName) {
-        this(loader, threads, nodeName, KnownClasses.NONE, null);
+        this(loader, threads, nodeName, KnownClasses.NONE, null, () -> true);
     }
 
     /** For a member. */
@@ -45,14 +46,15 @@ public final class ObjectSpace implements AutoCloseable {
             Threads threads,
             String nodeName,
             KnownClasses knownClasses,
-            @Nullable ContextCarrier carrier) {
+            @Nullable ContextCarrier carrier,
+            BooleanSupplier hasSecondLevel) {
         this.contexts = carrier == null ? null : new Contexts(carrier, threads, nodeName);
         this.knownClasses = knownClasses;
         this.loader = loader;
         this.catalog = new Catalog(loader, id -> new ThreadHandle<>(this, id, null));
         this.values = new ValueCodec(loader, catalog);
         this.threads = threads;
-        this.messages = new Messages(values);
+        this.messages = new Messages(values, hasSecondLevel);
         this.calls = new Dispatch(threads, messages);
         this.timers = new TimerCalls(threads, messages);
         this.scans = new Scans(threads, catalog, values, messages);

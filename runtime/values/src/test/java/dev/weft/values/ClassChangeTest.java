@@ -8,7 +8,6 @@ import dev.weft.values.naming.FormerNames;
 import java.lang.ref.SoftReference;
 import java.lang.ref.WeakReference;
 import java.lang.reflect.Field;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,36 +22,9 @@ class ClassChangeTest {
     @TempDir
     Path folder;
 
-    private final class Version {
-        final Codecs codecs;
-        final Class<?> type;
-
+    private final class Version extends BodyVersion {
         Version(String members) throws Exception {
-            Path dir = Files.createTempDirectory(folder, "v");
-            Path source = Files.writeString(
-                    dir.resolve("Body.java"),
-                    "import java.util.*; import java.util.function.*; import java.util.concurrent.locks.*;"
-                            + " public class Body { interface Op extends IntSupplier, java.io.Serializable {} "
-                            + members + " }");
-            assertThat(javax.tools.ToolProvider.getSystemJavaCompiler()
-                            .run(null, null, null, "-proc:none", "-cp", "target/classes", source.toString()))
-                    .isZero();
-            ClassLoader loader = new java.net.URLClassLoader(
-                    new java.net.URL[] {dir.toUri().toURL()}, getClass().getClassLoader());
-            codecs = new Codecs(loader);
-            type = loader.loadClass("Body");
-        }
-
-        byte[] fresh() throws Exception {
-            return codecs.codec.save(type.getConstructor().newInstance());
-        }
-
-        Object load(byte[] state) {
-            return codecs.load(type, state);
-        }
-
-        byte[] resave(byte[] state) {
-            return codecs.codec.save(load(state));
+            super(folder, members);
         }
     }
 

@@ -12,6 +12,7 @@ import dev.weft.values.naming.AppClasses;
 import dev.weft.values.reflect.FieldSlot;
 import dev.weft.values.reflect.Fields;
 import dev.weft.values.reflect.RawMemory;
+import dev.weft.values.registry.CapturedCopies;
 import dev.weft.values.registry.CodecRegistry;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
@@ -31,6 +32,9 @@ public final class Codecs implements Values.References {
     public final DirectCodec direct;
 
     private final Map<Ref, Depot> depots = new HashMap<>();
+
+    /** Null unless the test takes every lambda and inner object for a callback. */
+    CapturedCopies copies;
 
     /** Null unless the test has asked for tables. */
     private IdentityHashMap<byte[], ObjectTable> tables;
@@ -134,6 +138,16 @@ public final class Codecs implements Values.References {
     @Override
     public LogicalThread<?> thread(ThreadId id) {
         return new Handle(id.toString());
+    }
+
+    @Override
+    public boolean isCallbackWithData(Object inner) {
+        return copies != null;
+    }
+
+    @Override
+    public CapturedCopies capturedCopies() {
+        return copies != null ? copies : Values.References.super.capturedCopies();
     }
 
     @Override

@@ -184,6 +184,10 @@ public final class KeptCopies {
         LOANS.set(loan);
         return () -> {
             LOANS.set(loan.outer);
+            // What was attached to their copies during the loan gets an original now, so it is only a copy too.
+            callbacks.stream()
+                    .filter(callback -> HOLDERS.get(callback) != null)
+                    .forEach(callback -> mark(callback, heldBy(callback), _ -> true));
             holders.forEach(holder -> holder.isBorrowed = false);
         };
     }

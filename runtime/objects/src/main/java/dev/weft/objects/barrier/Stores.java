@@ -1,11 +1,15 @@
 package dev.weft.objects.barrier;
 
+import dev.weft.objects.shared.CurrentThreads;
+import dev.weft.objects.shared.Identity;
 import dev.weft.thread.jvm.WriteBarrier;
+import dev.weft.thread.state.Frame;
 import dev.weft.values.identity.IdentityHashes;
+import dev.weft.values.reflect.Classes;
 import java.lang.invoke.VarHandle;
 import org.jspecify.annotations.Nullable;
 
-/** What happens around a change while the write barrier is on. It serves {@link Parts}, {@link KeptCopies}, {@link LateStores} and {@link ChangeReports}. */
+/** What happens around a change while the write barrier is on. It serves {@link Parts}, {@link KeptCopies}, {@link BorrowedStores}, {@link LateStores} and {@link ChangeReports}. */
 public final class Stores {
     /** Stands for a target whose change the thread has taken on, and had no need to report. */
     private static final Object ADMITTED = new Object();
@@ -41,6 +45,19 @@ public final class Stores {
         }
     }
 
+    /** Comes ahead of {@link #before} if the target may change though all its fields are final. */
+    public static void unfixing(Object target) {
+        if (PartType.isFixed(target) && Identity.of(target) == null) {
+            Frame frame = CurrentThreads.frame();
+            if (frame != null) {
+                frame.reach(Frame.ALL_FIELDS); // reading a field of an immutable type has left no mark
+            }
+            if (!Classes.isJdk(target.getClass())) {
+                Parts.forcing(target);
+            }
+        }
+    }
+
     /** A look-up changes a map that keeps its entries in order of use. */
     public static void beforeLookUp(Object map) {
         if (Parts.anyChangedByReads()) {
@@ -56,6 +73,7 @@ public final class Stores {
             if (KeptCopies.any()) {
                 KeptCopies.changing(target);
             }
+            BorrowedStores.storing(target);
             checkLateStores(target);
             admitted = Parts.any() && Parts.changing(target);
         }

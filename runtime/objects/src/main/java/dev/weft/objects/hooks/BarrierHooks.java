@@ -14,7 +14,6 @@ import dev.weft.thread.state.FrameReports;
 import dev.weft.thread.state.FrameUpdates;
 import dev.weft.values.identity.ObjectHeaders;
 import dev.weft.values.object.Reachable;
-import dev.weft.values.reflect.Classes;
 import dev.weft.values.reflect.QueueLocks;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -231,14 +230,8 @@ public final class BarrierHooks {
 
     /** As {@link #changingByCall}, for a store by reflection, which may be into a final field. */
     public static @Nullable Object changingByReflection(@Nullable Object target) {
-        if (target != null && PartType.isFixed(target) && Identity.of(target) == null) {
-            Frame frame = CurrentThreads.frame();
-            if (frame != null) {
-                frame.reach(Frame.ALL_FIELDS); // reading a field of an immutable type has left no mark
-            }
-            if (!Classes.isJdk(target.getClass())) {
-                Parts.forcing(target);
-            }
+        if (target != null) {
+            Stores.unfixing(target);
         }
         return changingByCall(target);
     }

@@ -150,13 +150,6 @@ public final class Operation {
         return isMethod;
     }
 
-    /** Whether its result may be, or lead to, one of its arguments' objects. */
-    public boolean mayReturnAnObject() {
-        return member instanceof Method declared
-                && !declared.getReturnType().isPrimitive()
-                && !JdkValues.contains(declared.getReturnType().getName());
-    }
-
     /** Whether this is a saved field whose value may be mutable. */
     boolean mayHoldParts() {
         return member instanceof Field field

@@ -7,6 +7,7 @@ import dev.weft.values.registry.CodecRegistry;
 import dev.weft.values.registry.PooledValues;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
+import java.util.BitSet;
 import java.util.ConcurrentModificationException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
@@ -97,18 +98,18 @@ public final class GraphCodec {
         return table;
     }
 
-    /** Reads what {@link #writeAfter} has written. The objects in {@code reuse} are filled in place of new ones. */
-    public @Nullable Object[] readAfter(List<Object> known, @Nullable Reuse reuse, In in) {
-        return newReader().readAfter(known, reuse, in);
+    /** Reads what {@link #writeAfter} has written. The objects in {@code reuse} are filled in place of new ones. The {@code opaqueRoots} stay as bytes, like the values of removed fields. */
+    public @Nullable Object[] readAfter(List<Object> known, BitSet opaqueRoots, @Nullable Reuse reuse, In in) {
+        return newReader().readAfter(known, opaqueRoots, reuse, in);
     }
 
-    /** A call's values, and all their objects. */
+    /** A call's values, all their objects, and those that have been given defaults for added fields. */
     @SuppressWarnings("ArrayRecordComponent") // never compared
-    public record Numbered(@Nullable Object[] values, ObjectTable table) {}
+    public record Numbered(@Nullable Object[] values, ObjectTable table, List<Object> withDefaults) {}
 
     public Numbered readNumbered(In in) {
         GraphReader reader = takeReader();
-        Numbered read = new Numbered(reader.readValues(in), reader.table());
+        Numbered read = new Numbered(reader.readValues(in), reader.table(), reader.withDefaults());
         giveBack(reader);
         return read;
     }

@@ -26,6 +26,7 @@ import dev.weft.wire.In;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -76,6 +77,12 @@ final class GraphReader implements Settling.Graph {
     /** How many of the objects were known beforehand. */
     private int originals;
 
+    /** The roots that stand for opaque objects, and so are read as such. */
+    private final BitSet opaqueRoots = new BitSet();
+
+    /** The objects that have been given defaults for fields that their bytes lacked. */
+    private final BitSet withDefaults = new BitSet();
+
     /** A lambda or an inner object in the state has the body, and may read any of its collections. */
     private boolean reachesBody;
 
@@ -117,6 +124,7 @@ final class GraphReader implements Settling.Graph {
             changeable = new BitSet();
             unresolved = new BitSet();
         }
+        withDefaults.clear();
         finished.clear();
         changeable.clear();
         unresolved.clear();
@@ -141,6 +149,10 @@ final class GraphReader implements Settling.Graph {
 
     ObjectTable table() {
         return ObjectTable.of(objects.toArray());
+    }
+
+    List<Object> withDefaults() {
+        return numbered(withDefaults, 0, objects.size());
     }
 
     @Nullable
@@ -216,7 +228,8 @@ final class GraphReader implements Settling.Graph {
 
     /** Reads a graph whose numbers go on from these objects, and some of whose objects are in use. */
     @Nullable
-    Object[] readAfter(List<Object> known, @Nullable Reuse inUse, In from) {
+    Object[] readAfter(List<Object> known, BitSet opaque, @Nullable Reuse inUse, In from) {
+        opaqueRoots.or(opaque);
         objects.addAll(known);
         finished.set(0, known.size());
         originals = known.size();
@@ -318,6 +331,10 @@ final class GraphReader implements Settling.Graph {
         if (tag == Tag.SAME_OBJECT) {
             sharesObjects = true;
             int number = earlier(objects, body == null ? 0 : 1);
+            if (number < originals && objects.get(number) instanceof OpaqueValue && !ignores(parent, part)) {
+                throw new ValueException("a callback has taken it from a field that this version of the classes lacks."
+                        + " Use a copy of it until every process has that field");
+            }
             parent.parts()[part] = objects.get(number);
             parent.lowest = finished.get(number) ? parent.lowest : Math.min(parent.lowest, number);
             WalkNode unresolvedYet = waiting == null ? null : waiting.get(number);
@@ -396,7 +413,10 @@ final class GraphReader implements Settling.Graph {
         node.setNeedsInitialisers(reading != Reading.BARE
                 && (live == null || (inUse == null && number > 0 && (reuse != null || codec.is(TypeCodec.HOOKED)))));
         noteSupertypes(type, value);
-        hasAddedFields |= !codec.addedFields().isEmpty();
+        if (!codec.addedFields().isEmpty()) {
+            hasAddedFields = true;
+            withDefaults.set(number);
+        }
         if (codec.is(TypeCodec.TABLE)
                 || codec instanceof EvolvedCodec
                 || parent.codec().is(TypeCodec.CONSTANT)) {
@@ -516,7 +536,7 @@ final class GraphReader implements Settling.Graph {
 
     /** What only removed fields reach stays as bytes, because its classes may be gone too. */
     private boolean isWanted(WalkNode parent, int part, TypeDescriptor type) {
-        if (!surveying && !parent.codec().ignores(part)) {
+        if (!surveying && !ignores(parent, part)) {
             return true;
         }
         if (surveying || !type.opaque().hasIdentity()) {
@@ -526,9 +546,16 @@ final class GraphReader implements Settling.Graph {
             GraphReader survey = new GraphReader(codecs, carriedByBody);
             survey.surveying = true;
             In whole = new In(in.array(), start, in.position() + in.remaining() - start);
-            wanted = OpaqueValue.wanted(survey.readValues(whole));
+            @Nullable
+            Object[] roots = survey.readAfter(Collections.nCopies(originals, new Object()), opaqueRoots, null, whole);
+            opaqueRoots.stream().forEach(index -> roots[index] = null);
+            wanted = OpaqueValue.wanted(roots);
         }
         return wanted.get(objects.size());
+    }
+
+    private boolean ignores(WalkNode parent, int part) {
+        return parent == root ? opaqueRoots.get(part) : parent.codec().ignores(part);
     }
 
     private RefusedError refusal(ValueException reason, WalkNode node, int part) {
@@ -543,6 +570,11 @@ final class GraphReader implements Settling.Graph {
     @Override
     public Reading reading() {
         return reading;
+    }
+
+    @Override
+    public boolean changesOriginals() {
+        return originals > 0 && root.parts().length > 1;
     }
 
     @Override

@@ -14,6 +14,7 @@ import dev.weft.values.keys.TableChecksum;
 import dev.weft.values.object.ObjectCodec;
 import dev.weft.values.object.ScalaEnums;
 import dev.weft.values.registry.CodecRegistry;
+import dev.weft.values.registry.OpaqueValue;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.util.ArrayList;
@@ -317,6 +318,8 @@ final class GraphWriter implements WriteContext {
         } else {
             if (codec.is(TypeCodec.INNER) && purpose != Purpose.COMPARISON && codecs.isCallbackWithData(value)) {
                 beginCallback(value);
+            } else if (value instanceof OpaqueValue opaque && purpose != Purpose.COMPARISON) {
+                announceList(opaque.copies());
             }
             if ((codec.hasIdentity() || codec.is(TypeCodec.CONSTANT)) && needsHash(value, codec)) {
                 out.u8(Tag.HASHED).i32(System.identityHashCode(value));
@@ -330,7 +333,10 @@ final class GraphWriter implements WriteContext {
             callbacks = callbacks == null ? new ArrayList<>() : callbacks;
             callbacks.add(callback);
         }
-        Collection<Object> copies = codecs.capturedCopies().copiesToList(callback, purpose == Purpose.STATE);
+        announceList(codecs.capturedCopies().copiesToList(callback, purpose == Purpose.STATE));
+    }
+
+    private void announceList(Collection<Object> copies) {
         if (!copies.isEmpty()) {
             unrepeatableIf(true);
             out.u8(Tag.HOLDS_COPIES);

@@ -3,6 +3,7 @@ package dev.weft.values.graph;
 import dev.weft.values.reflect.Classes;
 import dev.weft.values.reflect.IdentityIndex;
 import dev.weft.values.registry.CapturedCopies;
+import dev.weft.values.registry.OpaqueValue;
 import dev.weft.wire.In;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -46,6 +47,9 @@ final class ReadCallbacks {
         List<Object> copied = new ArrayList<>();
         for (int number : numbers.stream().toArray()) {
             IdentityIndex listed = withLists.get(number) ? readList(in, objects) : new IdentityIndex();
+            if (objects.get(number) instanceof OpaqueValue carried) {
+                carried.setCopies(List.copyOf(listed.items()));
+            }
             if (!callbacks.get(number) || spared.find(objects.get(number)) >= 0) {
                 continue;
             }

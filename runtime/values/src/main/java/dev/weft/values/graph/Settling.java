@@ -35,6 +35,9 @@ final class Settling {
     interface Graph extends ReadContext {
         Reading reading();
 
+        /** Whether it brings a callback's changes. Its keys may then lead to originals that have yet to get theirs. */
+        boolean changesOriginals();
+
         /** Whether something in it is held twice, or has the body. Otherwise each node needs only those before it. */
         boolean isEntangled();
 
@@ -169,7 +172,7 @@ final class Settling {
     /** A call can still be refused, but a state has been acknowledged. */
     private void keepAll(Map<WalkNode, ValueException> wrong) {
         wrong.forEach((node, reason) -> {
-            if (graph.reading() == Reading.CALL) {
+            if (graph.reading() == Reading.CALL && !graph.changesOriginals()) {
                 throw graph.refusal(reason, node);
             }
             keepAll(node);

@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The copies that a call has got of {@link LentValues}, which describes the bytes. For one thread. */
@@ -32,6 +34,14 @@ public final class BorrowedValues {
     private final Shadow shadow;
     private final IdentityIndex changed = new IdentityIndex();
 
+    /** The objects that have fields which the lender's version of their class lacks. */
+    private final IdentityIndex withDefaults = new IdentityIndex();
+
+    private Predicate<Object> isStoredInto = _ -> false;
+
+    /** The numbers of the objects that were stored into, and are as they were. */
+    private final List<Integer> rewritten = new ArrayList<>();
+
     /** The names of the shared monitors that the call has taken. */
     private final Set<Long> sharedLocks = new HashSet<>();
 
@@ -41,6 +51,7 @@ public final class BorrowedValues {
         GraphCodec.Numbered read = graphs.readNumbered(in);
         values = read.values();
         received = read.table().objects();
+        read.withDefaults().forEach(withDefaults::numberOrAdd);
         for (int left = in.count(); left > 0; left--) {
             kept.add(received.get(in.count()));
         }
@@ -66,37 +77,65 @@ public final class BorrowedValues {
         return kept;
     }
 
+    /** The watcher gets the copies that can change, and returns a test of whether one has been stored into since. */
+    public void watchStores(Function<List<Object>, Predicate<Object>> watcher) {
+        isStoredInto = watcher.apply(shadow.changeable());
+    }
+
     /** The result is kept open while the call runs. */
     public LockWatch watchLocks() {
         return new LockWatch(sharedLocks::add);
     }
 
-    /** Comes once, when the call has ended. Returns whether it has changed any, and refuses a change that cannot go back. */
+    /** Comes once, when the call has ended. Returns whether it has stored into any, and refuses a change that cannot go back. */
     public boolean findChanges(String callName) {
-        IdentityIndex numbered = null;
-        Map<Object, String> guarded = Map.of();
-        for (Entry entry : shadow.entries()) {
-            if (!shadow.hasChanged(entry)) {
-                continue;
-            }
-            if (numbered == null) {
-                numbered = new IdentityIndex();
-                received.forEach(numbered::numberOrAdd);
-                guarded = Guards.reasons(shadow);
-            }
-            boolean hasOriginal = numbered.find(entry.object()) >= 0;
-            String obstacle = hasOriginal ? maybeObstacle(entry, guarded) : maybeObstacleInside(entry, numbered);
-            if (obstacle != null) {
-                throw new RefusedError("A callback in " + callName + " changed "
-                        + shadow.describe(entry, entry.object())
-                        + ", and that change cannot reach the original: " + obstacle + ". Leave it as it is and"
-                        + " return a new value, or keep it in a shared object and change it in a method of that.");
-            }
-            if (hasOriginal) {
-                changed.numberOrAdd(entry.object());
+        List<Entry> different =
+                shadow.entries().stream().filter(shadow::hasChanged).toList();
+        if (!different.isEmpty()) {
+            addChanges(different, callName);
+        }
+        for (int i = 0; i < received.size(); i++) {
+            if (isStoredInto.test(received.get(i)) && changed.find(received.get(i)) < 0) {
+                rewritten.add(i);
             }
         }
-        return changed.size() > 0;
+        return changed.size() > 0 || !rewritten.isEmpty();
+    }
+
+    private void addChanges(List<Entry> different, String callName) {
+        IdentityIndex numbered = new IdentityIndex();
+        received.forEach(numbered::numberOrAdd);
+        Predicate<Object> lacksOriginal = object -> numbered.find(object) < 0;
+        List<Entry> due = new ArrayList<>();
+        List<Object> withoutOriginals = new ArrayList<>();
+        for (Entry entry : different) {
+            if (lacksOriginal.test(entry.object())) {
+                refuseIf(maybeObstacleInside(entry, numbered), entry, callName);
+                withoutOriginals.add(entry.object());
+            } else {
+                due.add(entry);
+            }
+        }
+        if (!withoutOriginals.isEmpty()) {
+            // An added field's default was made here. It goes back as a new value of that field.
+            shadow.holdersOf(withoutOriginals, lacksOriginal).stream()
+                    .filter(holder -> withDefaults.find(holder.object()) >= 0)
+                    .forEach(due::add);
+        }
+        Map<Object, String> guarded = Guards.reasons(shadow, codecs);
+        for (Entry entry : due) {
+            refuseIf(maybeObstacle(entry, guarded), entry, callName);
+            changed.numberOrAdd(entry.object());
+        }
+    }
+
+    private void refuseIf(@Nullable String obstacle, Entry entry, String callName) {
+        if (obstacle != null) {
+            throw new RefusedError("A callback in " + callName + " changed "
+                    + shadow.describe(entry, entry.object())
+                    + ", and that change cannot reach the original: " + obstacle + ". Leave it as it is and"
+                    + " return a new value, or keep it in a shared object and change it in a method of that.");
+        }
     }
 
     private @Nullable String maybeObstacle(Entry entry, Map<Object, String> guarded) {
@@ -164,5 +203,6 @@ public final class BorrowedValues {
             sharedLocks.forEach(out::i64);
         }
         out.raw(graph.array(), 0, graph.size());
+        rewritten.forEach(number -> out.varint(number));
     }
 }

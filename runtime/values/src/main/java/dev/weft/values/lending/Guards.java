@@ -4,6 +4,7 @@ import dev.weft.values.bytecode.ClassFiles;
 import dev.weft.values.lending.Shadow.Entry;
 import dev.weft.values.object.ObjectCodec;
 import dev.weft.values.reflect.Classes;
+import dev.weft.values.registry.CodecRegistry;
 import java.lang.reflect.AccessFlag;
 import java.util.ArrayDeque;
 import java.util.IdentityHashMap;
@@ -33,11 +34,11 @@ final class Guards {
     private Guards() {}
 
     /** For each such holder, and each object beneath it, why it may not change. */
-    static Map<Object, String> reasons(Shadow shadow) {
+    static Map<Object, String> reasons(Shadow shadow, CodecRegistry codecs) {
         IdentityHashMap<Object, String> reasons = new IdentityHashMap<>();
         ArrayDeque<Entry> open = new ArrayDeque<>();
         for (Entry holder : shadow.entries()) {
-            String reason = reasons.containsKey(holder.object()) ? null : maybeReason(holder);
+            String reason = reasons.containsKey(holder.object()) ? null : maybeReason(holder, codecs);
             if (reason == null) {
                 continue;
             }
@@ -54,9 +55,9 @@ final class Guards {
         return reasons;
     }
 
-    private static @Nullable String maybeReason(Entry entry) {
+    private static @Nullable String maybeReason(Entry entry, CodecRegistry codecs) {
         Class<?> type = entry.object().getClass();
-        if (entry.codec() instanceof ObjectCodec codec && codec.dropsFields()) {
+        if (codecs.of(type) instanceof ObjectCodec codec && codec.dropsFields()) {
             return type.getTypeName() + " has transient fields, which would not follow it";
         }
         return SYNCHRONIZES.get(type) || LockWatch.includes(entry.object()) || hasALock(entry)

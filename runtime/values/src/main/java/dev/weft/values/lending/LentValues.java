@@ -8,9 +8,11 @@ import dev.weft.values.jdk.JdkTypes;
 import dev.weft.values.lending.Shadow.Entry;
 import dev.weft.values.reflect.IdentityIndex;
 import dev.weft.values.registry.CodecRegistry;
+import dev.weft.values.registry.OpaqueValue;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.ConcurrentModificationException;
 import java.util.HashSet;
@@ -29,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  * the objects from which all lent ones are reached. The reply has the count of its
  * objects, the count of the changed ones, each one's numbers in the request and in the reply, the count and the names of
  * the shared monitors that the callback has taken, and a graph. That graph's numbers
- * go on from the request's, and its roots are the outcome and the changed objects.
+ * go on from the request's, and its roots are the outcome and the changed objects. From level 2 on, the reply ends with the
+ * numbers of the objects that the callback has stored into and left as they were.
  */
 public final class LentValues {
     /** What the layer that keeps shared objects has to say and do when originals change. */
@@ -50,6 +53,9 @@ public final class LentValues {
 
         /** Runs the action, which changes those objects, so that they are saved and undone as after any other write. */
         void change(List<Object> originals, Runnable action);
+
+        /** The callback has stored what this original holds already. That may be borrowed in its turn. */
+        default void storedAgain(Object original) {}
     }
 
     /** Why a kept callback may not make a change, and what to do instead. */
@@ -95,7 +101,7 @@ public final class LentValues {
             try {
                 // The shadow comes first, so that another thread's change between the two passes shows as one.
                 Shadow shadow = new Shadow(graphs, codecs, lent);
-                if (!shadow.canChange() && (!mayComeBack || shadow.entries().isEmpty())) {
+                if (!shadow.canChange() && (mayComeBack ? shadow.entries().isEmpty() : !shadow.mayChangeElsewhere())) {
                     return null;
                 }
                 List<Object> sent =
@@ -132,7 +138,7 @@ public final class LentValues {
         numbers.forEach(number -> out.varint(number));
     }
 
-    /** False if the values are lent only so that the outcome has the originals. */
+    /** False if no lent value can change in this version of its class. */
     public boolean canChange() {
         return shadow.canChange();
     }
@@ -144,10 +150,7 @@ public final class LentValues {
 
     /** The lent objects that can change. */
     public List<Object> changeable() {
-        return shadow.entries().stream()
-                .filter(entry -> !entry.codec().is(TypeCodec.IMMUTABLE))
-                .map(Entry::object)
-                .toList();
+        return shadow.changeable();
     }
 
     /**
@@ -172,7 +175,14 @@ public final class LentValues {
         lockedMeanwhile.forEach(LockWatch::lockingShared); // the originals may be borrowed in their turn
         // Copies are read first, so that a reply which cannot be read leaves no original half filled.
         int start = in.position();
-        @Nullable Object[] roots = graphs.readAfter(sent, null, in);
+        BitSet opaque = new BitSet();
+        for (int i = 0; i < changed.size(); i++) {
+            opaque.set(i + 1, changed.get(i) instanceof OpaqueValue);
+        }
+        @Nullable Object[] roots = graphs.readAfter(sent, opaque, null, in);
+        while (in.remaining() > 0) {
+            requireAsLent(sent.get(in.count()), lender);
+        }
         if (changed.isEmpty()) {
             return roots[0];
         }
@@ -184,16 +194,51 @@ public final class LentValues {
                 if (entry != null) {
                     patches.put(
                             entry.object(),
-                            new Patch(shadow, entry, codecs.of(entry.object().getClass())));
+                            new Patch(
+                                    shadow,
+                                    entry,
+                                    roots[i + 1],
+                                    codecs.of(entry.object().getClass())));
                 }
                 requireUnused(changed.get(i), roots[i + 1], refill, lender);
             }
-            lender.change(changed, () -> roots[0] = graphs.readAfter(sent, reuse, in)[0]);
+            lender.change(changed.stream().map(this::carrierOf).toList(), () -> {
+                StaleCaches.clearAbove(changed, shadow, codecs);
+                roots[0] = graphs.readAfter(sent, opaque, reuse, in)[0];
+            });
         } finally {
             stored.run();
         }
         finish(patches, lender);
         return roots[0];
+    }
+
+    /** The original itself, or for an opaque one the object that carries it. No field leads from that to the value. */
+    private Object carrierOf(Object original) {
+        Entry entry = shadow.maybeEntry(original);
+        while (entry != null && entry.object() instanceof OpaqueValue) {
+            entry = entry.holder();
+        }
+        return entry == null ? original : entry.object();
+    }
+
+    /** A store that has left the copy as it was is right only if it would leave the original so too. */
+    private void requireAsLent(Object original, Lender lender) {
+        Entry entry = shadow.maybeEntry(original);
+        if (entry != null && differsNow(entry)) {
+            Object owner = lender.maybeReenteredOwner(original);
+            throw conflict(
+                    shadow.describe(entry, original), owner == null ? CHANGED_MEANWHILE : reentered(owner), lender);
+        }
+        lender.storedAgain(original);
+    }
+
+    private boolean differsNow(Entry entry) {
+        try {
+            return shadow.hasChanged(entry);
+        } catch (ConcurrentModificationException _) {
+            return true;
+        }
     }
 
     /** Mends the tables whose keys have changed, and then reports what could be seen only while storing. */
@@ -216,6 +261,7 @@ public final class LentValues {
     private void requireUnused(Object original, @Nullable Object copy, Refill refill, Lender lender) {
         Entry entry = shadow.maybeEntry(original);
         boolean isAlike = copy != null
+                && (copy instanceof OpaqueValue) == (original instanceof OpaqueValue)
                 && (copy.getClass() == original.getClass()
                         || (entry != null && entry.codec().isJdkObject()));
         Object owner = lender.maybeReenteredOwner(original);
@@ -226,8 +272,7 @@ public final class LentValues {
         } else if (kept.find(original) >= 0) {
             reason = KEPT;
         } else if (owner != null) {
-            reason = "that is in the state of " + owner + ", which the thread entered again meanwhile. Make the change"
-                    + " in a method of that object";
+            reason = reentered(owner);
         } else if (unlocked != null) {
             reason = "that is in the state of " + unlocked + ", whose monitor it released before the change could be"
                     + " stored. Hold the monitor around the whole call";
@@ -239,7 +284,16 @@ public final class LentValues {
         String change = entry != null && copy != null && isAlike
                 ? shadow.describe(entry, copy)
                 : "a " + original.getClass().getTypeName();
-        throw new IllegalStateException("A callback in " + lender.callName() + " changed " + change + ", but " + reason
+        throw conflict(change, reason, lender);
+    }
+
+    private static String reentered(Object owner) {
+        return "that is in the state of " + owner + ", which the thread entered again meanwhile. Make the change"
+                + " in a method of that object";
+    }
+
+    private static IllegalStateException conflict(String change, String reason, Lender lender) {
+        return new IllegalStateException("A callback in " + lender.callName() + " changed " + change + ", but " + reason
                 + ". Its arguments and captured values are as they were, and its other writes stay.");
     }
 

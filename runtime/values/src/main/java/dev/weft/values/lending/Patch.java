@@ -8,10 +8,12 @@ import dev.weft.values.lending.Shadow.Entry;
 import dev.weft.values.object.ObjectCodec;
 import dev.weft.values.reflect.FieldSlot;
 import dev.weft.values.reflect.RawMemory;
+import dev.weft.values.registry.OpaqueValue;
 import java.lang.reflect.Array;
 import java.util.List;
 import java.util.ListIterator;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +25,9 @@ final class Patch {
     private final Entry entry;
     private final Object original;
 
+    /** What the callback has left, with copies for its changed parts. */
+    private final @Nullable Object changed;
+
     /** That of the original's class. */
     private final TypeCodec codec;
 
@@ -33,7 +38,8 @@ final class Patch {
     private boolean hasCollided;
 
     /** Comes before the original is compared with the shadow, which so vouches for the copy. */
-    Patch(Shadow shadow, Entry entry, TypeCodec codec) {
+    Patch(Shadow shadow, Entry entry, @Nullable Object changed, TypeCodec codec) {
+        this.changed = changed;
         this.shadow = shadow;
         this.entry = entry;
         this.original = entry.object();
@@ -67,6 +73,10 @@ final class Patch {
     @SuppressWarnings("unchecked")
     boolean apply(GraphNode node, ReadContext reader) {
         @Nullable Object[] parts = node.parts();
+        if (original instanceof OpaqueValue opaque) {
+            opaque.refill((OpaqueValue) Objects.requireNonNull(changed), parts);
+            return true;
+        }
         if (before != null) {
             Object after = shallowCopy(before);
             node.reset(node.codec(), after, parts);
@@ -74,7 +84,11 @@ final class Patch {
             node.reset(node.codec(), original, parts);
             if (codec instanceof ObjectCodec object) {
                 for (FieldSlot slot : object.slots().values()) {
-                    store(before, after, slot.offset(), slot.primitive().width());
+                    if (slot == object.maybeHashCache() || StaleCaches.isLazy(slot)) {
+                        slot.copy(after, original); // a reader that has filled it meanwhile has made no change
+                    } else {
+                        store(before, after, slot.offset(), slot.primitive().width());
+                    }
                 }
                 object.copyCarried(after, original);
             } else {

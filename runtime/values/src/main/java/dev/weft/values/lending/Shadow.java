@@ -2,17 +2,20 @@ package dev.weft.values.lending;
 
 import dev.weft.values.codec.ArrayCodec;
 import dev.weft.values.codec.TypeCodec;
+import dev.weft.values.format.Primitive;
 import dev.weft.values.format.Scalars;
 import dev.weft.values.format.ValueException;
 import dev.weft.values.graph.GraphCodec;
 import dev.weft.values.graph.PartWriter;
 import dev.weft.values.object.ObjectCodec;
+import dev.weft.values.reflect.Classes;
 import dev.weft.values.reflect.FieldSlot;
 import dev.weft.values.reflect.Fields;
 import dev.weft.values.reflect.IdentityIndex;
 import dev.weft.values.reflect.JdkValues;
 import dev.weft.values.reflect.RawMemory;
 import dev.weft.values.registry.CodecRegistry;
+import dev.weft.values.registry.OpaqueValue;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.lang.reflect.Array;
@@ -20,7 +23,9 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -134,6 +139,46 @@ final class Shadow {
         return canChange;
     }
 
+    /** Whether one of the objects is of a class that another version may have with fields that can change. */
+    boolean mayChangeElsewhere() {
+        return entries.stream()
+                .map(entry -> entry.object.getClass())
+                .anyMatch(type -> !Classes.isJdk(type) && !type.isRecord() && !type.isHidden());
+    }
+
+    /** The objects that can change. */
+    List<Object> changeable() {
+        return entries.stream()
+                .filter(entry -> !entry.codec.is(TypeCodec.IMMUTABLE))
+                .map(Entry::object)
+                .toList();
+    }
+
+    /** The entries that held one of these objects, and so on upwards from each that passes the test. */
+    List<Entry> holdersOf(List<Object> objects, Predicate<Object> goesOn) {
+        IdentityHashMap<Object, List<Entry>> holders = new IdentityHashMap<>();
+        for (Entry holder : entries) {
+            for (Object part : holder.parts) {
+                if (part != null && numbers.find(part) >= 0) {
+                    holders.computeIfAbsent(part, _ -> new ArrayList<>()).add(holder);
+                }
+            }
+        }
+        List<Entry> found = new ArrayList<>();
+        IdentityIndex seen = new IdentityIndex();
+        for (List<Object> due = new ArrayList<>(objects); !due.isEmpty(); ) {
+            for (Entry holder : holders.getOrDefault(due.removeLast(), List.of())) {
+                if (seen.numberOrAdd(holder.object) < 0) {
+                    found.add(holder);
+                    if (goesOn.test(holder.object)) {
+                        due.add(holder.object);
+                    }
+                }
+            }
+        }
+        return found;
+    }
+
     @Nullable
     Entry maybeEntry(Object object) {
         int number = numbers.find(object);
@@ -147,7 +192,10 @@ final class Shadow {
 
     /** Whether the object itself has changed, whatever its parts have done. */
     boolean hasChanged(Entry entry) {
-        if (entry.codec.is(TypeCodec.IMMUTABLE)) {
+        if (codecs.of(entry.object.getClass()).forValue(entry.object) != entry.codec) {
+            return true; // a callback of another version has given it values to carry
+        }
+        if (entry.codec.is(TypeCodec.IMMUTABLE) && !(entry.object instanceof OpaqueValue)) {
             return false;
         }
         Out out = heads.out();
@@ -160,7 +208,7 @@ final class Shadow {
 
     private int firstOtherPart(Entry entry, @Nullable Object[] parts) {
         for (int i = 0; i < parts.length; i++) {
-            if (!isSame(entry.parts[i], parts[i]) && !isCache(entry.codec, i)) {
+            if (!isSame(entry.parts[i], parts[i]) && maybeEmptyCache(entry, i) == null) {
                 return i;
             }
         }
@@ -184,10 +232,20 @@ final class Shadow {
         return hasExactEquals ? then.equals(now) : codecs.isSameShared(then, now);
     }
 
-    private static boolean isCache(TypeCodec codec, int part) {
-        return codec instanceof ObjectCodec object
-                && part < object.references().length
-                && Fields.isLazyInit(object.references()[part].field());
+    /** The {@code @LazyInit} field that has this part, if it was null. To fill that is no change. */
+    @Nullable
+    FieldSlot maybeEmptyCache(Entry entry, int part) {
+        if (entry.parts[part] != null || !(codecs.of(entry.object.getClass()) instanceof ObjectCodec codec)) {
+            return null;
+        }
+        // The entry's own layout also has the fields that the object only carries.
+        return entry.codec.layout().fields().stream()
+                .filter(field -> field.primitive() == Primitive.NONE)
+                .skip(part)
+                .findFirst()
+                .map(field -> codec.slots().get(field.name()))
+                .filter(slot -> Fields.isLazyInit(slot.field()))
+                .orElse(null);
     }
 
     /**

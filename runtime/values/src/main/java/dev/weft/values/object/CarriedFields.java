@@ -44,6 +44,10 @@ final class CarriedFields {
         extras.put(owner, new Extra(codec, values));
     }
 
+    void drop(Object owner) {
+        extras.remove(owner);
+    }
+
     void copy(Object from, Object to) {
         Extra extra = extras.get(from);
         if (extra != null) {

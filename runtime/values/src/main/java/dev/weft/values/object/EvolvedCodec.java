@@ -230,7 +230,9 @@ public final class EvolvedCodec extends TypeCodec {
             }
         }
         markLazyVals(node.value(), unevaluated);
-        if (!extra.isEmpty()) {
+        if (extra.isEmpty()) {
+            today.dropCarried(node.value());
+        } else {
             reader.hold(extra);
             today.carried().put(node.value(), this, extra);
         }

@@ -242,6 +242,11 @@ public final class ObjectCodec extends TypeCodec {
         return primitives;
     }
 
+    /** The field in which its objects keep their hash code. It is written as zero. */
+    public @Nullable FieldSlot maybeHashCache() {
+        return hashCache;
+    }
+
     /** Whether its objects cannot change, and have nothing but their identity to be told apart by. */
     public boolean mayBeSentinel() {
         return mayBeSentinel;
@@ -332,6 +337,14 @@ public final class ObjectCodec extends TypeCodec {
         }
     }
 
+    /** An object that is filled again must not keep what it has been given to carry since. */
+    void dropCarried(Object value) {
+        CarriedFields some = carried;
+        if (some != null) {
+            some.drop(value);
+        }
+    }
+
     /** Whether its objects need no look at what they are or hold. */
     public boolean isOrdinary() {
         return !mayBeSentinel && !isScalaEnum && !dropsFields && constants.isEmpty();
@@ -402,6 +415,7 @@ public final class ObjectCodec extends TypeCodec {
 
     @Override
     public void fill(GraphNode node, ReadContext reader) {
+        dropCarried(node.value());
         for (FieldSlot slot : primitives) {
             slot.setBits(node.value(), slot.primitive().read(node.head()));
         }

@@ -12,14 +12,17 @@ import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A value that only removed fields reach. It stays as it was read, and is written back the same. */
+/** A value that only removed fields reach. It is written as it was read, or as a callback that knows those fields has left it. */
 public final class OpaqueValue {
     /** Transient, so that a walk of the value does not take it for a part. */
-    private final transient Verbatim codec;
+    private transient Verbatim codec;
 
-    private final byte[] head;
+    private byte[] head;
     private final int number;
     private @Nullable Object[] parts = TypeCodec.NO_PARTS;
+
+    /** For a kept callback, the objects that its graph has listed as copies. */
+    private transient List<Object> copies = List.of();
 
     private OpaqueValue(Verbatim codec, byte[] head, int number) {
         this.codec = codec;
@@ -29,6 +32,21 @@ public final class OpaqueValue {
 
     TypeCodec codec() {
         return codec;
+    }
+
+    public List<Object> copies() {
+        return copies;
+    }
+
+    public void setCopies(List<Object> listed) {
+        copies = listed;
+    }
+
+    /** Takes the type and the head of a changed copy, and these parts. */
+    public void refill(OpaqueValue copy, @Nullable Object[] newParts) {
+        codec = copy.codec;
+        head = copy.head;
+        parts = newParts;
     }
 
     /** In a graph that is all opaque, the numbers of the objects that are reached without a removed field. */

@@ -54,7 +54,10 @@ final class Leaves {
             if (codec == null) {
                 continue;
             }
-            if (leaf == null && codec instanceof ObjectCodec object && object.isOnlyFields()) {
+            if (leaf == null
+                    && codec instanceof ObjectCodec object
+                    && object.isOnlyFields()
+                    && !object.carriesFields()) {
                 leaf = object;
                 references = object.references().length;
             }

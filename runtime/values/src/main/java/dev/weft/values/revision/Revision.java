@@ -124,6 +124,8 @@ final class Revision {
         }
         objects++;
         Object value = Objects.requireNonNull(log.values[at]);
+        // A callback of another version may have given the object fields to carry, and with them another type.
+        added.unrepeatable |= codec.forValue(value) != codec;
         int newStart = out.size();
         @Nullable Object[] parts = writer.writeHead(value, codec);
         int start = log.headOf(at, state);

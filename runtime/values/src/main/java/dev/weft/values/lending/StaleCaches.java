@@ -1,0 +1,53 @@
+package dev.weft.values.lending;
+
+import dev.weft.values.lending.Shadow.Entry;
+import dev.weft.values.object.ObjectCodec;
+import dev.weft.values.reflect.FieldSlot;
+import dev.weft.values.reflect.Fields;
+import dev.weft.values.registry.CodecRegistry;
+import java.util.List;
+
+/**
+ * Empties the caches above the originals that a callback has changed: hash codes, and {@code @LazyInit} fields that were filled during
+ * the loan. The copies had those empty, so no comparison shows whether the callback has cleared them.
+ */
+final class StaleCaches {
+    private static final ClassValue<Boolean> HAS_LAZY_FIELDS = new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+            return Fields.of(type).stream().anyMatch(Fields::isLazyInit);
+        }
+    };
+
+    private StaleCaches() {}
+
+    static void clearAbove(List<Object> changed, Shadow shadow, CodecRegistry codecs) {
+        if (shadow.entries().stream()
+                .noneMatch(entry -> hasCaches(entry.object().getClass(), codecs))) {
+            return;
+        }
+        for (Entry holder : shadow.holdersOf(changed, _ -> true)) {
+            if (codecs.of(holder.object().getClass()) instanceof ObjectCodec codec) {
+                FieldSlot hash = codec.maybeHashCache();
+                if (hash != null) {
+                    hash.setBits(holder.object(), 0);
+                }
+                for (int part = 0; part < holder.parts().length; part++) {
+                    FieldSlot cache = shadow.maybeEmptyCache(holder, part);
+                    if (cache != null) {
+                        cache.set(holder.object(), null);
+                    }
+                }
+            }
+        }
+    }
+
+    static boolean isLazy(FieldSlot slot) {
+        return HAS_LAZY_FIELDS.get(slot.field().getDeclaringClass()) && Fields.isLazyInit(slot.field());
+    }
+
+    private static boolean hasCaches(Class<?> type, CodecRegistry codecs) {
+        return codecs.of(type) instanceof ObjectCodec codec
+                && (codec.maybeHashCache() != null || HAS_LAZY_FIELDS.get(type));
+    }
+}

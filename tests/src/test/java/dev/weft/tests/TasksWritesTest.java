@@ -670,9 +670,8 @@ class TasksWritesTest {
         assertThat(yard.show()).isEqualTo("[] [job]");
     }
 
-    /** This pins a limit; see "A task that runs on the holder's thread" in {@code docs/limits.md}. */
     @Test
-    void aStageThatTheHolderRunsIsUndoneWithTheHold() {
+    void aStageFromBeforeTheHoldFailsRatherThanBeUndoneWithIt() {
         Yard yard = fresh();
         CompletableFuture<Void> begun = new CompletableFuture<>();
         CompletableFuture<Void> booked = begun.thenRun(yard::book);
@@ -683,7 +682,7 @@ class TasksWritesTest {
                     }
                 })
                 .hasMessageContaining("Yard.spoiler");
-        assertThat(booked).isCompleted();
+        assertThatThrownBy(booked::join).hasCauseInstanceOf(RefusedError.class);
         assertThat(yard.show()).isEqualTo("[] []");
     }
 

@@ -1,6 +1,5 @@
 package dev.weft.objects;
 
-import dev.weft.RefusedError;
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
 import dev.weft.objects.barrier.Parts;
@@ -166,12 +165,8 @@ final class Bodies implements Lifecycle {
             }
         }
         if (isInside) {
-            try {
-                identity.setDeletedAs(values.save(body));
-                Parts.deletedFromInside(identity);
-            } catch (RefusedError _) {
-                // Deleting it is a way to be rid of what cannot be saved.
-            }
+            identity.setDeletion(new DeletedBody(identity, values));
+            Parts.deletedFromInside(identity);
         }
         Parts.deleting(identity, deleter);
     }

@@ -8,6 +8,7 @@ import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
 import dev.weft.objects.shared.Identity;
 import dev.weft.objects.shared.SharedType;
+import dev.weft.objects.task.Tasks;
 import dev.weft.spi.Backend;
 import dev.weft.spi.Signals;
 import dev.weft.spi.TimerOwner;
@@ -15,7 +16,7 @@ import dev.weft.thread.api.ConstructorFailure;
 import dev.weft.thread.api.Threads;
 import dev.weft.thread.jvm.ClassInits;
 import dev.weft.thread.state.Outcome;
-import dev.weft.thread.state.TaskGroup;
+import dev.weft.thread.state.Standing;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
 import java.time.Duration;
@@ -80,7 +81,7 @@ final class ClusterBackend implements Backend {
             Class<T> type, Predicate<? super T> filter, Function<? super T, R> view) {
         return space.scans.scan(type, filter, view, () -> {
             refuseInTransaction("Weft.scan", "no monitor keeps its answer true. Scan before it");
-            TaskGroup.refuseTaskOfTransaction();
+            Standing.refuseOutsideOwnTransaction();
             requireFreeToAct();
         });
     }
@@ -149,7 +150,8 @@ final class ClusterBackend implements Backend {
     public <V extends @Nullable Object, X extends Exception> V atomically(@Nullable String id, Action<V, X> body)
             throws X {
         requireFreeToAct();
-        return id == null ? threads.atomically(body) : once(id, body);
+        Action<V, X> whole = Tasks.leavingItsFrames(body);
+        return id == null ? threads.atomically(whole) : once(id, whole);
     }
 
     /** The call that runs the body gets the very result, and a repeat gets a copy. */

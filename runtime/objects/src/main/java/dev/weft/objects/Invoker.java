@@ -1,6 +1,5 @@
 package dev.weft.objects;
 
-import dev.weft.RefusedError;
 import dev.weft.ThreadFailedError;
 import dev.weft.context.Contexts;
 import dev.weft.model.Ref;
@@ -8,9 +7,9 @@ import dev.weft.objects.barrier.KeptCopies;
 import dev.weft.objects.barrier.LateStores;
 import dev.weft.objects.barrier.Parts;
 import dev.weft.objects.barrier.SemaphorePermits;
+import dev.weft.objects.shared.Deletion;
 import dev.weft.objects.shared.Identity;
 import dev.weft.objects.shared.Operation;
-import dev.weft.objects.shared.SharedType;
 import dev.weft.objects.task.Runners;
 import dev.weft.spi.TimerOwner.Fired;
 import dev.weft.spi.TimerTable.WakeUp;
@@ -26,7 +25,6 @@ import dev.weft.values.Values;
 import dev.weft.values.codec.DeferredOrders;
 import dev.weft.values.lending.BorrowedValues;
 import dev.weft.wire.In;
-import java.lang.reflect.Field;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +54,7 @@ final class Invoker implements Invoking {
         List<Long> monitors = null;
         try {
             if (frame.isRewinding()) {
-                return rewind(frame, identity);
+                return rewind(frame);
             }
             monitors = reenter(identity);
             Operation operation = find(frame, identity, request);
@@ -120,7 +118,7 @@ final class Invoker implements Invoking {
         if (operation != null) {
             return runBorrowing(frame, identity, operation, messages.borrow(in));
         }
-        return id == TimerCalls.FIRE ? fire(frame, identity, in) : invokeInner(frame, identity, id, in);
+        return id == TimerCalls.FIRE ? space.timers.serve(frame, in) : invokeInner(frame, identity, id, in);
     }
 
     /** This is the rest of the body's load, so the keys that it loads defer their own checks in turn. */
@@ -182,13 +180,13 @@ final class Invoker implements Invoking {
             }
             awaitRoomForResult(frame, operation);
         } catch (Throwable thrown) {
-            return threw(frame, identity, operation, borrowed, thrown);
+            return threw(frame, operation, borrowed, thrown);
         }
-        return returned(frame, identity, operation, borrowed, result);
+        return returned(frame, operation, borrowed, result);
     }
 
     /** Runs the rest of a method that has unwound. */
-    private byte[] rewind(Frame frame, Identity identity) throws Throwable {
+    private byte[] rewind(Frame frame) throws Throwable {
         Operation operation = (Operation) Objects.requireNonNull(frame.code());
         Object result = null;
         Throwable failure = null;
@@ -208,9 +206,7 @@ final class Invoker implements Invoking {
             }
             failure = thrown;
         }
-        return failure == null
-                ? returned(frame, identity, operation, null, result)
-                : threw(frame, identity, operation, null, failure);
+        return failure == null ? returned(frame, operation, null, result) : threw(frame, operation, null, failure);
     }
 
     private void prepare(Frame frame, Identity identity, Operation operation, boolean borrows) {
@@ -230,12 +226,11 @@ final class Invoker implements Invoking {
     }
 
     /** The method has thrown. If it has borrowed values, and none go back with the exception, that is thrown again to end the loan first. */
-    private byte[] threw(
-            Frame frame, Identity identity, Operation operation, @Nullable BorrowedValues borrowed, Throwable thrown)
+    private byte[] threw(Frame frame, Operation operation, @Nullable BorrowedValues borrowed, Throwable thrown)
             throws Throwable {
         if (!frame.isDead()) {
             awaitRoomForResult(frame, operation);
-            refuseLateChanges(frame, identity, Frame.ALL_FIELDS); // an exception releases too
+            Deletion.refuseLateChanges(frame); // an exception releases too
             byte[] reply = borrowed == null ? null : maybeGiveBack(frame, thrown, operation, borrowed);
             if (reply != null) {
                 return reply;
@@ -264,12 +259,8 @@ final class Invoker implements Invoking {
     }
 
     private byte[] returned(
-            Frame frame,
-            Identity identity,
-            Operation operation,
-            @Nullable BorrowedValues borrowed,
-            @Nullable Object result) {
-        refuseLateChanges(frame, identity, Frame.ALL_FIELDS);
+            Frame frame, Operation operation, @Nullable BorrowedValues borrowed, @Nullable Object result) {
+        Deletion.refuseLateChanges(frame);
         try {
             return borrowed == null
                     ? messages.returned(result, operation.resultName)
@@ -285,32 +276,6 @@ final class Invoker implements Invoking {
             throw failed; // a dead thread sends no reply, and thousands die at once
         }
         return messages.threw(ClassInits.refusalBehind(thrown), frame::refuseResult);
-    }
-
-    /** In one process, what a method writes after it has deleted its object is in the new one. */
-    private void refuseLateChanges(Frame frame, Identity identity, long fields) {
-        byte[] state = identity.deletedAs();
-        long changed = state == null
-                ? 0
-                : ((frame.written | Parts.changedSinceDeletion(identity)) & fields)
-                        | values.compare(frame.body(), state, () -> {}).differing(fields);
-        if (changed != 0) {
-            frame.refuseResult();
-            throw new RefusedError(identity.ref + " was deleted by its own method, which then changed "
-                    + values.fieldNames(frame.body(), changed)
-                    + ". That change would be lost. Delete the object last, or"
-                    + " change the new one that Weft.get gives.");
-        }
-    }
-
-    /** A firing goes on to change the timers itself. */
-    private byte[] fire(Frame frame, Identity identity, In request) {
-        byte[] reply = space.timers.serve(frame, request);
-        if (identity.deletedAs() != null) {
-            Field timers = Objects.requireNonNull(identity.type.callbacks.timersField());
-            refuseLateChanges(frame, identity, ~(1L << SharedType.bit(timers)));
-        }
-        return reply;
     }
 
     @Override

@@ -2,9 +2,11 @@ package dev.weft.objects;
 
 import dev.weft.model.Ref;
 import dev.weft.objects.barrier.LateStores;
+import dev.weft.objects.shared.Deletion;
 import dev.weft.spi.SharedClasses;
 import dev.weft.thread.api.ConstructorFailure;
 import dev.weft.thread.api.Threads;
+import dev.weft.thread.state.Frame;
 import dev.weft.values.lending.LockWatch;
 
 /** The two ends of a block under a shared object's monitor. */
@@ -36,6 +38,20 @@ public final class SharedBlocks {
 
     public static void exit(Threads threads, Ref ref) {
         LateStores.exiting(ref);
-        threads.exit(ref);
+        Frame frame = threads.frame();
+        if (frame != null && frame.tasks().isVisiting() && frame.ref().equals(ref)) {
+            exitInTask(threads, frame);
+        } else {
+            threads.exit(ref);
+        }
+    }
+
+    /** A task runs its object's synchronized methods as blocks. So this release stands for the end of such a call. */
+    private static void exitInTask(Threads threads, Frame task) {
+        try {
+            Deletion.refuseLateChanges(task);
+        } finally {
+            threads.exit(task.ref());
+        }
     }
 }

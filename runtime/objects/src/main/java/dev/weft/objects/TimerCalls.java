@@ -19,7 +19,6 @@ import dev.weft.thread.state.Frame;
 import dev.weft.timers.WakeUpKey;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
-import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -61,7 +60,7 @@ final class TimerCalls {
         if (!threads.holds(frame.ref()) && !Identity.require(frame.body()).isConstructing()) {
             throw TimerOwner.notHeld(frame.body());
         }
-        return new Owner(frame, timers);
+        return new Owner(frame, timers, true);
     }
 
     /** The caller's side. An object that has been deleted has no timers, and is not made again. */
@@ -129,10 +128,24 @@ final class TimerCalls {
             wakeUps.add(WakeUpKey.readWakeUp(request));
         }
         Fired fired = fireIn(frame, wakeUps, failedBefore);
+        refuseLateChanges(frame);
         // An exception that cannot travel must not undo the hold, as a refused result would.
         byte[] thrown = fired.thrown() == null ? null : messages.threw(fired.thrown());
         return messages.returned(
                 new @Nullable Object[] {fired.timer(), fired.failures(), thrown, fired.usedUp()}, "a timer's outcome");
+    }
+
+    /** A firing goes on to change the timers itself, so they count only if its method has set one. */
+    private static void refuseLateChanges(Frame firing) {
+        if (Identity.require(firing.body()).deletion() instanceof DeletedBody deleted) {
+            deleted.refuseChanges(firing, deleted.hasSetATimer ? Frame.ALL_FIELDS : ~timersField(firing));
+        }
+    }
+
+    private static long timersField(Frame frame) {
+        return 1L
+                << SharedType.bit(Objects.requireNonNull(
+                        Callbacks.of(frame.body().getClass()).timersField()));
     }
 
     /**
@@ -159,7 +172,7 @@ final class TimerCalls {
                     + " declare it transient to drop the timers");
         }
         Timers timers = callbacks.timersOf(body);
-        return timers == null ? Fired.NOTHING : new Owner(frame, timers).fire(body, wakeUps, failedBefore);
+        return timers == null ? Fired.NOTHING : new Owner(frame, timers, false).fire(body, wakeUps, failedBefore);
     }
 
     /** The load hook of a scan's copy may set timers. They never fire. */
@@ -186,8 +199,12 @@ final class TimerCalls {
         private final Frame frame;
         private final Timers timers;
 
-        Owner(Frame frame, Timers timers) {
+        /** Whether it serves the application's code, and not a firing. */
+        private final boolean isForMethod;
+
+        Owner(Frame frame, Timers timers, boolean isForMethod) {
             super(frame.body().getClass(), timers);
+            this.isForMethod = isForMethod;
             this.frame = frame;
             this.timers = timers;
         }
@@ -202,12 +219,20 @@ final class TimerCalls {
             threads.keepWakeUp(new WakeUpKey(frame.ref(), wakeUp));
         }
 
-        /** The API is not woven, so this does what woven code does around a store into a part. */
         @Override
         protected void change(Runnable store) {
-            Field field =
-                    Objects.requireNonNull(Callbacks.of(frame.body().getClass()).timersField());
-            frame.reach(1L << SharedType.bit(field));
+            if (isForMethod && Identity.require(frame.body()).deletion() instanceof DeletedBody deleted) {
+                int before = timers.names().size();
+                changePart(store);
+                deleted.hasSetATimer |= timers.names().size() >= before; // only a cancel makes them fewer
+            } else {
+                changePart(store);
+            }
+        }
+
+        /** The API is not woven, so this does what woven code does around a store into a part. */
+        private void changePart(Runnable store) {
+            frame.reach(timersField(frame));
             if (WriteBarrier.isOn()) {
                 Stores.before(timers);
             }

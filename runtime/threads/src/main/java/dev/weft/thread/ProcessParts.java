@@ -18,11 +18,12 @@ record ProcessParts(
         return segments.require();
     }
 
-    /** The calling thread's innermost frame here. */
+    /** The calling thread's innermost frame here, unless it runs a stranger's code. */
     @Nullable
     Frame frame() {
         ThreadSegment segment = segments.get();
-        return segment == null ? null : segment.frame();
+        Frame frame = segment == null ? null : segment.frame();
+        return frame == null || frame.tasks().isHidden() ? null : frame;
     }
 
     /** It is 0 until the cluster has first been ready. */

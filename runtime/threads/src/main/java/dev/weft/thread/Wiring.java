@@ -207,7 +207,7 @@ final class Wiring implements Upcalls {
         TaskCalls taskCalls = new TaskCalls(calls);
         TaskFrames taskFrames = new TaskFrames(residents, loans, unlocked, entries, frames, keptMonitors);
         queries = new ThreadQueries(loop, segments, meters, interrupts, migration);
-        SynchronizedBlocks blocks = new SynchronizedBlocks(loop, calls, monitors, unlocked);
+        SynchronizedBlocks blocks = new SynchronizedBlocks(loop, calls, monitors, unlocked, saves);
 
         wakeUps = new WakeUps(local, app, origin, joins, calls, clock);
         callParts = new CallParts(

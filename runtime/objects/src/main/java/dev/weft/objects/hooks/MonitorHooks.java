@@ -5,6 +5,7 @@ import dev.weft.objects.SharedBlocks;
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Identity;
 import dev.weft.objects.shared.SharedObject;
+import dev.weft.objects.task.TaskSignals;
 import dev.weft.thread.api.Threads;
 import dev.weft.thread.jvm.ClassInits;
 import dev.weft.thread.state.Frame;
@@ -102,7 +103,7 @@ public final class MonitorHooks {
 
     /** The same, if the lock is known. */
     static void unlocking(@Nullable Object lock) {
-        CurrentThreads.tell(Threads::checkpoint);
+        TaskSignals.unlocking();
     }
 
     /** Before a wait on a private lock or its condition. */

@@ -29,7 +29,7 @@ public final class TaskHooks {
         Tasks.fork();
     }
 
-    // Each of the next seven returns what to use in place of a function, which has that type.
+    // Each of the next hooks returns what to use in place of a function, which has that type.
 
     /** For a stream. */
     public static @Nullable Object step(Class<?> type, @Nullable Object function) {
@@ -38,12 +38,17 @@ public final class TaskHooks {
 
     /** For another thread. */
     public static @Nullable Object task(@Nullable Object runner, Class<?> type, @Nullable Object task) {
-        return Tasks.give(runner, type, task, false);
+        return Tasks.give(runner, type, task, Tasks.Way.FUTURE);
     }
 
     /** For an executor's own queue. */
     public static @Nullable Object queued(@Nullable Object runner, Class<?> type, @Nullable Object task) {
-        return Tasks.give(runner, type, task, true);
+        return Tasks.give(runner, type, task, Tasks.Way.QUEUE);
+    }
+
+    /** For a new Java thread. */
+    public static @Nullable Object threaded(@Nullable Object runner, Class<?> type, @Nullable Object task) {
+        return Tasks.give(runner, type, task, Tasks.Way.THREAD);
     }
 
     /** For a new logical thread. */

@@ -2,22 +2,28 @@ package dev.weft.objects.hooks;
 
 import dev.weft.jdk.JdkField;
 import dev.weft.objects.shared.CurrentThreads;
+import dev.weft.objects.task.OwnJoins;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.Standing;
 import java.lang.invoke.VarHandle;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ForkJoinTask;
+import java.util.concurrent.Future;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
 
 /**
  * As {@link Substitutes}, for the JDK's waits that no interrupt ends, and that another call in the object may be needed to end.
- * A discarded object lets no call in until its dead threads have left, so these waits must end then.
+ * A discarded object lets no call in until its dead threads have left, so these waits must end then. A holder's waits for futures are here too, since they must run no stranger's code.
  */
 public final class WaitSubstitutes {
-    private static final Overrides OF_FUTURE = new Overrides("join", "isDone", "copy", "newIncompleteFuture");
+    private static final Overrides OF_FUTURE = new Overrides("join", "isDone", "copy", "handle", "newIncompleteFuture");
     private static final Overrides OF_SEMAPHORE =
             new Overrides("acquireUninterruptibly", "acquire", "tryAcquire", "isFair");
     private static final Overrides OF_LOCK = new Overrides(
@@ -40,8 +46,42 @@ public final class WaitSubstitutes {
         Frame frame = frameFor(future, OF_FUTURE);
         if (frame != null && !future.isDone()) {
             untilDiscarded(frame, () -> awaitDone(future));
+        } else if (mayRunStrangers(future)) {
+            future.handle((_, _) -> null).join();
         }
         return future.join();
+    }
+
+    public static <T extends @Nullable Object> T join(ForkJoinTask<T> task) {
+        OwnJoins.await(task);
+        return task.join();
+    }
+
+    public static void quietlyJoin(ForkJoinTask<?> task) {
+        OwnJoins.await(task);
+        task.quietlyJoin();
+    }
+
+    public static <T extends @Nullable Object> T get(Future<T> future) throws InterruptedException, ExecutionException {
+        if (future instanceof ForkJoinTask<?> task) {
+            OwnJoins.await(task);
+        } else if (future instanceof CompletableFuture<?> stage && mayRunStrangers(stage)) {
+            stage.handle((_, _) -> null).get();
+        }
+        return future.get();
+    }
+
+    public static <T extends @Nullable Object> T get(Future<T> future, long limit, TimeUnit unit)
+            throws InterruptedException, ExecutionException, TimeoutException {
+        if (future instanceof CompletableFuture<?> stage && limit > 0 && mayRunStrangers(stage)) {
+            stage.handle((_, _) -> null).get(limit, unit);
+        }
+        return future.get(limit, unit);
+    }
+
+    /** A waiter on the future itself runs other threads' stages when it wakes. So a holder waits on a stage of its own. */
+    private static boolean mayRunStrangers(CompletableFuture<?> future) {
+        return !OF_FUTURE.anyIn(future) && !future.isDone() && Standing.mayHaveStrangers();
     }
 
     private static long awaitDone(CompletableFuture<?> future) throws InterruptedException {

@@ -59,8 +59,8 @@ public final class Identity {
     /** Whether its constructor is running. The first save follows it, and other threads cannot enter till then. */
     private volatile boolean constructing;
 
-    /** Null unless a method that still runs in it has deleted its object: its state just then. */
-    private byte @Nullable [] deletedAs;
+    /** Null unless a method that still runs in it has deleted its object. */
+    private @Nullable Deletion deletion;
 
     /** Whether the body is a copy that one thread has read to look at, and never the live one. */
     private boolean isScratch;
@@ -184,12 +184,12 @@ public final class Identity {
         constructing = running;
     }
 
-    public byte @Nullable [] deletedAs() {
-        return deletedAs;
+    public @Nullable Deletion deletion() {
+        return deletion;
     }
 
-    public void setDeletedAs(byte[] state) {
-        deletedAs = state;
+    public void setDeletion(Deletion deletion) {
+        this.deletion = deletion;
     }
 
     public boolean isScratch() {

@@ -2,6 +2,7 @@ package dev.weft.objects.task;
 
 import dev.weft.RefusedError;
 import dev.weft.objects.barrier.SemaphorePermits;
+import dev.weft.objects.shared.Deletion;
 import dev.weft.objects.shared.Identity;
 import dev.weft.thread.api.Threads;
 import dev.weft.thread.state.Frame;
@@ -30,6 +31,7 @@ public final class BodyFrames {
             refuseLateStep(threads, target, false);
         } else {
             FrameTasks.runFor(visit, TaskRun.current().scope.waiting);
+            FrameTasks.setWaiters(visit, TaskRun.current().scope.waiters);
             FrameReports.beganStep(visit);
         }
         return visit;
@@ -51,8 +53,13 @@ public final class BodyFrames {
     }
 
     public static void leave(Threads threads, Identity target, Frame visit) {
-        SemaphorePermits.settle(visit);
-        target.left();
-        threads.leave(visit);
+        try {
+            Deletion.refuseLateChanges(visit);
+        } finally {
+            SemaphorePermits.settle(visit);
+            target.left();
+            TaskRun.current().left(visit);
+            threads.leave(visit);
+        }
     }
 }

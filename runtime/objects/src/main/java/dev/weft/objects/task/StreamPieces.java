@@ -4,19 +4,31 @@ import dev.weft.loop.CompleterPatch;
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.thread.jvm.ClassInits;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.Lineage;
+import dev.weft.thread.state.Standing;
 import dev.weft.thread.state.StreamStep;
 import dev.weft.thread.state.StreamWorkers;
+import dev.weft.thread.state.TaskGroup.Ties;
 import dev.weft.values.reflect.WeakIdentityMap;
+import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CountedCompleter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Ties the pieces into which the JDK splits a parallel operation to the frame that waits for them. So whatever code a piece runs
  * is a {@link StreamStep} of that frame, with or without a {@link TaskWrapper}.
  */
 public final class StreamPieces {
-    /** The pieces that have not begun. */
-    private static final WeakIdentityMap<Frame> WAITING = new WeakIdentityMap<>();
+    private record Origin(Lineage lineage, @Nullable Frame waiting) {}
+
+    private static final Origin NOBODY = new Origin(Lineage.NONE, null);
+
+    /** An entry lasts as long as its piece, since a piece of {@code forEach} forks itself and runs again. */
+    private static final WeakIdentityMap<Origin> ORIGINS = new WeakIdentityMap<>();
+
+    /** Spares a process without such pieces the look-up. Whoever runs one has seen it set. */
+    private static boolean any;
 
     private StreamPieces() {}
 
@@ -30,22 +42,33 @@ public final class StreamPieces {
         if (piece.getClass().getClassLoader() != null || ClassInits.isRunning(Thread.currentThread())) {
             return;
         }
+        Lineage lineage = Lineage.here();
+
         Frame waiting = ((CountedCompleter<?>) piece).getCompleter() == null ? CurrentThreads.frame() : null;
         if (waiting != null) {
             Tasks.fork();
         } else {
             waiting = StreamStep.waiting();
         }
-        if (waiting != null) {
-            WAITING.put(piece, waiting);
+        if (waiting != null || !lineage.isNone()) {
+            any = true;
+            ORIGINS.put(piece, new Origin(lineage, waiting));
         }
     }
 
     private static void compute(Object piece) {
-        Frame waiting = WAITING.isEmpty() ? null : WAITING.get(piece);
-        if (waiting != null) {
-            WAITING.remove(piece);
+        Origin origin = any ? Objects.requireNonNullElse(ORIGINS.get(piece), NOBODY) : NOBODY;
+
+        Standing standing =
+                piece.getClass().getClassLoader() != null ? null : Standing.begin(origin.lineage, Ties.NONE);
+        try {
+            computeAsStep(piece, origin.waiting);
+        } finally {
+            Standing.end(standing);
         }
+    }
+
+    private static void computeAsStep(Object piece, @Nullable Frame waiting) {
         StreamStep step = StreamStep.begin(waiting);
         try {
             if (waiting == null || waiting.running == Thread.currentThread()) {

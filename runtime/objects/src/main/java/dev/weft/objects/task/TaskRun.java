@@ -1,14 +1,17 @@
 package dev.weft.objects.task;
 
+import dev.weft.Action;
 import dev.weft.objects.barrier.Parts;
 import dev.weft.objects.shared.Constructions;
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Identity;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FrameTasks;
+import dev.weft.thread.state.Standing;
 import dev.weft.thread.state.StreamStep;
 import dev.weft.thread.state.TaskGroup;
 import dev.weft.thread.state.TaskGroup.Ties;
+import dev.weft.thread.state.TaskWaiters;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +52,11 @@ final class TaskRun {
 
     private Ties outerTies = Ties.NONE;
     private @Nullable StreamStep step;
+    private @Nullable Standing standing;
+
+    /** The last frame that its code has left. */
+    private @Nullable Frame left;
+
     private @Nullable Runnable endOfGuard;
 
     /** The frame that it has entered, and that frame's body. */
@@ -99,6 +107,7 @@ final class TaskRun {
         run.outerTies = member.ties();
         member.setTies(next.ties);
         lowest.top = run;
+        run.standing = next.stand();
         run.endOfGuard = next.guardKeptCopies();
         Frame around = CurrentThreads.frame();
         // A function may have been kept from an earlier call, so the JDK's piece or the thread's own frame knows
@@ -116,22 +125,68 @@ final class TaskRun {
         try {
             if (scope.borrowed != 0 && scope.owner != null && scope.owner.frame() == null) {
                 enter(scope.owner);
-            } else if (around != null && !member.mayUse(around)) {
+            } else if (around != null && (!member.mayUse(around) || isForAnotherCallThan(around))) {
                 enter(Constructions.identityIn(around));
             }
         } catch (RuntimeException | Error e) {
-            end();
+            end(true);
             throw e;
         }
     }
 
-    /** It may throw the very error that is under way, so it is no resource. */
-    void end() {
+    /** Its future completes when it ends, so its writes cannot wait for the save of the call that happens to run it. */
+    private boolean isForAnotherCallThan(Frame around) {
+        TaskWaiters own = scope.waiters;
+        TaskWaiters others = outer.scope.waiters;
+        return own != null
+                && own.call() != around
+                && (others == null || others.call() != own.call())
+                && own.giver().resident == around.resident
+                && around.savesForItself();
+    }
+
+    void left(Frame visit) {
+        if (scope.endsUnheard) {
+            left = visit;
+        }
+    }
+
+    /** Runs a transaction's body. A frame that the write barrier begins in it ends with it, so that the transaction has its changes. */
+    <V extends @Nullable Object, X extends Exception> V runBody(Action<V, X> body) throws X {
+        if (frame != null || scope.owner == null) {
+            return body.run();
+        }
+        try {
+            return body.run();
+        } finally {
+            leaveFrame();
+        }
+    }
+
+    private void leaveFrame() {
         try {
             if (frame != null && body != null) {
                 BodyFrames.leave(CurrentThreads.require(), body, frame);
             }
         } finally {
+            frame = null;
+            body = null;
+        }
+    }
+
+    /** It may throw the very error that is under way, so it is no resource. */
+    void end(boolean threw) {
+        boolean fails = true;
+        try {
+            leaveFrame();
+            fails = threw;
+        } finally {
+            if (fails && left != null) {
+                FrameTasks.failWaitersIfLost(left);
+            }
+            left = null;
+            Standing.end(standing);
+            standing = null;
             lowest.top = outer;
             StreamStep.end(step);
             step = null;
@@ -144,8 +199,6 @@ final class TaskRun {
             task = null;
             forked = false;
             changesUnseen = false;
-            frame = null;
-            body = null;
         }
     }
 

@@ -8,16 +8,20 @@ import dev.weft.thread.api.Threads;
 import dev.weft.thread.jvm.ClassInits;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FrameTasks;
+import dev.weft.thread.state.Lineage;
+import dev.weft.thread.state.Standing;
 import dev.weft.thread.state.StreamStep;
 import dev.weft.thread.state.StreamWorkers;
 import dev.weft.thread.state.TaskGroup;
 import dev.weft.thread.state.TaskGroup.Ties;
+import dev.weft.thread.state.TaskWaiters;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Whom a task works for: its owner, and the holds that it stems from. {@link TaskRun} runs it. */
 final class TaskScope {
     static final TaskScope FOR_NOBODY = new TaskScope(null, Ties.NONE, 0);
+    static final TaskScope STEP_FOR_NOBODY = FOR_NOBODY.asStep(Lineage.NONE);
 
     /** Each claim is a pass over the state. A call that hands parts to more tasks has the later ones enter at once. */
     private static final int MOST_CLAIMS_BY_ONE_CALL = 16;
@@ -38,6 +42,19 @@ final class TaskScope {
 
     /** For such a function: the frame whose stream it belongs to, even if a step that has no frame has given it out. */
     final @Nullable Frame stream;
+
+    /** Whose work it is. Null for code that is the running thread's own. */
+    @Nullable
+    Lineage lineage = Lineage.NONE;
+
+    @Nullable
+    TaskWaiters waiters;
+
+    /** Whether no future takes the task's error, as for a thread's. */
+    boolean endsUnheard;
+
+    /** Whether it is a function of a stream. */
+    boolean isStep;
 
     /** The copies that a kept callback has handed the task, which may no more change them than that callback. */
     private List<Object> keptCopies = List.of();
@@ -103,12 +120,14 @@ final class TaskScope {
         }
         Ties ties = new Ties(threads.groupsForTask(true), TaskGroup.current().startedBy());
         Frame stream = frame != null ? frame : StreamStep.waiting();
+        Lineage lineage = Lineage.here();
         if (stream == null) {
-            return outsideFrames(ties);
+            TaskScope scope = outsideFrames(ties);
+            return scope == FOR_NOBODY && lineage.isNone() ? STEP_FOR_NOBODY : scope.asStep(lineage);
         }
         Identity owner = frame != null ? Constructions.identityIn(frame) : TaskRun.current().scope.owner;
-        return new TaskScope(
-                owner, ties, 0, false, frame, ClassInits.isRunning(Thread.currentThread()) ? null : stream);
+        return new TaskScope(owner, ties, 0, false, frame, ClassInits.isRunning(Thread.currentThread()) ? null : stream)
+                .asStep(lineage);
     }
 
     private static TaskScope outsideFrames(Ties ties) {
@@ -116,9 +135,54 @@ final class TaskScope {
         return owner == null && ties.isEmpty() ? FOR_NOBODY : new TaskScope(owner, ties, 0);
     }
 
-    /** The same, but for no hold. */
+    private TaskScope asStep(Lineage giver) {
+        TaskScope scope = tiedTo(ties);
+        scope.lineage = giver;
+        scope.isStep = true;
+        return scope;
+    }
+
+    /** The same, for a task that the calling thread gives out from that frame. */
+    TaskScope givenBy(@Nullable Frame frame, boolean unheard) {
+        Lineage giver = Lineage.here();
+        if (this == FOR_NOBODY && giver.isNone()) {
+            return this;
+        }
+        TaskScope scope = stemmingFrom(giver);
+        scope.waiters = TaskWaiters.of(
+                frame, frame == null || frame.tasks().isVisiting() ? TaskRun.current().scope.waiters : null);
+        scope.endsUnheard = unheard;
+        return scope;
+    }
+
+    /** The same, but for no hold, no transaction and no waiter. It is the own code of whichever thread runs it. */
     TaskScope outsideHolds() {
-        return new TaskScope(owner, ties.withoutHolds(), borrowed).with(keptCopies);
+        return new TaskScope(owner, ties.withoutHolds(), borrowed)
+                .with(keptCopies)
+                .stemmingFrom(null);
+    }
+
+    TaskScope stemmingFrom(@Nullable Lineage other) {
+        TaskScope scope = tiedTo(ties);
+        scope.lineage = other;
+        return scope;
+    }
+
+    /** A copy with these ties. */
+    TaskScope tiedTo(Ties others) {
+        TaskScope scope = new TaskScope(owner, others, borrowed, borrowedAreClaimed, waiting, stream);
+        scope.keptCopies = keptCopies;
+        scope.lineage = lineage;
+        scope.waiters = waiters;
+        scope.endsUnheard = endsUnheard;
+        scope.isStep = isStep;
+        return scope;
+    }
+
+    /** Settles whose work the run is that the calling thread begins. Returns what to give {@link Standing#end}. */
+    @Nullable
+    Standing stand() {
+        return lineage == null ? null : isStep ? Standing.beginStep(lineage) : Standing.begin(lineage, ties);
     }
 
     /** The same, for a task that has these copies from a kept callback. */
@@ -126,7 +190,7 @@ final class TaskScope {
         if (copies.isEmpty()) {
             return this;
         }
-        TaskScope scope = new TaskScope(owner, ties, borrowed, borrowedAreClaimed, waiting, stream);
+        TaskScope scope = tiedTo(ties);
         scope.keptCopies = copies;
         return scope;
     }
@@ -137,8 +201,12 @@ final class TaskScope {
         return keptCopies.isEmpty() ? null : KeptCopies.borrow(List.of(), keptCopies);
     }
 
+    boolean isOfTransaction() {
+        return lineage != null && lineage.transaction() != null;
+    }
+
     boolean isUndone() {
-        return ties.all().anyMatch(TaskGroup::isUndone);
+        return isOfTransaction() || ties.all().anyMatch(TaskGroup::isUndone);
     }
 
     /** Comes before the task runs on another thread than the one that gave it out. */

@@ -2,6 +2,7 @@ package dev.weft.objects.task;
 
 import dev.weft.objects.barrier.Parts;
 import dev.weft.objects.shared.CurrentThreads;
+import dev.weft.objects.shared.Deletion;
 import dev.weft.objects.shared.Identity;
 import dev.weft.thread.api.Threads;
 import dev.weft.thread.jvm.FrameMemo;
@@ -12,6 +13,7 @@ import dev.weft.values.jdk.JdkTypes;
 import dev.weft.values.reflect.Classes;
 import java.io.ByteArrayOutputStream;
 import java.io.CharArrayWriter;
+import java.io.Closeable;
 import java.io.StringWriter;
 import java.util.Formatter;
 import java.util.Set;
@@ -73,9 +75,28 @@ public final class TaskSignals {
                 && frame.tasks().isVisiting()
                 && (Identity.of(via) != null || Parts.isClaimed(via))) {
             FrameTasks.publish(frame);
+            FrameTasks.failWaitersIfLost(frame);
             return;
         }
-        pausing();
+        try {
+            pausing();
+        } finally {
+            if (frame != null && !(via instanceof Appendable || via instanceof Closeable)) {
+                FrameTasks.failWaitersIfLost(frame);
+            }
+        }
+    }
+
+    /** Before the thread leaves a private lock. That signal cannot be stopped, since an error leaves the lock too. */
+    public static void unlocking() {
+        try {
+            CurrentThreads.tell(Threads::checkpoint);
+        } finally {
+            Frame frame = any ? CurrentThreads.frame() : null;
+            if (frame != null) {
+                FrameTasks.failWaitersIfLost(frame);
+            }
+        }
     }
 
     /** The calling code may change a part that no hook names. A task then saves before its next signal. */
@@ -92,7 +113,9 @@ public final class TaskSignals {
         if (threads != null && frame != null && frame.tasks().isVisiting()) {
             TaskRun run = TaskRun.current();
             if (!run.onlyReadsIn(frame)) {
+                Deletion.refuseLateChanges(frame);
                 threads.checkpoint();
+                FrameTasks.failIfPutOff(frame);
                 run.saved(frame);
             }
             CurrentThreads.tell(

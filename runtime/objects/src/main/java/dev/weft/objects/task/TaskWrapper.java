@@ -7,6 +7,7 @@ import static java.lang.constant.ConstantDescs.MTD_void;
 
 import dev.weft.spi.SharedClasses;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.Standing;
 import dev.weft.thread.state.TaskGroup;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeBuilder;
@@ -60,7 +61,8 @@ public abstract class TaskWrapper {
     /** Returns what to pass to {@link #weft$end}. */
     protected final @Nullable Object weft$begin() {
         Frame waiting = scope.waiting;
-        boolean forNobody = scope == TaskScope.FOR_NOBODY;
+        boolean forNobody =
+                scope == TaskScope.STEP_FOR_NOBODY || (scope == TaskScope.FOR_NOBODY && Standing.isForNobody());
         if (forNobody ? !TaskGroup.anyTies() : waiting != null && waiting.running == Thread.currentThread()) {
             return null;
         }
@@ -70,7 +72,13 @@ public abstract class TaskWrapper {
 
     protected static void weft$end(@Nullable Object run) {
         if (run != null) {
-            ((TaskRun) run).end();
+            ((TaskRun) run).end(false);
+        }
+    }
+
+    protected static void weft$threw(@Nullable Object run) {
+        if (run != null) {
+            ((TaskRun) run).end(true);
         }
     }
 
@@ -146,6 +154,6 @@ public abstract class TaskWrapper {
         Label done = code.newBoundLabel();
         code.aload(run).invokestatic(name, "weft$end", end).return_(TypeKind.from(type.returnType()));
         code.exceptionCatchAll(start, done, code.newBoundLabel());
-        code.aload(run).invokestatic(name, "weft$end", end).athrow();
+        code.aload(run).invokestatic(name, "weft$threw", end).athrow();
     }
 }

@@ -1,5 +1,6 @@
 package dev.weft.objects.task;
 
+import dev.weft.Action;
 import dev.weft.RefusedError;
 import dev.weft.ThreadFailedError;
 import dev.weft.jdk.JdkClass;
@@ -10,9 +11,10 @@ import dev.weft.objects.shared.Constructions;
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Identity;
 import dev.weft.objects.shared.Immutables;
-import dev.weft.objects.shared.SharedObject;
 import dev.weft.thread.api.Threads;
+import dev.weft.thread.jvm.ThreadLocals;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.Lineage;
 import dev.weft.thread.state.TaskGroup.Ties;
 import dev.weft.values.reflect.FieldSlot;
 import dev.weft.values.reflect.Fields;
@@ -28,10 +30,15 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TimerTask;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadFactory;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,8 +46,10 @@ import org.jspecify.annotations.Nullable;
  * look into it. Such a task keeps its identity, and its method checks in.
  */
 public final class Tasks {
-    private static final WeakIdentityMap<Given> GIVEN = new WeakIdentityMap<>();
+    private static final WeakIdentityMap<GivenTask> GIVEN = new WeakIdentityMap<>();
     private static final SpinLock LOCK = new SpinLock();
+    private static final StackWalker STACK = StackWalker.getInstance(
+            Set.of(StackWalker.Option.SHOW_HIDDEN_FRAMES, StackWalker.Option.RETAIN_CLASS_REFERENCE));
     private static final Set<Class<?>> GIVEN_CLASSES = ConcurrentHashMap.newKeySet();
 
     /** Spares a process without tasks the look-ups. Whoever runs a task has seen it set. */
@@ -49,23 +58,14 @@ public final class Tasks {
     /** Whether code has ever come to a method that may start a parallel stream. */
     private static boolean anyForks;
 
-    /** The hand-overs of one object, whose runs cannot be told apart. Guarded by the lock. */
-    private static final class Given {
-        private TaskScope scope = TaskScope.FOR_NOBODY;
-        private int pending;
-
-        void add(TaskScope next) {
-            scope = pending++ == 0 || next.ties.equals(scope.ties) ? next : next.outsideHolds();
-        }
-
-        /** A run that no hand-over accounts for belongs to no hold. */
-        TaskScope take(boolean repeats) {
-            TaskScope taken = scope;
-            if (!repeats && (pending == 0 || --pending == 0)) {
-                scope = scope.outsideHolds();
-            }
-            return taken;
-        }
+    /** Where a task goes. */
+    public enum Way {
+        /** To something that gives a future, which takes the task's error. */
+        FUTURE,
+        /** Into an executor's own queue, which may order the very object or give it back. */
+        QUEUE,
+        /** To a new Java thread. */
+        THREAD
     }
 
     private Tasks() {}
@@ -78,26 +78,30 @@ public final class Tasks {
      * Returns what to hand over in place of the task, as a parameter of that type.
      *
      * @param runner whoever takes it, or null for a static method or a constructor
-     * @param queues whether the runner puts the very object into a queue, which may order it or give it back
      */
-    public static @Nullable Object give(@Nullable Object runner, Class<?> type, @Nullable Object task, boolean queues) {
-        return give(runner, type, task, queues, new Ties[2]);
+    public static @Nullable Object give(@Nullable Object runner, Class<?> type, @Nullable Object task, Way way) {
+        return give(runner, type, task, way, new Ties[2]);
     }
 
     /** As {@link #give}, for each of an executor's tasks. */
     public static List<@Nullable Object> giveAll(@Nullable Object runner, Collection<?> tasks) {
         @Nullable Ties[] ties = new Ties[2];
         List<@Nullable Object> given = new ArrayList<>(tasks);
-        given.replaceAll(task -> give(runner, Callable.class, task, false, ties));
+        given.replaceAll(task -> give(runner, Callable.class, task, Way.FUTURE, ties));
         return given;
     }
 
     /** To find ties takes the loop lock, so tasks that are given together share them: those that hold nothing changeable, and the others. */
     private static @Nullable Object give(
-            @Nullable Object runner, Class<?> type, @Nullable Object task, boolean queues, @Nullable Ties[] known) {
+            @Nullable Object runner, Class<?> type, @Nullable Object task, Way way, @Nullable Ties[] known) {
         Threads threads = CurrentThreads.maybe();
         if (threads == null || task == null || task instanceof TaskWrapper) {
             return task;
+        }
+        if (runner instanceof ThreadFactory
+                && way == Way.THREAD
+                && runner.getClass().getClassLoader() != null) {
+            return task; // the factory's own code hands it over
         }
         boolean isLambda = task.getClass().isHidden() || Proxy.isProxyClass(task.getClass());
         if (!isLambda && task.getClass().getClassLoader() == null) {
@@ -126,27 +130,38 @@ public final class Tasks {
             known[kind] = ties;
         }
         // A task that works for nobody is wrapped too, since the JDK may run it in the middle of a holder's task.
-        TaskScope scope = TaskScope.ofTask(frame, ties, changeable);
+        TaskScope scope = TaskScope.ofTask(frame, ties, changeable)
+                .givenBy(
+                        frame,
+                        (way != Way.FUTURE && !(task instanceof Future))
+                                || task instanceof Thread
+                                || task instanceof TimerTask);
         if (KeptCopies.any()) {
             scope = scope.with(KeptCopies.handedOnAmong(frame == null ? held(task) : changeable));
         }
-        if (!scope.ties.startedBy().isEmpty() && isMakingAWorker(runner)) {
+        if ((!scope.ties.startedBy().isEmpty() || scope.isOfTransaction())
+                && way == Way.THREAD
+                && isMakingAWorker(runner)) {
             scope = scope.outsideHolds();
         }
-        boolean mayWrap =
-                type.isInterface() && (runner == null || runner.getClass().getClassLoader() == null);
-        if (isLambda || task instanceof SharedObject) {
-            return mayWrap || (runner instanceof ExecutorService && hasOnly(task, type))
+        boolean mayWrap = type.isInterface()
+                && (runner == null
+                        || runner instanceof CompletableFuture
+                        || runner.getClass().getClassLoader() == null);
+        if (isLambda || Identity.of(task) != null) {
+            return mayWrap
+                            || ((runner instanceof ExecutorService || runner instanceof CompletionStage)
+                                    && hasOnly(task, type))
                     ? TaskWrapper.of(type, task, scope)
                     : task;
         }
-        if (mayWrap && !queues && !(task instanceof ForkJoinTask)) {
+        if (mayWrap && way != Way.QUEUE && !(task instanceof ForkJoinTask)) {
             return TaskWrapper.of(type, task, scope);
         }
         try (var _ = LOCK.lock()) {
-            Given given = GIVEN.get(task);
+            GivenTask given = GIVEN.get(task);
             if (given == null) {
-                given = new Given();
+                given = new GivenTask();
                 GIVEN.put(task, given);
             }
             given.add(scope);
@@ -157,10 +172,22 @@ public final class Tasks {
 
     /** A pool calls its factory on whichever thread submits, and the new thread then serves everybody. */
     private static boolean isMakingAWorker(@Nullable Object runner) {
-        return (runner == null || runner instanceof Thread.Builder || runner instanceof Thread)
-                && StackWalker.getInstance(StackWalker.Option.SHOW_HIDDEN_FRAMES)
-                        .walk(stack ->
-                                stack.anyMatch(method -> method.getMethodName().equals("newThread")));
+        List<StackWalker.StackFrame> stack = STACK.walk(
+                methods -> methods.dropWhile(method -> method.getClassName().startsWith("dev.weft.objects."))
+                        .toList());
+        int asker = runner instanceof ThreadFactory ? 0 : -1;
+        for (int i = 0; i < stack.size() - 1; i++) {
+            if (stack.get(i).getMethodName().equals("newThread")) {
+                asker = i + 1;
+            }
+        }
+        return asker >= 0 && isPool(stack.get(asker).getDeclaringClass());
+    }
+
+    private static boolean isPool(Class<?> type) {
+        return type.getClassLoader() == null
+                || Executor.class.isAssignableFrom(type)
+                || Executor.class.isAssignableFrom(type.getNestHost());
     }
 
     /** An executor that is not the JDK's may cast a lambda to another of its interfaces. */
@@ -176,9 +203,10 @@ public final class Tasks {
         return threads == null
                         || (threads.frame() == null
                                 && TaskRun.current().scope.owner == null
+                                && Lineage.here().transaction() == null
                                 && threads.groupsForTask(false).isEmpty())
                 ? task
-                : give(null, type, task, false);
+                : give(null, type, task, Way.FUTURE);
     }
 
     /** The body gives code to another thread. */
@@ -196,7 +224,7 @@ public final class Tasks {
     }
 
     private static List<Object> held(Object task) {
-        if (task instanceof SharedObject) {
+        if (Identity.of(task) != null) {
             return List.of(task);
         }
         List<Object> values = new ArrayList<>();
@@ -225,10 +253,13 @@ public final class Tasks {
         }
         try {
             TaskRun run = TaskRun.current().begin(scope, task);
+            boolean threw = true;
             try {
-                return method.invoke(task);
+                Object result = method.invoke(task);
+                threw = false;
+                return result;
             } finally {
-                run.end();
+                run.end(threw);
             }
         } catch (RefusedError | ThreadFailedError e) {
             // A timer reports no outcome, and an error would end it for everyone. So only this task stops.
@@ -267,6 +298,19 @@ public final class Tasks {
 
     public static void helped(@Nullable Object run) {
         TaskWrapper.weft$end(run);
+    }
+
+    /** Returns what a transaction is to run in place of its body. */
+    public static <V extends @Nullable Object, X extends Exception> Action<V, X> leavingItsFrames(Action<V, X> body) {
+        return any && ThreadLocals.areInUse() ? () -> TaskRun.current().runBody(body) : body;
+    }
+
+    /** Whether the task's pending hand-overs all have this lineage. */
+    static boolean stemsFrom(Object task, Lineage lineage) {
+        try (var _ = LOCK.lock()) {
+            GivenTask given = GIVEN.get(task);
+            return given != null && given.stemsFrom(lineage);
+        }
     }
 
     /** The calling code may start a parallel stream or the like. */

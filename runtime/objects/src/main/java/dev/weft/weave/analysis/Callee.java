@@ -123,7 +123,7 @@ record Callee(Opcode opcode, String owner, String name, MethodTypeDesc type) {
 
     /** Whether another thread may run that operand, or the tasks in it. */
     boolean handsOver(Hierarchy hierarchy, int operand) {
-        if (HandOvers.spawns(hierarchy, owner, name)) {
+        if (HandOvers.spawns(hierarchy, owner, name, type)) {
             ClassDesc parameter = operands().parameterType(operand);
             return type.parameterCount() == 0
                     || parameter.isArray()
@@ -131,7 +131,7 @@ record Callee(Opcode opcode, String owner, String name, MethodTypeDesc type) {
                     || takesFunction(hierarchy, operand);
         }
         return takesFunction(hierarchy, operand)
-                && (HandOvers.takesTask(owner, name)
+                && (HandOvers.takesTask(hierarchy, owner, name, type)
                         || owner.startsWith("kotlin/concurrent/")
                         || operands().parameterList().stream().anyMatch(Callee::isRunner));
     }

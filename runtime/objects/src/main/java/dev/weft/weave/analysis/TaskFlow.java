@@ -296,7 +296,7 @@ final class TaskFlow {
         targets.forEach(code -> results.addAll(enter(new Run(code, role), operands)));
         boolean mayLeave = !app.isOwn(callee.owner())
                 || (targets.isEmpty() && receivers.stream().allMatch(receiver -> receiver.lambda == null));
-        if (mayLeave || HandOvers.spawns(hierarchy, callee.owner(), callee.name())) {
+        if (mayLeave || HandOvers.spawns(hierarchy, callee.owner(), callee.name(), callee.type())) {
             results.addAll(callUnread(at, role, callee, operands));
         }
         return ifChangeable(callee.type().returnType(), results);

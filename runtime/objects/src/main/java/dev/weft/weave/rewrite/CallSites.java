@@ -36,7 +36,8 @@ final class CallSites {
         return in.purity.exposes(owner, name, type)
                 || Substitutions.find(in.hierarchy, opcode, owner, name, type) != null
                 || blocks(owner, name)
-                || HandOvers.spawns(in.hierarchy, owner, name)
+                || HandOvers.spawns(in.hierarchy, owner, name, type)
+                || HandOvers.takesTask(in.hierarchy, owner, name, type)
                 || ChangeSites.isWoven(in.hierarchy, opcode, owner, name, type)
                 || SignalSites.isWoven(owner, name)
                 || REFLECTIVE.contains(owner)

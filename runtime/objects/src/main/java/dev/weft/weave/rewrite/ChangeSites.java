@@ -441,7 +441,7 @@ final class ChangeSites {
         String name = call.name().stringValue();
         return reachesOutside(call)
                 && !JdkEffects.isKnown(owner, name)
-                && !HandOvers.onlyRunsTasks(owner, name)
+                && !HandOvers.onlyRunsTasks(site.owner.hierarchy, owner, name, call.typeSymbol())
                 && !call.typeSymbol().parameterList().stream()
                         .allMatch(parameter -> parameter.isPrimitive() || site.owner.hierarchy.isImmutable(parameter));
     }

@@ -83,7 +83,8 @@ final class SignalSites {
             return;
         }
         boolean isContainer = hasReceiver && isContainer(owner);
-        if (HANDS_ON.matcher(owner + "." + name).matches() || HandOvers.spawns(site.owner.hierarchy, owner, name)) {
+        if (HANDS_ON.matcher(owner + "." + name).matches()
+                || HandOvers.spawns(site.owner.hierarchy, owner, name, call.typeSymbol())) {
             site.hook("pausing");
         } else if (TAKES_OUTPUT.matcher(call.type().stringValue()).matches() && !constructs) {
             site.code.aconst_null();

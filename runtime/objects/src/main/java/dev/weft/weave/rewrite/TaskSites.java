@@ -7,6 +7,8 @@ import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
+import java.security.PrivilegedAction;
+import java.security.PrivilegedExceptionAction;
 import java.util.Set;
 import java.util.TimerTask;
 import java.util.concurrent.Callable;
@@ -27,11 +29,16 @@ final class TaskSites {
     static final Set<ClassDesc> TASKS =
             descs(Runnable.class, Callable.class, Supplier.class, ForkJoinTask.class, TimerTask.class);
 
-    /** What a stage of a future takes besides, to run on whichever thread completes it. */
-    private static final Set<ClassDesc> CALLBACKS =
-            descs(Function.class, BiFunction.class, Consumer.class, BiConsumer.class);
+    /** What stages and adapters take besides. These are always wrapped. */
+    private static final Set<ClassDesc> CALLBACKS = descs(
+            Function.class,
+            BiFunction.class,
+            Consumer.class,
+            BiConsumer.class,
+            PrivilegedAction.class,
+            PrivilegedExceptionAction.class);
 
-    private static final Set<String> TAKE_THE_RUNNER = Names.words("task queued tasks");
+    private static final Set<String> TAKE_THE_RUNNER = Names.words("task queued threaded tasks");
 
     private TaskSites() {}
 
@@ -61,7 +68,7 @@ final class TaskSites {
         String owner = call.owner().asInternalName();
         String name = call.name().stringValue();
         MethodTypeDesc type = call.typeSymbol();
-        boolean spawns = HandOvers.spawns(site.owner.hierarchy, owner, name);
+        boolean spawns = HandOvers.spawns(site.owner.hierarchy, owner, name, type);
         if (spawns) {
             site.hook("spawning");
             if (type.parameterCount() == 0 && call.opcode() != Opcode.INVOKESTATIC) {
@@ -72,8 +79,8 @@ final class TaskSites {
                 site.code.pop();
             }
         }
-        if (spawns || HandOvers.takesTask(owner, name)) {
-            wrapArguments(site, call, i -> hookForTask(call, type.parameterType(i)));
+        if (spawns || HandOvers.takesTask(site.owner.hierarchy, owner, name, type)) {
+            wrapArguments(site, call, i -> hookForTask(site, call, type.parameterType(i)));
         } else if ((owner.startsWith("java/util/stream/") || forks(call)) && !site.isNamed(Names.INITIALISER)) {
             wrapArguments(
                     site,
@@ -92,17 +99,22 @@ final class TaskSites {
         return Names.matches(type.descriptorString(), "Ljava/util/(function/\\w+|Comparator);");
     }
 
-    private static @Nullable String hookForTask(InvokeInstruction call, ClassDesc parameter) {
+    private static @Nullable String hookForTask(WovenMethod site, InvokeInstruction call, ClassDesc parameter) {
         String owner = call.owner().asInternalName();
         String name = call.name().stringValue();
-        if (TASKS.contains(parameter) || (CALLBACKS.contains(parameter) && HandOvers.keepsCallbacks(owner))) {
+        if (TASKS.contains(parameter) || CALLBACKS.contains(parameter)) {
+            if (HandOvers.makesThreads(site.owner.hierarchy, owner)) {
+                return "threaded";
+            }
             return owner.equals("dev/weft/Weft") ? "starting" : name.equals("execute") ? "queued" : "task";
         }
         boolean many = parameter.equals(ConstantDescs.CD_Collection) || parameter.isArray();
         if (many && owner.equals("dev/weft/Weft")) {
             return "startingAll";
         }
-        return many && name.startsWith("invoke") ? "tasks" : null;
+        return many && HandOvers.spawns(site.owner.hierarchy, owner, name, call.typeSymbol()) && !name.endsWith("Async")
+                ? "tasks"
+                : null;
     }
 
     /** Passes each argument for whose index there is a hook through it. */

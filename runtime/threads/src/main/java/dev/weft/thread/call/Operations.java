@@ -125,11 +125,7 @@ public final class Operations {
             return runByTable(route);
         } finally {
             if (isPart) {
-                if (route.frame != null && route.frame.wasResultRefused()) {
-                    Objects.requireNonNull(segment.transaction())
-                            .doom("The transaction is undone, because the outcome of a call on " + route.ref
-                                    + " was refused.");
-                }
+                KeptMonitors.doomIfRefused(route.frame);
                 kept.leave(segment, resident);
             }
         }

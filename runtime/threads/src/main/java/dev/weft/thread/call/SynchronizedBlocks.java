@@ -9,8 +9,10 @@ import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.metrics.Meters;
 import dev.weft.thread.monitor.Monitors;
+import dev.weft.thread.save.Saves;
 import dev.weft.thread.save.UnlockedWrites;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.FrameTasks;
 import dev.weft.thread.state.RemoteHold;
 import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.TaskGroup;
@@ -27,8 +29,10 @@ public final class SynchronizedBlocks {
     private final Calls calls;
     private final Monitors monitors;
     private final UnlockedWrites unlocked;
+    private final Saves saves;
 
-    public SynchronizedBlocks(Loop loop, Calls calls, Monitors monitors, UnlockedWrites unlocked) {
+    public SynchronizedBlocks(Loop loop, Calls calls, Monitors monitors, UnlockedWrites unlocked, Saves saves) {
+        this.saves = saves;
         this.loop = loop;
         this.calls = calls;
         this.monitors = monitors;
@@ -115,7 +119,7 @@ public final class SynchronizedBlocks {
         ResidentObject own = segment.innermost(ref);
         if (own != null) {
             try {
-                monitors.exit(segment, own);
+                exitOwn(Objects.requireNonNull(segment.frame()));
             } finally {
                 unlocked.released(segment);
                 segment.resume();
@@ -126,6 +130,25 @@ public final class SynchronizedBlocks {
             unlocked.calling(segment);
         } finally {
             exitElsewhere(segment, ref); // even if that save is refused
+        }
+    }
+
+    private void exitOwn(Frame frame) {
+        try {
+            if (frame.wasResultRefused()) {
+                saves.undoForRefusedResult(frame.segment, frame.resident);
+            }
+        } finally {
+            release(frame);
+        }
+    }
+
+    private void release(Frame frame) {
+        try {
+            monitors.exit(frame.segment, frame.resident);
+        } catch (RefusedError refusal) {
+            FrameTasks.lose(frame, String.valueOf(refusal.getMessage()));
+            throw refusal;
         }
     }
 

@@ -93,6 +93,7 @@ public final class TaskFrames {
         try {
             frames.end(visit);
             if (KeptMonitors.keeps(segment, visit.resident)) {
+                KeptMonitors.doomIfRefused(visit);
                 kept.leave(segment, visit.resident);
             }
             loans.awaitStamp(segment, visit.resident);

@@ -1,6 +1,7 @@
 package dev.weft.thread.save;
 
 import dev.weft.RefusedError;
+import dev.weft.ThreadFailedError;
 import dev.weft.thread.api.Application;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.causality.Causality;
@@ -217,7 +218,11 @@ public final class UnlockedWrites {
             kept.saveIfSeenBy(frame);
         }
         if (frame != null && !ContainerUpdates.isMidway(frame) && !frame.isInHold() && !leavesSaveToCaller(frame)) {
-            saveOrOwe(frame);
+            try {
+                saveOrOwe(frame);
+            } catch (ThreadFailedError failure) {
+                throw lost(frame, failure);
+            }
             if (frame.saves().isUnsaved() && segment.death() == null) {
                 try (var _ = local.loop.lock()) {
                     FrameSaves.setUnsaved(frame, frame.saves().owed() != 0);
@@ -236,9 +241,18 @@ public final class UnlockedWrites {
         }
         if (!frame.isInHold() && !leavesSaveToCaller(frame)) {
             save(frame);
-            if (frame.resident.frames.anyPublished() && (frame.read | frame.readOnly | frame.reachable()) != 0) {
+            if (frame.resident.frames.anyPublished()
+                    && ((frame.read | frame.readOnly | frame.reachable()) != 0 || isAwaitingPutOffTask(frame))) {
                 savePublished(frame);
             }
+        }
+    }
+
+    private boolean isAwaitingPutOffTask(Frame call) {
+        try (var _ = local.loop.lock()) {
+            return call.resident.kept() != null
+                    && call.resident.frames.unsettled().stream()
+                            .anyMatch(task -> task.tasks().isPutOffFor(call));
         }
     }
 
@@ -307,13 +321,22 @@ public final class UnlockedWrites {
         }
     }
 
-    /** A call must not wait for a transaction under a private lock, which that may need. So such a save is left to its return. */
+    /** A call tells of its write by returning, so it leaves this save until then. A task may tell by leaving the lock, so it waits if it can. */
     private void saveOrOwe(Frame frame) {
-        try {
-            save(frame, false);
-        } catch (Uncommitted _) {
-            try (var _ = local.loop.lock()) {
-                FrameSaves.owe(frame, frame.touched());
+        while (true) {
+            try {
+                save(frame, false);
+                return;
+            } catch (Uncommitted uncommitted) {
+                if (!frame.tasks().isVisiting() || !uncommitted.awaitUnlessInTheWay(frame)) {
+                    break;
+                }
+            }
+        }
+        try (var _ = local.loop.lock()) {
+            FrameSaves.owe(frame, frame.touched());
+            if (frame.tasks().isVisiting()) {
+                FrameTasks.putOff(frame);
             }
         }
     }
@@ -330,11 +353,18 @@ public final class UnlockedWrites {
             FrameSaves.awaitSave(frame, true);
             try {
                 saves.save(frame.segment, frame.resident, new WithoutMonitor(frame, awaitsCommit));
+            } catch (ThreadFailedError failure) {
+                throw lost(frame, failure);
             } finally {
                 FrameSaves.awaitSave(frame, false);
             }
             frame.markSaved();
         }
+    }
+
+    private static Error lost(Frame frame, Error error) {
+        FrameTasks.lose(frame, String.valueOf(error.getMessage()));
+        return error;
     }
 
     /** The three cases of the rule. */
@@ -354,6 +384,14 @@ public final class UnlockedWrites {
 
         @Override
         public byte[] encode(ThreadSegment saver, ResidentObject resident) {
+            try {
+                return encodeChanges(saver, resident);
+            } catch (RefusedError refusal) {
+                throw lost(frame, refusal); // as the saver, before a reader can find nothing left to save
+            }
+        }
+
+        private byte[] encodeChanges(ThreadSegment saver, ResidentObject resident) {
             byte[] last = Objects.requireNonNull(resident.state());
             if (isSurelyClean(frame)) {
                 return last; // the last saver took its changes along
@@ -383,7 +421,22 @@ public final class UnlockedWrites {
             try (var _ = local.loop.lock()) {
                 unreleased = resident.unreleased();
             }
-            return unreleased == 0 ? saves.whole(saver, resident) : besideHolder(saver, resident);
+            if (unreleased == 0) {
+                try {
+                    return saves.whole(saver, resident);
+                } catch (RefusedError refusal) {
+                    if (!mayBeAnothersFault(resident)) {
+                        throw refusal;
+                    }
+                }
+            }
+            return onlyOwn(saver, resident);
+        }
+
+        private boolean mayBeAnothersFault(ResidentObject resident) {
+            try (var _ = local.loop.lock()) {
+                return resident.frames.unsettled().stream().anyMatch(other -> other != frame && mayHaveChanges(other));
+            }
         }
 
         /** Whether all that the call has changed lies outside the state. If so, it is done with its save. */
@@ -439,7 +492,7 @@ public final class UnlockedWrites {
             }
         }
 
-        private byte[] besideHolder(ThreadSegment saver, ResidentObject resident) {
+        private byte[] onlyOwn(ThreadSegment saver, ResidentObject resident) {
             ContainerUpdates.requireReadable(resident);
             UnsavedChanges changes = new UnsavedChanges(
                     resident, app.encoding().compare(frame.body(), Objects.requireNonNull(resident.state())));

@@ -31,8 +31,17 @@ public final class FrameTasks {
     volatile @Nullable StreamWorkers workers;
 
     private boolean visiting;
+    private boolean hidden;
     private volatile boolean published;
     private boolean takesSteps;
+
+    private @Nullable TaskWaiters waiters;
+
+    /** Why a write of the task has not been saved, and never will be. */
+    private volatile @Nullable String loss;
+
+    /** The task's last save has been put off until a transaction ends. */
+    private boolean putOff;
 
     /** How many tasks the call has given out that may hold parts of the state. */
     private int given;
@@ -126,9 +135,68 @@ public final class FrameTasks {
         return published;
     }
 
+    /** For the frame's own thread, whose innermost it is; see {@link Standing}. */
+    static void setHidden(Frame frame, boolean hidden) {
+        inflate(frame).hidden = hidden;
+        frame.running = hidden ? null : Thread.currentThread();
+    }
+
+    /** Whether the frame's thread runs a stranger's code, to which it is in no object. */
+    public boolean isHidden() {
+        return hidden;
+    }
+
+    public static void setWaiters(Frame frame, @Nullable TaskWaiters waiters) {
+        inflate(frame).waiters = waiters;
+    }
+
+    /** The frame's unsaved writes will not be saved. If it runs a task, others may have heard of them already. */
+    public static void lose(Frame frame, String why) {
+        FrameTasks part = frame.tasks();
+        if (part.visiting) {
+            part.loss = why;
+            if (part.published) {
+                failWaitersIfLost(frame);
+            }
+        }
+    }
+
+    /** For where a task's error cannot reach those who wait for it. An undone holder has an error of its own. */
+    public static void failWaitersIfLost(Frame frame) {
+        FrameTasks part = frame.tasks();
+        String why = part.loss;
+        if (why != null && part.waiters != null && (part.startedBy == null || !part.startedBy.isUndone())) {
+            part.loss = null;
+            part.waiters.fail(frame, why);
+        }
+    }
+
+    /** The task goes on with unsaved changes. Whoever reads the object must save them first. */
+    public static void putOff(Frame frame) {
+        publish(frame);
+        inflate(frame).putOff = true;
+    }
+
+    public boolean isPutOffFor(Frame call) {
+        return putOff && waiters != null && waiters.call() == call;
+    }
+
+    /** Comes before a signal that no reader's save would follow. */
+    public static void failIfPutOff(Frame frame) {
+        if (frame.tasks().putOff) {
+            String why = "its task could not save " + frame.ref()
+                    + " before a transaction ended, and that waited for a private lock";
+            try (var _ = frame.segment.loop().lock()) {
+                frame.segment.kill(why);
+            }
+            lose(frame, why);
+        }
+    }
+
     void saved() {
         if (published) {
             published = false;
+            putOff = false;
         }
     }
 

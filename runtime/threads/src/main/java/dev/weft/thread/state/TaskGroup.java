@@ -35,8 +35,6 @@ public final class TaskGroup {
     /** It belongs to the Java thread, which may outlive its logical thread. */
     private static final ThreadLocal<Member> MEMBERS = ThreadLocal.withInitial(Member::new);
 
-    private static final Ref NO_OBJECT = Ref.of("", "");
-
     private static final SpinLock COUNTING = new SpinLock();
 
     /** Spares a process without such tasks the look-ups. Whoever gets a group sets it. */
@@ -56,9 +54,6 @@ public final class TaskGroup {
 
     /** A maker's tasks join its group and never leave it, since they would then wait for the maker's end. */
     private final boolean constructs;
-
-    /** Set in a group that stands for no hold, but marks the tasks of a transaction. They may use no object at all. */
-    private @Nullable Transaction transaction;
 
     /** The groups that some running code has joined, and those that have only started it. */
     public record Ties(List<TaskGroup> joined, List<TaskGroup> startedBy) {
@@ -223,15 +218,14 @@ public final class TaskGroup {
         if (!ties.isEmpty()) {
             groups.addAll(ties.joined);
             groups.removeIf(group -> group.state == State.RELEASED || group.isRelayed());
-            ties.startedBy.stream().filter(group -> group.transaction != null).forEach(groups::add);
         }
-        Transaction active = Transaction.activeIn(segment);
-        if (active != null) {
-            groups.add(ofTransaction(active));
-        } else if (segment != null && (segment.heldMonitor != null || segment.frame != null)) {
+        if (segment != null
+                && Transaction.activeIn(segment) == null
+                && (segment.heldMonitor != null || segment.frame != null)) {
             try (var _ = segment.loop().lock()) {
                 for (ResidentObject resident = segment.heldMonitor; resident != null; resident = resident.heldBelow) {
-                    if (resident.kept == null || resident.kept.reloading) {
+                    if ((resident.kept == null || resident.kept.reloading)
+                            && !Standing.current().bars(segment, resident.ref)) {
                         groups.add(of(resident));
                     }
                 }
@@ -242,13 +236,6 @@ public final class TaskGroup {
             }
         }
         return groups;
-    }
-
-    private static TaskGroup ofTransaction(Transaction transaction) {
-        TaskGroup group = new TaskGroup(NO_OBJECT, null, false);
-        group.transaction = transaction;
-        group.become(State.UNDONE);
-        return group;
     }
 
     /** Under the lock. */
@@ -283,6 +270,7 @@ public final class TaskGroup {
 
     /** Comes before the calling thread uses the object. */
     public static void refuseIfUndone(Ref ref) {
+        Standing.refuseUseOf(ref);
         if (any) {
             Ties ties = current();
             refuseIfUndone(ref, ties.joined);
@@ -290,25 +278,9 @@ public final class TaskGroup {
         }
     }
 
-    /** Throws if the calling code is a task that a transaction has started. */
-    public static void refuseTaskOfTransaction() {
-        current().all().forEach(TaskGroup::refuseOutsideItsTransaction);
-    }
-
-    /** A task that the transaction's own thread runs is a part of it. */
-    private void refuseOutsideItsTransaction() {
-        if (transaction != null) {
-            ThreadSegment segment = ThreadSegments.of(Thread.currentThread());
-            if (segment == null || segment.transaction != transaction) {
-                throw new RefusedError(
-                        "This task was started in a transaction, so it may only compute: it cannot use a shared object or change one's state. Have it return its result, or start it after the transaction.");
-            }
-        }
-    }
-
     private static void refuseIfUndone(Ref ref, List<TaskGroup> groups) {
         for (TaskGroup group : groups) {
-            group.refuseOutsideItsTransaction();
+
             if (group.isUndone() && group.ref.equals(ref)) {
                 throw group.refusal();
             }

@@ -225,7 +225,7 @@ public final class ThreadSegment extends SegmentHead {
         }
         frame = top;
         if (top != null) {
-            top.running = thread;
+            top.running = top.tasks().isHidden() ? null : thread;
         }
         updateActivity();
     }

@@ -57,13 +57,22 @@ final class StackSections {
 
     /** The JDK's waits that woven code makes through the runtime. A dead thread can stay in one, so it is shown by its own name. */
     private static final Map<String, String> WAITS = Map.of(
-            "dev.weft.objects.hooks.WaitSubstitutes.join", "CompletableFuture.join",
-            "dev.weft.objects.hooks.WaitSubstitutes.readLock", "locks.StampedLock.readLock",
-            "dev.weft.objects.hooks.WaitSubstitutes.writeLock", "locks.StampedLock.writeLock",
-            "dev.weft.objects.hooks.WaitSubstitutes.awaitAdvance", "Phaser.awaitAdvance",
-            "dev.weft.objects.hooks.WaitSubstitutes.arriveAndAwaitAdvance", "Phaser.arriveAndAwaitAdvance",
-            "dev.weft.objects.hooks.LockHooks.awaitPermit", "Semaphore.acquireUninterruptibly",
-            "dev.weft.objects.hooks.LockHooks.awaitPermits", "Semaphore.acquireUninterruptibly");
+            "dev.weft.objects.hooks.WaitSubstitutes.join",
+            "CompletableFuture.join",
+            "dev.weft.objects.hooks.WaitSubstitutes.get",
+            "Future.get",
+            "dev.weft.objects.hooks.WaitSubstitutes.readLock",
+            "locks.StampedLock.readLock",
+            "dev.weft.objects.hooks.WaitSubstitutes.writeLock",
+            "locks.StampedLock.writeLock",
+            "dev.weft.objects.hooks.WaitSubstitutes.awaitAdvance",
+            "Phaser.awaitAdvance",
+            "dev.weft.objects.hooks.WaitSubstitutes.arriveAndAwaitAdvance",
+            "Phaser.arriveAndAwaitAdvance",
+            "dev.weft.objects.hooks.LockHooks.awaitPermit",
+            "Semaphore.acquireUninterruptibly",
+            "dev.weft.objects.hooks.LockHooks.awaitPermits",
+            "Semaphore.acquireUninterruptibly");
 
     private final List<Presence.Visit> visits = new ArrayList<>();
     private final ArrayDeque<Frame> frames;

@@ -6,11 +6,13 @@ import dev.weft.thread.change.TransactionKeys;
 import dev.weft.thread.monitor.Monitors;
 import dev.weft.thread.resident.Loans;
 import dev.weft.thread.save.Intents;
+import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.KeptHold;
 import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.Transaction;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Goes around each operation of a transaction on an object's owner. The first takes the monitor, and each leaves an intent. */
 public final class KeptMonitors {
@@ -74,6 +76,15 @@ public final class KeptMonitors {
     private static void awaitMaker(ThreadSegment segment, ResidentObject resident) {
         if (resident.maker() != null) {
             segment.awaitHoldOf(resident, () -> resident.maker() == null);
+        }
+    }
+
+    /** Comes before {@link #leave}. One call of a transaction cannot be undone alone. */
+    public static void doomIfRefused(@Nullable Frame frame) {
+        if (frame != null && frame.wasResultRefused()) {
+            Objects.requireNonNull(frame.segment.transaction())
+                    .doom("The transaction is undone, because the outcome of a call on " + frame.ref()
+                            + " was refused.");
         }
     }
 

@@ -10,6 +10,7 @@ import dev.weft.thread.change.TransactionKeys;
 import dev.weft.thread.message.CallChain;
 import dev.weft.thread.message.Inbox;
 import dev.weft.thread.metrics.Meters;
+import dev.weft.thread.state.Standing;
 import dev.weft.thread.state.StreamStep;
 import dev.weft.thread.state.TaskGroup;
 import dev.weft.thread.state.ThreadSegment;
@@ -71,6 +72,7 @@ public final class Transactions {
     }
 
     public <V extends @Nullable Object, X extends Exception> V run(ThreadSegment segment, Action<V, X> body) throws X {
+        Standing.refuseOutsideOwnTransaction();
         Transaction outer = Transaction.activeIn(segment);
         if (outer != null) {
             return runInside(outer, body);
@@ -113,7 +115,7 @@ public final class Transactions {
 
     private static void requireOutside(ThreadSegment segment) {
         segment.checkAlive();
-        TaskGroup.refuseTaskOfTransaction();
+
         if (segment.lifetime() == null
                 || segment.frame() != null
                 || segment.pendingCall() != null

@@ -1,0 +1,49 @@
+package dev.weft.thread.state;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Those who may be waiting for a task. A latch, a lock or a thread's end carries no error. So if the task loses a write, they fail,
+ * or they would take that write for saved, or wait for a signal that never comes.
+ *
+ * @param giver the frame that gave the task out
+ * @param call the first frame from which the task stems, through any other tasks
+ */
+public record TaskWaiters(Frame giver, Frame call) {
+    /** For a task that the frame gives out, in the course of one that has those waiters. */
+    public static @Nullable TaskWaiters of(@Nullable Frame giver, @Nullable TaskWaiters outer) {
+        return giver == null
+                ? outer
+                : new TaskWaiters(giver, outer != null && giver.tasks().isVisiting() ? outer.call : giver);
+    }
+
+    /** Once both frames have left, any call that is parked in the object may be the one that waits. Takes the lock. */
+    void fail(Frame task, String why) {
+        try (var _ = task.segment.loop().lock()) {
+            List<Frame> waiters = Stream.of(giver, call)
+                    .filter(frame -> frame.resident.frames.contains(frame))
+                    .toList();
+            if (waiters.isEmpty()) {
+                waiters = task.resident.frames.all().stream()
+                        .filter(TaskWaiters::isParkedCall)
+                        .toList();
+            }
+            for (Frame waiter : waiters) {
+                if (waiter.segment != task.segment) {
+                    waiter.segment.kill("a task that it may wait for has lost a write to " + task.ref() + ": " + why);
+                }
+            }
+        }
+    }
+
+    private static boolean isParkedCall(Frame frame) {
+        Thread thread = frame.segment.thread();
+        return !frame.tasks().isVisiting()
+                && !frame.isPaused()
+                && !frame.segment.isBlocked()
+                && thread != null
+                && (thread.getState() == Thread.State.WAITING || thread.getState() == Thread.State.TIMED_WAITING);
+    }
+}

@@ -1,5 +1,6 @@
 package dev.weft.thread;
 
+import dev.weft.ThreadFailedError;
 import dev.weft.jdk.JdkAccess;
 import dev.weft.model.Ref;
 import dev.weft.placement.ShardMap;
@@ -7,21 +8,26 @@ import dev.weft.thread.base.Limits;
 import dev.weft.thread.call.ScanCursor;
 import dev.weft.thread.call.ScanOps;
 import dev.weft.thread.message.Reply;
+import dev.weft.thread.state.ThreadSegment;
+import dev.weft.thread.state.ThreadSegments;
 import dev.weft.wire.Bytes;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.List;
 import java.util.NoSuchElementException;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
+import java.util.concurrent.ForkJoinTask;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The caller's side of a scan; see {@link ScanOps}. A few shards' pages are on their way at a time, each on a thread of its own, and a further one is asked
  * for only when one has been taken. So a scan that is dropped leaves nothing to close. After {@link #hasNext} has thrown, the scan can go on.
+ *
+ * <p>A page's fault is its caller's fault. A caller that lived on with the error would leave its monitors as for any exception, and so save half a hold.
  */
 public final class Scan implements Iterator<byte[]> {
     /** More would only crowd out the nodes' other threads. */
@@ -29,14 +35,26 @@ public final class Scan implements Iterator<byte[]> {
 
     private static final int MOST_PAGES_AT_ONCE = 64;
 
-    private record Fetch(int shard, ScanCursor from, CompletableFuture<In> page) {}
+    private record Fetch(int shard, ScanCursor from, CompletableFuture<In> page) {
+        /** The same, with a page that says only where to go on. */
+        Fetch emptied() {
+            Out empty = new Out();
+            from.write(empty);
+            return new Fetch(shard, from, CompletableFuture.completedFuture(new In(empty.toBytes())));
+        }
+    }
 
     private final ProcessParts process;
     private final String type;
     private final byte[] request;
-    private final Deque<Fetch> fetches = new ArrayDeque<>();
+    private final List<Fetch> fetches = new ArrayList<>();
     private In page = new In(Bytes.NONE);
     private final long width;
+    private final Thread maker = Thread.currentThread();
+
+    /** The segment that waits for a page. Guarded by the loop lock. */
+    private @Nullable ThreadSegment waiting;
+
     private int nextShard;
 
     Scan(ProcessParts process, String type, byte[] request) {
@@ -68,7 +86,7 @@ public final class Scan implements Iterator<byte[]> {
             if (fetches.isEmpty()) {
                 return false;
             }
-            page = take(fetches.remove());
+            page = take(awaitAny());
         }
         return true;
     }
@@ -81,29 +99,65 @@ public final class Scan implements Iterator<byte[]> {
         return page.bytes();
     }
 
+    /** Waits as a call does, so that the caller's death ends the wait. No failed page waits behind a slow one. */
+    private Fetch awaitAny() {
+        ThreadSegment segment = process.segment();
+        segment.await(() -> {
+            waiting = firstDone().isPresent() ? null : segment;
+            return waiting == null;
+        });
+        return firstDone().orElseThrow();
+    }
+
+    private Optional<Fetch> firstDone() {
+        return fetches.stream().filter(fetch -> fetch.page.isDone()).findFirst();
+    }
+
     private In take(Fetch fetch) {
-        try {
-            In taken = fetch.page.join();
-            ScanCursor next = ScanCursor.read(taken);
-            if (!next.isAtEnd()) {
-                fetch(fetch.shard, next);
+        if (fetch.page.isCompletedExceptionally()) {
+            // One fault fails many pages, and is reported once.
+            fetches.replaceAll(each -> each.page.isCompletedExceptionally() ? each.emptied() : each);
+            Throwable thrown = fetch.page.exceptionNow();
+            if (thrown instanceof ThreadFailedError) {
+                failCaller("a page of its scan failed: " + thrown.getMessage());
             }
-            return taken;
-        } catch (CompletionException e) {
-            // This page says only where to go on.
-            Out empty = new Out();
-            fetch.from.write(empty);
-            fetches.add(new Fetch(fetch.shard, fetch.from, CompletableFuture.completedFuture(new In(empty.toBytes()))));
-            throw JdkAccess.unchecked(Objects.requireNonNull(e.getCause()));
+            throw JdkAccess.unchecked(thrown);
         }
+        fetches.remove(fetch);
+        In taken = fetch.page.resultNow();
+        ScanCursor next = ScanCursor.read(taken);
+        if (!next.isAtEnd()) {
+            fetch(fetch.shard, next);
+        }
+        return taken;
+    }
+
+    /** A worker of a parallel stream passes its error on to the thread whose stream that is. */
+    private void failCaller(String reason) {
+        ThreadSegment segment = process.segment();
+        try (var _ = process.loop().lock()) {
+            ThreadSegment leader = ForkJoinTask.inForkJoinPool() ? ThreadSegments.of(maker) : null;
+            if (leader != null && leader.loop() == process.loop()) {
+                leader.kill(reason);
+            }
+            segment.kill(reason);
+        }
+        segment.checkAlive();
     }
 
     private void fetch(int shard, ScanCursor from) {
-        fetches.add(new Fetch(
-                shard,
-                from,
-                CompletableFuture.supplyAsync(
-                        () -> page(process, type, shard, request, from), Thread::startVirtualThread)));
+        CompletableFuture<In> asked = CompletableFuture.supplyAsync(
+                () -> page(process, type, shard, request, from), Thread::startVirtualThread);
+        fetches.add(new Fetch(shard, from, asked));
+        var _ = asked.whenComplete((_, _) -> wakeCaller());
+    }
+
+    private void wakeCaller() {
+        try (var _ = process.loop().lock()) {
+            if (waiting != null) {
+                waiting.wake();
+            }
+        }
     }
 
     /** One page, with the next cursor ahead of its results. */

@@ -226,7 +226,7 @@ final class Wiring implements Upcalls {
         new TransactionOps(entries, ids, decisions).register(operations);
         new MonitorOps(entries, monitors).register(operations);
         new ScanOps(local, app, saveTracker, decisions, migration).register(operations);
-        new DirectoryOps(local, residents, entries, deletions).register(operations);
+        new DirectoryOps(local, residents, entries, deletions, decisions).register(operations);
         new BackupOps(local, app, exports, writer, tokens, wakeUpOps, decisions).register(operations);
 
         arrivals.register(inbox);

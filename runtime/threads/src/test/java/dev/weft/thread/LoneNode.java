@@ -27,6 +27,7 @@ import dev.weft.thread.api.Invoking;
 import dev.weft.thread.api.Lifecycle;
 import dev.weft.thread.api.ThreadContext;
 import dev.weft.thread.api.Undoing;
+import dev.weft.thread.api.Viewer;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.MonitorNames;
 import dev.weft.thread.base.Retention;
@@ -96,6 +97,8 @@ final class LoneNode implements AutoCloseable {
     volatile Function<Frame, Byte> method = frame -> ((Counter) frame.body()).value;
 
     volatile Supplier<Counter> constructor = Counter::new;
+    volatile Viewer viewer = (_, state) -> state;
+    volatile List<Ref> listed = List.of(COUNTER);
     volatile boolean restoreFails;
     volatile boolean leased = true;
     volatile boolean lacksQuorum;
@@ -244,7 +247,8 @@ final class LoneNode implements AutoCloseable {
             case "serves", "isRead" -> primary == SELF;
             case "term" -> 1;
             case "read" -> stored;
-            case "refs" -> List.of(COUNTER);
+            case "refs" -> listed;
+            case "size" -> 1L;
             case "view" -> stored == null ? null : new In(stored);
             case "write", "patch" -> {
                 byte[] given = (byte[]) arguments[2];
@@ -303,6 +307,7 @@ final class LoneNode implements AutoCloseable {
             case "edit", "runnerOf" -> null;
             case "heldLocks", "stampsOut" -> 0;
             case "retention" -> Retention.NOT_AT_ALL;
+            case "viewer" -> viewer;
             case "context" -> ThreadContext.NONE;
             case "wasPart" -> arguments[2] == arguments[0];
             case "restore" -> {

@@ -136,6 +136,9 @@ class ScanTest {
         }));
         written.await();
         assertThat(scan(Order::total)).containsExactly(1);
+        String made = prefix + "new";
+        assertThat(Weft.exists(Order.class, made)).isFalse();
+        assertThat(Box.fresh().call(() -> Weft.keys(Order.class))).doesNotContain(made);
 
         scanned.countDown();
         writer.join(EVENTUALLY);

@@ -6,6 +6,7 @@ import dev.weft.thread.api.Viewer;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.causality.SaveTracker;
+import dev.weft.thread.change.Decision;
 import dev.weft.thread.change.Intent;
 import dev.weft.thread.change.StoredValue;
 import dev.weft.thread.message.Op;
@@ -64,7 +65,7 @@ public final class ScanOps {
     @SuppressWarnings("ArrayRecordComponent") // never compared
     private record Found(Ref ref, byte[] state) {}
 
-    /** All of a page is read in one term, and is given out once that has saved it. Otherwise the caller asks again, with its old cursor. */
+    /** All of a page is read in one term, and is viewed once that has saved it. Otherwise the caller asks again, with its old cursor. */
     private final class Page {
         private final Route route;
         private final Viewer viewer;
@@ -75,7 +76,6 @@ public final class ScanOps {
         /** It is 0 until the first read. */
         private int term;
 
-        private long written;
         private boolean hasMoved;
 
         Page(Route route, In request) {
@@ -87,15 +87,17 @@ public final class ScanOps {
         Reply fill() {
             long until = local.loop.nanoTime() + PAGE_NANOS;
             do {
-                whileServed(this::readSome);
-                while (!hasMoved && !found.isEmpty() && results.size() < PAGE_BYTES) {
+                if (found.isEmpty()) {
+                    readSaved(this::readSome);
+                }
+                if (!hasMoved && !found.isEmpty()) {
                     view(found.remove());
                 }
             } while (!hasMoved
-                    && !cursor.isAtEnd()
+                    && !(found.isEmpty() && cursor.isAtEnd())
                     && results.size() < PAGE_BYTES
                     && local.loop.nanoTime() - until < 0);
-            if (hasMoved || !saveTracker.awaitSavedAtHome(route.segment, route.shard, written)) {
+            if (hasMoved) {
                 return Operations.ELSEWHERE;
             }
             found.reversed().forEach(left -> cursor.putBack(left.ref));
@@ -104,17 +106,20 @@ public final class ScanOps {
             return Reply.done(reply.raw(results.array(), 0, results.size()).toBytes());
         }
 
-        private void whileServed(Runnable read) {
+        /** The viewer's code may tell the outside what it sees, so that must be saved first. */
+        private void readSaved(Runnable read) {
+            long[] written = {0};
             route.segment.await(() -> {
                 hasMoved |= !local.serves(route.shard)
                         || (term != 0 && term != local.shards().term(route.shard));
                 if (!hasMoved) {
                     term = local.shards().term(route.shard);
-                    written = local.shards().written(route.shard);
+                    written[0] = local.shards().written(route.shard);
                     read.run();
                 }
                 return true;
             });
+            hasMoved = hasMoved || !saveTracker.awaitSavedAtHome(route.segment, route.shard, written[0]);
         }
 
         private void readSome() {
@@ -147,18 +152,21 @@ public final class ScanOps {
         }
 
         /**
-         * An acknowledged transaction can leave an intent behind, if a fault has lost what replaced it. A decision is also missing once all its intents
-         * have been replaced, so then the object is read again. Any intent that it has by then has yet to commit, or has only since the scan began.
+         * An acknowledged transaction can leave an intent behind, if a fault has lost what replaced it. The object is read again after either answer.
+         * Each call of a transaction writes its intent anew, so only one that is read after the decision is the last. And a decision is also missing
+         * once all its intents have been replaced. Any other intent that the object has by then has yet to commit, or has only since the scan began.
          */
         private byte @Nullable [] committed(Found object) {
-            Intent intent = Intent.read(object.state);
-            if (decisions.hasCommitted(route.segment, intent.decision())) {
-                return intent.after();
-            }
+            Decision decision = Intent.read(object.state).decision();
+            boolean hasCommitted = decisions.hasCommitted(route.segment, decision);
             int others = found.size();
-            whileServed(() -> read(object.ref));
-            byte[] now = found.size() > others ? found.removeLast().state : null;
-            return now != null && Intent.isOne(now) ? Intent.before(now) : now;
+            readSaved(() -> read(object.ref));
+            byte[] now = !hasMoved && found.size() > others ? found.removeLast().state : null;
+            if (now == null || !Intent.isOne(now)) {
+                return now;
+            }
+            Intent last = Intent.read(now);
+            return hasCommitted && last.decision().equals(decision) ? last.after() : Intent.before(now);
         }
     }
 }

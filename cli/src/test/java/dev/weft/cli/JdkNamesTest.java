@@ -36,7 +36,7 @@ class JdkNamesTest {
             AppClasses AppLambdas Attention CallSites Catalog Classes CompleterPatch ConstructorAnalysis Death DefaultArguments ExposedMethod Gateway Guard
             GuardedThreads IdentitySites IndirectCalls Initialisers KnownClasses Loggers LookupSubstitutes LoopLock Program
             ProtocolClasses RefusedClasses RunningVersion ScalaEnums SerialHooks ShapeGenerator SharedClasses SharedType SocketPatch Staging
-            Task TimerOwner WarmUp""";
+            SupertypesFirst Task TimerOwner WarmUp""";
 
     /** A name may be written without its package. */
     private static final List<String> PREFIXES =

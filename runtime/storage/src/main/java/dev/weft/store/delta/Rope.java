@@ -9,12 +9,15 @@ import java.util.List;
 /**
  * A large value, as pieces that never change. An edited value shares all the pieces that the edit leaves whole, so its
  * cost follows the change, and a scan may go on reading the old one.
+ *
+ * <p>A value keeps hardly more bytes alive than its length, which is what the memory budget counts. A whole value lies in one array, and any
+ * piece of that would keep all of it. So the first edit gives each piece an array of its own.
  */
 public final class Rope {
     private static final int PIECE_BYTES = 16 << 10;
 
-    /** A piece is copied rather than keep alive an array that is this many times as long as the whole value. */
-    private static final int MAX_WASTE = 4;
+    /** An array may be longer than its value by this part, as when it also has a message's head. */
+    private static final int WASTE_ONE_IN = 64;
 
     private final Slice[] pieces;
 
@@ -29,8 +32,11 @@ public final class Rope {
         }
     }
 
-    /** Does not copy the bytes, so they must never change. */
+    /** Copies the bytes only if their array has much else. So they must never change. */
     public static Rope keeping(Slice bytes) {
+        if (bytes.array().length - bytes.length() > bytes.length() / WASTE_ONE_IN) {
+            return copying(bytes);
+        }
         List<Slice> pieces = new ArrayList<>();
         for (int left = bytes.length(); left > 0; left -= PIECE_BYTES) {
             pieces.add(new Slice(bytes.array(), bytes.offset() + bytes.length() - left, Math.min(PIECE_BYTES, left)));
@@ -87,11 +93,9 @@ public final class Rope {
     private final class Editor implements Delta.Follower {
         final List<Slice> made = new ArrayList<>(pieces.length + 1);
 
-        private final long longestArray;
         private final Out pending;
 
         Editor(int length) {
-            longestArray = (long) MAX_WASTE * length;
             pending = new Out(Math.min(length, 2 * PIECE_BYTES));
         }
 
@@ -119,7 +123,7 @@ public final class Rope {
                 int skipped = Math.max(0, from - starts[i]);
                 int taken = Math.min(end, starts[i + 1]) - starts[i] - skipped;
                 boolean afterTiny = pending.size() > 0 && pending.size() < PIECE_BYTES / 4;
-                if (taken == piece.length() && !afterTiny && piece.array().length <= longestArray) {
+                if (taken == piece.array().length && !afterTiny) {
                     endPiece();
                     made.add(piece);
                 } else {

@@ -81,10 +81,11 @@ public final class LogStore implements Store, Closeable {
         ExecutorService writer = thread("weft-log");
         ExecutorService janitor = thread("weft-log-files");
         try {
-            LogStore store = open(loop, disk, cluster, node, writer, janitor, Sizes.DEFAULT);
+            long offHeapBytes = offHeapLimit() - OFF_HEAP_RESERVE;
+            Recovery recovered = Recovery.run(disk, new FolderOwner(cluster, node), Sizes.DEFAULT, offHeapBytes);
+            LogStore store = start(loop, disk, recovered, writer, janitor, Sizes.DEFAULT);
             // The collector needs a quarter of the heap to work in.
-            store.limitMemory(
-                    offHeapLimit() - OFF_HEAP_RESERVE, Runtime.getRuntime().maxMemory() / 4 * 3);
+            store.limitMemory(offHeapBytes, Runtime.getRuntime().maxMemory() / 4 * 3);
             store.resources = () -> {
                 // A thread that is stuck in the disk may yet write, so then the folder stays locked.
                 if (end(writer) && end(janitor)) {
@@ -111,7 +112,12 @@ public final class LogStore implements Store, Closeable {
     public static LogStore open(
             Loop loop, Disk disk, String cluster, String node, Executor writer, Executor janitor, Sizes sizes)
             throws IOException {
-        Recovery recovered = Recovery.run(disk, new FolderOwner(cluster, node), sizes);
+        Recovery recovered = Recovery.run(disk, new FolderOwner(cluster, node), sizes, Long.MAX_VALUE);
+        return start(loop, disk, recovered, writer, janitor, sizes);
+    }
+
+    private static LogStore start(
+            Loop loop, Disk disk, Recovery recovered, Executor writer, Executor janitor, Sizes sizes) {
         try (var _ = loop.lock()) {
             LogStore store = new LogStore(loop, disk, recovered, writer, janitor, sizes);
             store.log.segments.release(recovered.floor);
@@ -221,6 +227,7 @@ public final class LogStore implements Store, Closeable {
     /** Limits its budget. What its values take now is known to fit, and a node that has restarted must be able to take that much back. */
     public void limitMemory(long offHeapBytes, long heapBytes) {
         budget.limit(new Amount(heapBytes, offHeapBytes));
+        contents.pages.limit(offHeapBytes);
         Amount now = contents.memory();
         knownToFit = now.plus(new Amount(now.heap() / 64, now.offHeap() / 64));
     }

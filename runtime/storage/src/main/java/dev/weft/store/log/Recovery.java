@@ -66,15 +66,17 @@ final class Recovery {
     private Slice lastRecords = Slice.of(Bytes.NONE);
     private int lastOffset;
 
-    private Recovery(Disk disk, FolderOwner identity, OptionalLong salt) {
+    private Recovery(Disk disk, FolderOwner identity, OptionalLong salt, long offHeapBytes) {
+        contents.pages.limit(offHeapBytes);
         this.disk = disk;
         this.identity = identity;
         this.salt = salt;
     }
 
-    static Recovery run(Disk disk, FolderOwner identity, LogStore.Sizes sizes) throws IOException {
+    /** The values must find room as they are read, so this needs the limit on the memory outside the heap. */
+    static Recovery run(Disk disk, FolderOwner identity, LogStore.Sizes sizes, long offHeapBytes) throws IOException {
         OptionalLong marked = identity.check(disk);
-        Recovery found = new Recovery(disk, identity, marked);
+        Recovery found = new Recovery(disk, identity, marked, offHeapBytes);
         found.read();
         if (found.salt.isEmpty()) {
             found.salt = OptionalLong.of(new SecureRandom().nextLong());
@@ -91,7 +93,7 @@ final class Recovery {
                     damage.shortened(),
                     damage.lost());
             Salvage.rewrite(disk, found, sizes);
-            found = new Recovery(disk, identity, found.salt);
+            found = new Recovery(disk, identity, found.salt, offHeapBytes);
             found.read();
             if (found.damage != null) {
                 throw new IOException("the disk of " + disk + " does not return what was just written: replace it");

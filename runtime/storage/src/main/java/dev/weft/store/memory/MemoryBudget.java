@@ -21,6 +21,9 @@ public final class MemoryBudget {
     public static final int WRITES_PERCENT = 90;
     public static final int COPIES_PERCENT = 95;
 
+    /** With this much used outside the heap, small values go in the heap too. A large one that shrinks is never refused. */
+    public static final int CELLS_PERCENT = 92;
+
     /** This many bytes past {@link #WRITES_PERCENT} are kept for writes that add only a few. */
     public static final int FOR_SLIGHT_GROWTH = 2 << 20;
 

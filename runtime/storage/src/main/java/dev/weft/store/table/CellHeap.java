@@ -46,7 +46,7 @@ final class CellHeap {
         }
     }
 
-    /** An entry that is too large for a cell. */
+    /** An entry that is too large for a cell, or that came while the pages were {@linkplain Pages#isCrowded crowded}. */
     record Large(Slice key, Rope value) {
         long bytes() {
             return MemoryBudget.footprint(value.length()) + key.length() + LARGE_OVERHEAD;
@@ -85,6 +85,10 @@ final class CellHeap {
     void countInHeap(long more) {
         heapBytes += more;
         pages.countInHeap(more);
+    }
+
+    boolean areCrowded() {
+        return pages.isCrowded();
     }
 
     static boolean isLarge(int address) {

@@ -85,25 +85,34 @@ public final class Cursor implements Delta.Follower {
         Bucket bucket = table().bucket(hash);
         for (slot = bucket.first(hash); slot >= 0; slot = bucket.next(slot)) {
             address = bucket.address(slot);
-            if (!CellHeap.isLarge(address)) {
-                loadWithKey();
-                if (checkWithKey() == check) {
-                    return true;
-                }
+            if (loadWithKey() && checkWithKey() == check) {
+                return true;
             }
         }
         address = 0;
         return false;
     }
 
-    private void loadWithKey() {
+    /** False if the entry is not small. One that another copy has in a cell may be in the heap here. */
+    private boolean loadWithKey() {
         cell.truncate(0);
-        table().cells.read(address, cell);
+        if (CellHeap.isLarge(address)) {
+            Slice key = table().cells.large(address).key();
+            keyLength = key.length();
+            if (!isSmall(rope().length())) {
+                return false;
+            }
+            key.write(cell);
+            cell.bytes(rope().head(rope().length()));
+        } else {
+            table().cells.read(address, cell);
+        }
         keyLength = lengths.reset(cell.array(), 0, cell.size()).count();
         keyEnd = lengths.position() + keyLength;
         draft.truncate(0);
         draft.raw(cell.array(), 0, keyEnd);
         findValue();
+        return true;
     }
 
     private void findValue() {
@@ -187,7 +196,7 @@ public final class Cursor implements Delta.Follower {
 
     /** With {@code keep}, a large value is not copied, so it must never change. */
     void put(byte[] value, int offset, int length, boolean keep) {
-        if (isSmall(length)) {
+        if (getsACell(length)) {
             placed(table().cells.write(address, draft.varint(length).raw(value, offset, length)), length);
         } else {
             Slice bytes = new Slice(value, offset, length);
@@ -228,7 +237,7 @@ public final class Cursor implements Delta.Follower {
     }
 
     private void put(Rope value) {
-        if (isSmall(value.length())) {
+        if (getsACell(value.length())) {
             put(value.head(value.length()), 0, value.length(), false);
         } else {
             Slice key = CellHeap.isLarge(address) ? table().cells.large(address).key() : Slice.of(key().toBytes());
@@ -247,6 +256,11 @@ public final class Cursor implements Delta.Follower {
             table().bucket(hash).setAddress(slot, newAddress);
             table().cells.free(address);
         }
+    }
+
+    private boolean getsACell(int length) {
+        boolean hasOne = found() && !CellHeap.isLarge(address);
+        return isSmall(length) && (hasOne || !table().cells.areCrowded());
     }
 
     private boolean isSmall(int length) {

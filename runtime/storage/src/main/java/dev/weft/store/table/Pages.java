@@ -1,5 +1,6 @@
 package dev.weft.store.table;
 
+import dev.weft.store.memory.MemoryBudget;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayDeque;
@@ -23,6 +24,17 @@ public final class Pages {
     private int count;
     private long heapBytes;
     private long sparedBytes;
+    private long crowdedFromBytes = Long.MAX_VALUE;
+
+    /** How much it may take from the system. */
+    public synchronized void limit(long bytes) {
+        crowdedFromBytes = bytes / 100 * MemoryBudget.CELLS_PERCENT;
+    }
+
+    /** Whether an entry that has no cell yet had better be in the heap. */
+    synchronized boolean isCrowded() {
+        return bytesSpokenFor() >= crowdedFromBytes;
+    }
 
     synchronized Page take() {
         if (free.isEmpty()) {

@@ -130,7 +130,7 @@ public final class TableBuilder {
         for (In in = section.in(); in.remaining() > 0; ) {
             Cursor cursor = table.cursor.seek(in);
             int length = in.count();
-            cursor.put(in.array(), in.skip(length), length, keep && length > section.length() / 2);
+            cursor.put(in.array(), in.skip(length), length, keep);
         }
         filled = to;
     }

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.model.Ref;
 import dev.weft.store.Store;
+import dev.weft.store.delta.Slice;
 import dev.weft.store.disk.MemoryDisk;
 import dev.weft.store.log.Rig;
 import dev.weft.wire.Allocation;
@@ -21,6 +22,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
 public class TableTest {
@@ -179,6 +181,55 @@ public class TableTest {
             assertThat(allocated).isLessThan(i > 0 && i <= 300 ? 200_000 : 2 << 20);
             assertThat(Arrays.equals(table.cursor.seek(ref(0)).copyOfValue(), value))
                     .isTrue();
+        }
+    }
+
+    @Test
+    void aLargeValueKeepsNoMoreAliveThanTheBudgetCounts() {
+        Pages pages = new Pages();
+        Table table = new Table(pages);
+        byte[] value = bytes(random, 500_000);
+        put(copy, ref(0), value);
+        table.cursor.seek(ref(0)).put(Arrays.copyOf(value, 900_000), 0, value.length, true);
+        assertThat(bytesKeptAlive(table)).isLessThan(pages.heapBytes());
+
+        for (int at = 0; at < 450_000; at += 4_000) {
+            value[at]++;
+        }
+        for (byte[] next : List.of(value, Arrays.copyOfRange(value, 350_000, 500_000))) {
+            byte[] change = put(copy, ref(0), next);
+            Change.apply(table, 0, change, 0, change.length, false);
+            assertThat(bytesKeptAlive(table)).isLessThan(pages.heapBytes());
+        }
+    }
+
+    private static long bytesKeptAlive(Table table) {
+        return table.cursor.seek(ref(0)).large().pieces().stream()
+                .map(Slice::array)
+                .distinct()
+                .mapToInt(array -> array.length)
+                .sum();
+    }
+
+    @Test
+    void valuesThatShrinkStayInTheHeapWhileThereIsNoRoomOutsideIt() {
+        Pages pages = new Pages();
+        pages.limit(2 << 20);
+        Table crowded = new Table(pages);
+        Map<Ref, byte[]> model = new HashMap<>();
+        List<UnaryOperator<byte[]>> edits = List.of(
+                _ -> bytes(random, 5_000),
+                old -> Arrays.copyOf(old, 3_500),
+                old -> splice(old, 9, 1, bytes(random, 1)));
+        for (UnaryOperator<byte[]> edit : edits) {
+            for (int key = 0; key < 2_000; key++) {
+                // The primary has room, so its last changes name cells by their hashes.
+                byte[] change = put(copy, ref(key), model.compute(ref(key), (_, old) -> edit.apply(old)));
+                Change.apply(crowded, 0, change, 0, change.length, false);
+            }
+            assertThat(pages.bytesSpokenFor()).isLessThan(2 << 20);
+            model.forEach((ref, value) ->
+                    assertThat(crowded.cursor.seek(ref).copyOfValue()).isEqualTo(value));
         }
     }
 

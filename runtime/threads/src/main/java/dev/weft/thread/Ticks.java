@@ -13,6 +13,12 @@ import dev.weft.thread.state.ThreadSegments;
 
 /** Gives each tick to the parts that keep time, in order, until all of them are idle. */
 final class Ticks {
+    /**
+     * From this long before the lease ends, running threads read the clock at their polls. So they stop at its very end, even if
+     * the tick that is due then comes late. A lease that is renewed on time always has twice as much left.
+     */
+    private static final long LEASE_WARNING_NANOS = 1_000 * Limits.MILLI;
+
     private final LocalMember local;
     private final ThreadSegments segments;
     private final SaveTracker saveTracker;
@@ -59,8 +65,8 @@ final class Ticks {
         if (local.expelled() != null) {
             return;
         }
-        boolean lapsed = !local.membership.leased();
-        local.setLapsed(lapsed);
+        boolean lapsing = !local.membership.leasedAt(local.loop.nanoTime() + LEASE_WARNING_NANOS);
+        local.setLapsing(lapsing);
         saveTracker.tick();
         pauses.tick(local.loop.nanoTime(), local.loop.isOverloaded());
         deadlines.tick();
@@ -70,7 +76,7 @@ final class Ticks {
         loans.retry();
         origin.tick();
         local.wakeStalled();
-        ticking = lapsed || !isIdle();
+        ticking = lapsing || !isIdle();
         if (ticking) {
             local.loop.schedule(Limits.TICK_NANOS, this::tick);
         }

@@ -85,10 +85,6 @@ class InheritedWritesTest {
     }
 
     private static void visitThenInterrupt(LoneNode node, Function<Frame, Byte> visit) throws Exception {
-        node.method = frame -> {
-            node.underLock(wiring -> wiring.residents.use(frame.resident)); // an idle object forgets its visitors
-            return 0;
-        };
         ended(node.call());
         node.holdSaves(true);
         node.method = visit;

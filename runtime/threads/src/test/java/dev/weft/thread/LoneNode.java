@@ -101,6 +101,7 @@ final class LoneNode implements AutoCloseable {
     volatile List<Ref> listed = List.of(COUNTER);
     volatile boolean restoreFails;
     volatile boolean leased = true;
+    volatile long leaseLeftNanos = Long.MAX_VALUE;
     volatile boolean lacksQuorum;
     volatile boolean recovering;
     volatile boolean draining;
@@ -172,7 +173,8 @@ final class LoneNode implements AutoCloseable {
         Membership membership = fake(Membership.class, (name, arguments) -> switch (name) {
             case "self" -> SELF;
             case "view" -> view;
-            case "leased", "leasedAt", "evictsInTime" -> leased;
+            case "leased", "evictsInTime" -> leased;
+            case "leasedAt" -> leased && (Long) arguments[0] - loop.nanoTime() < leaseLeftNanos;
             case "listen" -> listeners.add((Membership.Listener) arguments[0]);
             case "noticedEpoch" -> noticed ? epoch : 0L;
             case "round" -> Round.of(epoch, 0);
@@ -386,8 +388,8 @@ final class LoneNode implements AutoCloseable {
     /** Makes the peer the shard's primary. If the counter is in use, it stays here on loan. */
     void handOver() {
         try (var _ = loop.lock()) {
-            wiring.loans.handOver(0);
             primary = PEER;
+            wiring.loans.handOver(0);
             wiring.shardEvents().ended(0);
         }
     }

@@ -36,7 +36,7 @@ public final class LocalMember implements Messenger {
     private volatile @Nullable String expelled;
 
     /** Whether this incarnation has raised {@link Attention} for want of a lease. */
-    private boolean lapsed;
+    private boolean lapsing;
 
     /** @param shards null on a client */
     public LocalMember(
@@ -98,7 +98,7 @@ public final class LocalMember implements Messenger {
     /** From now on it sends nothing and serves no shard. */
     public void expel(String reason) {
         expelled = reason;
-        setLapsed(false);
+        setLapsing(false);
     }
 
     public void send(long to, Message message) {
@@ -132,14 +132,14 @@ public final class LocalMember implements Messenger {
         }
     }
 
-    /** While the lease has lapsed, polls hold back the threads that are inside shared objects. */
-    public void setLapsed(boolean now) {
-        if (now && !lapsed) {
+    /** While the lease is over or nearly so, polls look at it, and hold back the threads inside shared objects once it is over. */
+    public void setLapsing(boolean now) {
+        if (now && !lapsing) {
             Attention.raise();
-        } else if (lapsed && !now) {
+        } else if (lapsing && !now) {
             Attention.lower();
         }
-        lapsed = now;
+        lapsing = now;
     }
 
     /** By the clock, since a thread may thaw before the next tick. Needs no lock. */

@@ -145,14 +145,22 @@ public final class Loans {
         return loan == null ? 0 : loan.borrower;
     }
 
-    /** The note for the next primary: every object of the shard that is in use, here or on an earlier primary. */
+    /**
+     * The note for the next primary: every object of the shard that is in use, here or on an earlier primary. An idle object with
+     * open dependencies is borrowed too, and given back at once, so that nobody enters it before those have arrived.
+     */
     public byte[] handOver(int shard) {
-        residents.handOver(shard);
+        List<LeftDependencies.Left> idle = residents.handOver(shard);
         Out note = borrowed(shard);
+        for (LeftDependencies.Left left : idle) {
+            addLoan(note, left.ref(), local.self, left.term());
+            ResidentObject gone = new ResidentObject(left.ref(), shard, left.term(), null);
+            gone.setDeps(left.deps());
+            giveBack(gone);
+        }
         lent.forEach((ref, loan) -> {
             if (loan.shard == shard) {
-                ref.write(note);
-                note.varint(loan.borrower).varint(loan.term);
+                addLoan(note, ref, loan.borrower, loan.term);
             }
         });
         lent.values().removeIf(loan -> loan.shard == shard);
@@ -163,11 +171,15 @@ public final class Loans {
         Out note = new Out();
         for (ResidentObject resident : residents.of(shard)) {
             if (resident.loan().isBorrowed()) {
-                resident.ref.write(note);
-                note.varint(local.self).varint(resident.term);
+                addLoan(note, resident.ref, local.self, resident.term);
             }
         }
         return note;
+    }
+
+    private static void addLoan(Out note, Ref ref, long borrower, int term) {
+        ref.write(note);
+        note.varint(borrower).varint(term);
     }
 
     public void serving(int shard, byte @Nullable [] note) {
@@ -267,7 +279,9 @@ public final class Loans {
     }
 
     public void giveBack(ResidentObject resident) {
-        post(new Request(++lastRequest, resident, true, local.loop.nanoTime()));
+        Request request = new Request(++lastRequest, resident, true, local.loop.nanoTime());
+        request.followed = resident.deps();
+        post(request);
     }
 
     private void post(Request request) {
@@ -305,6 +319,7 @@ public final class Loans {
         boolean current = loan != null && loan.borrower == from && loan.term == write.term();
         if (write.giveBack()) {
             if (current) {
+                residents.cameHome(write.ref(), shard, sets.arrive(write.followed()));
                 lent.remove(write.ref());
                 local.wakeStalled();
             }

@@ -9,6 +9,7 @@ import dev.weft.thread.base.Retention;
 import dev.weft.thread.change.Intent;
 import dev.weft.thread.change.StoredValue;
 import dev.weft.thread.jvm.HeapUse;
+import dev.weft.thread.records.RecordSet;
 import dev.weft.thread.records.RecordSets;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.IdleObjects;
@@ -45,7 +46,7 @@ public final class ResidentObjects {
 
     private final LocalMember local;
     private final Application app;
-    private final RecordSets sets;
+    private final LeftDependencies left;
     private final RecentWrites recent = new RecentWrites();
     private final Consumer<ResidentObject> giveBack;
     private final Consumer<ResidentObject> resolve;
@@ -84,7 +85,7 @@ public final class ResidentObjects {
         this.resolve = resolve;
         this.local = local;
         this.app = app;
-        this.sets = sets;
+        left = new LeftDependencies(sets);
         this.giveBack = giveBack;
     }
 
@@ -114,7 +115,7 @@ public final class ResidentObjects {
         In stored = local.shards().view(shard, ref);
         byte[] state = stored == null ? null : StoredValue.state(stored);
         ResidentObject resident = new ResidentObject(ref, shard, local.shards().term(shard), state);
-        resident.setDeps(sets.ofKey(shard, ref));
+        resident.setDeps(left.take(ref, shard));
         if (shard >= counts.length) {
             counts = Arrays.copyOf(counts, local.view().shards().count());
         }
@@ -245,11 +246,17 @@ public final class ResidentObjects {
         }
     }
 
-    /** Drops the shard's idle objects, and keeps those in use on loan. */
-    void handOver(int shard) {
+    /** Drops the shard's idle objects, and keeps those in use on loan. Returns the open dependencies of all the others. */
+    List<LeftDependencies.Left> handOver(int shard) {
         for (ResidentObject resident : of(shard)) {
             keepOnLoan(resident);
         }
+        return left.takeAll(shard);
+    }
+
+    /** A borrower has given the object back with these dependencies. */
+    void cameHome(Ref ref, int shard, RecordSet deps) {
+        left.keep(ref, shard, local.shards().term(shard), deps);
     }
 
     List<ResidentObject> of(int shard) {
@@ -303,7 +310,12 @@ public final class ResidentObjects {
     private boolean drop(ResidentObject resident) {
         unlist(resident);
         resident.discard();
-        return remove(resident);
+        boolean removed = remove(resident);
+        // A borrowed object takes its dependencies home.
+        if (removed && !resident.loan().isBorrowed()) {
+            left.keep(resident.ref, resident.shard, resident.term, resident.deps());
+        }
+        return removed;
     }
 
     private boolean remove(ResidentObject resident) {

@@ -51,7 +51,7 @@ public final class Controller implements AutoCloseable {
         CarrierLoop loop = CarrierLoop.start(bug -> Runtime.getRuntime().halt(EXIT_BUG));
         NettyNetwork network = new NettyNetwork(loop, config);
         try {
-            // Holding the port shows that this controller's last process is gone, with its grants and its folder.
+            // Holding the port shows that no earlier process on this host still uses the folder.
             network.listen(config.controllers().get(index));
             requireFree(config.controllers().get(index).host(), logPort);
         } catch (RuntimeException e) {

@@ -3,10 +3,12 @@ package dev.weft.cli.admin;
 import dev.weft.cli.common.Console;
 import dev.weft.local.Progress;
 import dev.weft.local.UserError;
+import dev.weft.membership.Levels;
 import dev.weft.membership.client.Admin;
 import dev.weft.membership.protocol.ClusterStatus;
 import dev.weft.membership.protocol.ClusterStatus.MemberInfo;
 import dev.weft.placement.DrainRules;
+import dev.weft.placement.Entry;
 import dev.weft.placement.Layout;
 import dev.weft.placement.Node;
 import java.time.Duration;
@@ -61,11 +63,32 @@ final class Drain {
 
     /** Returns when the nodes can be stopped without failing a thread, and every shard has all its copies. */
     void await(List<String> nodes) throws InterruptedException {
+        await(nodes, late -> whatIsLeft(nodes, late));
+    }
+
+    /** For nodes that will be back. Returns when all that can safely leave them has left. */
+    void prepareStop(List<String> nodes) throws InterruptedException {
+        ClusterStatus status = admin.status(Tool.ANSWER_LIMIT);
+        if (status.level() == Levels.FIRST) {
+            throw new UserError(Levels.FINALIZE_FIRST);
+        }
+        List<MemberInfo> stopping = nodes(status).stream()
+                .filter(node -> nodes.contains(node.profile().name()))
+                .toList();
+        stopping.forEach(node -> admin.prepareStop(node.incarnation(), Tool.ANSWER_LIMIT));
+        await(nodes, late -> whatCanStillLeave(stopping, late));
+    }
+
+    private interface Look {
+        Optional<String> whatIsLeft(boolean late) throws InterruptedException;
+    }
+
+    private void await(List<String> nodes, Look look) throws InterruptedException {
         long due = System.nanoTime() + deadline.toNanos();
         // Twice, since a caller with an old view may have been on its way at the first.
         for (int emptyPolls = 0; ; Thread.sleep(POLL)) {
             long late = System.nanoTime() - due;
-            Optional<String> left = whatIsLeft(nodes, late > 0);
+            Optional<String> left = look.whatIsLeft(late > 0);
             emptyPolls = left.isPresent() ? 0 : emptyPolls + 1;
             if (emptyPolls == 2) {
                 return;
@@ -168,6 +191,32 @@ final class Drain {
         return status.shardsFullyCopied() == status.shards()
                 ? Optional.empty()
                 : Optional.of(String.join("; ", status.whyNotReady()));
+    }
+
+    private Optional<String> whatCanStillLeave(List<MemberInfo> stopping, boolean late) throws InterruptedException {
+        Layout layout = admin.view(Tool.ANSWER_LIMIT).shards();
+        if (layout.nodes().stream().noneMatch(node -> node.sound() && !node.leaving())) {
+            throw new UserError("no other node is left to take over");
+        }
+        // The planner starts every move that it can, so with none under way it has done all.
+        int moving = layout.shards(
+                        entry -> entry.serving() ? isFilling(layout, entry) : entry.outgoingPrimary() != Node.NONE)
+                .size();
+        if (moving > 0) {
+            return Optional.of(moving + " shards are on the move");
+        }
+        for (MemberInfo node : stopping) {
+            if (late ? failThreadsOn(node) : isBusy(node)) {
+                return Optional.of("threads are still on " + node.profile().name());
+            }
+        }
+        return Optional.empty();
+    }
+
+    private static boolean isFilling(Layout layout, Entry entry) {
+        return !entry.still()
+                || (!entry.whole()
+                        && layout.sound(entry.voters()) == entry.voters().size());
     }
 
     static List<MemberInfo> nodes(ClusterStatus status) {

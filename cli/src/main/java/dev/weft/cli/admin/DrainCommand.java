@@ -29,30 +29,50 @@ public final class DrainCommand implements Callable<Integer> {
                     "Lets draining or drained nodes hold objects again, and fails if one is absent at the deadline.")
     boolean cancel;
 
+    /** This is how {@code weft machine} runs it, for nodes that will be back. */
+    @Option(names = "--for-a-stop", hidden = true)
+    boolean forAStop;
+
     @Override
     public Integer call() throws InterruptedException {
         Duration limit = deadline.duration();
         ClusterConfig config = dir.config();
+        if (forAStop) {
+            empty(config, limit, drain -> drain.prepareStop(nodes));
+            nodes.forEach(node -> System.out.println(node + " has no threads now, and can be stopped."));
+            return 0;
+        }
         RollTurn.leaveToOperator(dir.path, nodes);
-        try (Admin admin = Admin.connect(config)) {
-            if (cancel) {
+        if (cancel) {
+            try (Admin admin = Admin.connect(config)) {
                 for (String node : nodes) {
                     admin.undrain(node, Tool.ANSWER_LIMIT);
                     System.out.println(node + " may hold objects again.");
                 }
                 Drain.awaitBack(admin, nodes, limit);
-            } else {
-                admin.status(Tool.ANSWER_LIMIT); // fails sooner than a join, if the cluster is down
-                try (Tool tool = Tool.join(config, "drain")) {
-                    Drain drain = new Drain(admin, tool, limit);
-                    drain.begin(nodes);
-                    // A roll may have come to one of them while this command joined.
-                    RollTurn.leaveToOperator(dir.path, nodes);
-                    drain.await(nodes);
-                }
-                nodes.forEach(node -> System.out.println(node + " holds nothing now, and can be stopped."));
+            }
+            return 0;
+        }
+        empty(config, limit, drain -> {
+            drain.begin(nodes);
+            // A roll may have come to one of them while this command joined.
+            RollTurn.leaveToOperator(dir.path, nodes);
+            drain.await(nodes);
+        });
+        nodes.forEach(node -> System.out.println(node + " holds nothing now, and can be stopped."));
+        return 0;
+    }
+
+    private interface Steps {
+        void take(Drain drain) throws InterruptedException;
+    }
+
+    private static void empty(ClusterConfig config, Duration limit, Steps steps) throws InterruptedException {
+        try (Admin admin = Admin.connect(config)) {
+            admin.status(Tool.ANSWER_LIMIT); // fails sooner than a join, if the cluster is down
+            try (Tool tool = Tool.join(config, "drain")) {
+                steps.take(new Drain(admin, tool, limit));
             }
         }
-        return 0;
     }
 }

@@ -16,7 +16,6 @@ import dev.weft.local.UserError;
 import dev.weft.local.machine.Supervisor;
 import dev.weft.model.Address;
 import dev.weft.placement.Location;
-import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -159,17 +158,17 @@ public final class MachineCommand implements Callable<Integer> {
             System.out.println(line);
             signal.printed(line);
         });
-        StopDrain drain = new StopDrain(dir.path, config, dataDir(machine(here) + ".drained"), nodeNames);
+        Path note = dataDir(machine(here) + ".drained");
         Serving.atExit(() -> {
             if (drainSeconds > 0 && nodes > 0) {
-                drain.drain(Duration.ofSeconds(drainSeconds));
+                StopDrain.run(dir.path, nodeNames, Duration.ofSeconds(drainSeconds));
             }
             supervisor.close();
             // An orderly stop is a success, whichever signal asked for it.
             Runtime.getRuntime().halt(0);
         });
         commands.forEach(supervisor::add);
-        Thread.ofPlatform().name("take-back").daemon().start(() -> takeBack(drain));
+        Thread.ofPlatform().name("take-back").daemon().start(() -> DrainNote.takeBack(config, note, nodeNames));
         unplaced.forEach(address -> Console.say("cannot find the host of the controller " + address
                 + " now; it will be started here if it turns out to be this machine"));
         while (!unplaced.isEmpty()) {
@@ -178,14 +177,6 @@ public final class MachineCommand implements Callable<Integer> {
         }
         Serving.untilStopped();
         return 0;
-    }
-
-    private static void takeBack(StopDrain drain) {
-        try {
-            drain.takeBack();
-        } catch (IOException | InterruptedException e) {
-            Console.say("cannot take back the nodes that the last stop drained (" + e + "); use `weft drain --cancel`");
-        }
     }
 
     /** Nodes that have less than a core each would lose it to the optimising compiler for minutes after each start. */

@@ -68,13 +68,18 @@ final class AdminDesk {
             case STATUS, VIEW, GO_ON_WITH_MAJORITY -> null;
             case DRAIN -> new Command.Drain(ask.subject(), true);
             case UNDRAIN -> new Command.Drain(ask.subject(), false);
+            case PREPARE_STOP -> new Command.PrepareStop(Long.parseLong(ask.subject()));
             case EVICT -> new Command.Evict(Long.parseLong(ask.subject()), ask.reason());
             case ACCEPT_DATA_LOSS -> new Command.AcceptDataLoss(Long.parseLong(ask.subject()));
             case RESTORE -> Command.Restore.read(new In(HexFormat.of().parseHex(ask.subject())));
             case RAISE_LEVEL -> new Command.RaiseLevel(Integer.parseInt(ask.subject()));
             case CONDEMN -> new Command.Condemn(ThreadId.parse(ask.subject()), ask.reason());
         };
-        String objection = command instanceof Command.RaiseLevel raise ? whyControllersLack(raise.level()) : "";
+        String objection = switch (command) {
+            case Command.RaiseLevel raise -> whyControllersLack(raise.level());
+            case Command.PrepareStop _ when state.level() < Levels.SECOND -> Levels.FINALIZE_FIRST;
+            case null, default -> "";
+        };
         if (!objection.isEmpty()) {
             session.send(new FromController.Refuse(objection));
         } else if (command == null) {
@@ -220,7 +225,7 @@ final class AdminDesk {
                     incarnation,
                     member.profile(),
                     Ticks.toMillis(watch.silenceTicks(incarnation)),
-                    node != null && node.draining(),
+                    node != null && node.leaving(),
                     load.primaries(),
                     load.copies()));
         }

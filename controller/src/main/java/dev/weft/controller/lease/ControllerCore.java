@@ -345,6 +345,11 @@ public final class ControllerCore {
         }
 
         @Override
+        public void seated() {
+            watch.seated();
+        }
+
+        @Override
         public void moved() {
             ClusterState state = lifecycle.state();
             if (state == null || !lifecycle.leads()) {

@@ -4,6 +4,7 @@ import dev.weft.controller.quorum.InstanceLifecycle;
 import dev.weft.controller.state.ClusterState;
 import dev.weft.controller.state.Registration;
 import dev.weft.loop.Loop;
+import dev.weft.membership.Levels;
 import dev.weft.membership.Timing;
 import dev.weft.membership.protocol.ClusterTime;
 import dev.weft.membership.protocol.Encodings;
@@ -101,7 +102,8 @@ final class Grants {
                     watch.isEvictionOverdue(),
                     state.level(),
                     horizons.count(),
-                    member.profile().isNode() ? horizons.horizon() : Horizon.NONE));
+                    member.profile().isNode() ? horizons.horizon() : Horizon.NONE,
+                    state.level() < Levels.SECOND ? FromController.Grant.UNNAMED : lifecycle.nameOfVoters()));
             if (noticed.heard(incarnation, renew.noticed())) {
                 advanceNoticed(state);
             }

@@ -53,6 +53,11 @@ final class Watch {
         forgottenGrantsAt = lastGrantAt;
     }
 
+    /** The voter that this controller replaces may have run at another address, and given a share of any lease, until now. */
+    void seated() {
+        lastGrantAt = loop.nanoTime();
+    }
+
     /** Counts everybody as heard just now. */
     void reset(@Nullable ClusterState state) {
         forgottenGrantsAt = lastGrantAt;

@@ -64,10 +64,13 @@ final class ZoneWatch {
                 : beat == null ? "" : beat.location().zone();
     }
 
-    /** Why this controller may not run in that cluster, or null. */
+    /**
+     * Why this controller may not run in that cluster, or null. Zones that are gone count until they are drained, and a drain needs
+     * the controllers. So none is refused while only one zone is left.
+     */
     @Nullable
     String refusal(Layout layout) {
-        if (!layout.isZoned()) {
+        if (!Zones.areEnoughUp(layout)) {
             return null;
         }
         if (ownZone.isEmpty()) {

@@ -23,6 +23,12 @@ public interface Consensus {
     /** On the leader: replaces the voters, once the new ones have caught up. May do nothing; ask again. */
     void setVoters(List<RaftInstance> voters);
 
+    /**
+     * The newest voters in this instance's log, committed or not. Unlike a {@link Standing} this never lags: it shows a change
+     * before the instance has acknowledged that to the leader.
+     */
+    List<RaftInstance> newestVoters();
+
     /** On the leader: appends to the log. May do nothing; ask again. */
     void propose(byte[] entry);
 

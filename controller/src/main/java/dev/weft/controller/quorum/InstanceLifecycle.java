@@ -78,6 +78,9 @@ public final class InstanceLifecycle {
         /** The state is a different object, or there is none. */
         void replaced();
 
+        /** This controller's instance has become a voter, perhaps in the place of one that still runs. */
+        void seated();
+
         /** {@link #post} may have changed. */
         void moved();
     }
@@ -133,6 +136,11 @@ public final class InstanceLifecycle {
 
     public boolean leads() {
         return standing.leads() && state() != null;
+    }
+
+    /** Stands for the newest voters that this controller knows of. Their IDs are random, so other voters have another name. */
+    public long nameOfVoters() {
+        return consensus.newestVoters().stream().mapToLong(RaftInstance::id).sum();
     }
 
     public Post post() {
@@ -326,6 +334,9 @@ public final class InstanceLifecycle {
         ticksInStage = 0;
         leaderlessTicks = 0;
         stalledTicks = 0;
+        if (next == Stage.VOTING) {
+            listener.seated();
+        }
         listener.replaced();
         listener.moved();
     }

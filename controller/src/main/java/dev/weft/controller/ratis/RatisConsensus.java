@@ -73,6 +73,12 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
     }
 
     @Override
+    public List<RaftInstance> newestVoters() {
+        RatisInstance present = instance;
+        return present == null ? List.of() : present.newestVoters();
+    }
+
+    @Override
     public void propose(byte[] entry) {
         withInstance(Runnable::run, RatisInstance::expectCommit);
         withInstance(worker, open -> open.propose(entry));

@@ -161,6 +161,12 @@ final class RatisInstance {
         }
     }
 
+    /** Ratis takes up a configuration as its entry arrives, before it writes that to the log. */
+    List<RaftInstance> newestVoters() {
+        RaftServer.Division member = division;
+        return member == null ? List.of() : instances(member.getRaftConf().getCurrentPeers());
+    }
+
     void applied(byte[] entry) {
         uncommittedLooks.set(0);
         tell(to -> to.applied(entry));

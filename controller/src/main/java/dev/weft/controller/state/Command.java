@@ -39,6 +39,7 @@ public sealed interface Command extends Writable {
             case 18 -> new Admit(ToController.Join.read(in), in.string());
             case 19 -> new RaiseLevel(in.count());
             case 20 -> new ReplayFormat4();
+            case 21 -> new PrepareStop(in.varint());
             default -> throw new IllegalArgumentException("malformed input: command type " + tag);
         };
     }
@@ -153,6 +154,14 @@ public sealed interface Command extends Writable {
         @Override
         public void write(Out out) {
             out.u8(8).string(node).bool(on);
+        }
+    }
+
+    /** Marks a node as {@linkplain dev.weft.placement.Node#stopping stopping}. It is logged only from the second level on. */
+    record PrepareStop(long incarnation) implements Command {
+        @Override
+        public void write(Out out) {
+            out.u8(21).varint(incarnation);
         }
     }
 

@@ -87,6 +87,7 @@ final class Step {
                     return "no node is named \"" + drain.node() + "\": the cluster's status lists them";
                 }
             }
+            case Command.PrepareStop stop -> state.placer.prepareStop(stop.incarnation());
             case Command.AcceptDataLoss accept -> {
                 if (accept.fenceEpoch() != before.fenceEpoch() || fenced) {
                     return "the cluster changed while the command was on its way: check its status, then try again";

@@ -56,7 +56,12 @@ final class FakeCluster {
         if (controllers.get(index) != null) {
             controllers.get(index).kill();
         }
-        World.Host host = world.new Host("c" + index, "c" + index);
+        startController(index, world.new Host("c" + index, "c" + index));
+    }
+
+    /** Gives that controller's name to the host, and leaves its old process alone. */
+    void startController(int index, World.Host host) {
+        host.takeName(addresses.get(index));
         var settings = new ControllerCore.Settings(
                 addresses, index, new Location("c" + index, ""), host.id, 8 * firstNodes, firstNodes, () -> 0);
         controllers.set(index, host);
@@ -79,6 +84,10 @@ final class FakeCluster {
                 .mapToObj(index -> cores.get(index).status())
                 .max(Comparator.comparingLong(ClusterStatus::epoch))
                 .orElseThrow();
+    }
+
+    boolean hasCaughtUp(int index) {
+        return cores.get(index).status().controllers().get(index).caughtUp();
     }
 
     ClusterStatus leadersStatus() {
@@ -155,8 +164,12 @@ final class FakeCluster {
 
         /** Asks a follower, as an operator's tool on this member's host might. */
         void ask(ToController.Ask.Verb verb, String subject) {
+            ask(verb, subject, (status().leader() + 1) % addresses.size());
+        }
+
+        void ask(ToController.Ask.Verb verb, String subject, int controller) {
             if (tool == null) {
-                tool = host.connect(addresses.get((status().leader() + 1) % addresses.size()), new World.Deaf());
+                tool = host.connect(addresses.get(controller), new World.Deaf());
             }
             tool.send(new ToController.Ask(verb, subject, "a test"));
         }

@@ -75,6 +75,11 @@ final class FakeLog {
             }
 
             @Override
+            public List<RaftInstance> newestVoters() {
+                return replica.standing.voters();
+            }
+
+            @Override
             public void propose(byte[] entry) {
                 Replica by = replica;
                 world.after(World.MILLI, () -> by.log.append(by, entry));

@@ -124,6 +124,11 @@ final class World {
             listening.put(address, this);
         }
 
+        /** New connections to that address reach this host. Open ones stay as they are. */
+        void takeName(Address name) {
+            listening.put(name, this);
+        }
+
         boolean runs() {
             return !dead && !paused;
         }

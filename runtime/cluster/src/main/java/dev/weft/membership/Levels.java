@@ -18,6 +18,9 @@ public record Levels(int oldest, int newest) implements Writable {
     /** A release that changes a message or a stored format raises the newest, and keeps speaking the last release's. */
     public static final Levels OWN = new Levels(FIRST, SECOND);
 
+    public static final String FINALIZE_FIRST =
+            "the cluster still speaks the level of an earlier release; run `weft upgrade finalize`";
+
     public boolean has(int level) {
         return oldest <= level && level <= newest;
     }

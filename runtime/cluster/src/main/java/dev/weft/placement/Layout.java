@@ -18,7 +18,10 @@ import java.util.stream.IntStream;
 public final class Layout implements ShardMap {
     public static final Layout EMPTY = new Layout(new Node[0], new Entry[0]);
 
-    private static final int VERSION = 4;
+    private static final int VERSION = 5;
+
+    /** It lacks only {@link Node#stopping}, which no node is at the first level. */
+    private static final int VERSION_WITHOUT_STOPS = 4;
 
     private final Node[] nodes;
     private final Entry[] entries;
@@ -125,7 +128,7 @@ public final class Layout implements ShardMap {
 
     @Override
     public boolean isDraining(long incarnation) {
-        return Arrays.stream(nodes).anyMatch(node -> node.incarnation() == incarnation && node.draining());
+        return Arrays.stream(nodes).anyMatch(node -> node.incarnation() == incarnation && node.leaving());
     }
 
     /** How many of those nodes can store a write. */
@@ -204,7 +207,8 @@ public final class Layout implements ShardMap {
 
     /** Writes what changed after that epoch; with 0, everything. */
     public void writeSince(long epoch, Out out) {
-        out.u8(VERSION).varint(nodes.length).varint(entries.length);
+        out.u8(Arrays.stream(nodes).anyMatch(Node::stopping) ? VERSION : VERSION_WITHOUT_STOPS);
+        out.varint(nodes.length).varint(entries.length);
         writeChanged(nodes, Node::revision, Node::write, epoch, out);
         writeChanged(entries, Entry::changed, Entry::write, epoch, out);
     }

@@ -10,6 +10,8 @@ import dev.weft.wire.Out;
  * @param zone empty if it has none
  * @param incarnation 0 while it is not a member
  * @param since the first of the unbroken run of incarnations that one process has had under this name
+ * @param draining it is being retired, so the cluster no longer counts on it
+ * @param stopping this incarnation is about to stop, and the node is expected back
  * @param revision the epoch of its last change, or 0 until that is committed
  */
 public record Node(
@@ -20,10 +22,14 @@ public record Node(
         long incarnation,
         long since,
         boolean draining,
+        boolean stopping,
         Condition condition,
         long revision) {
     /** In place of an id. */
     public static final int NONE = -1;
+
+    private static final int DRAINING = 1;
+    private static final int STOPPING = 2;
 
     /** What a live node says of itself. The order is stored. */
     public enum Condition {
@@ -56,41 +62,66 @@ public record Node(
         return incarnation != 0;
     }
 
+    /** Whether its shards and threads are to go elsewhere. */
+    public boolean leaving() {
+        return draining || stopping;
+    }
+
     /** Whether it may be given copies and primaries. */
     boolean open() {
-        return sound() && !draining && condition != Condition.STALLING;
+        return sound() && !leaving() && condition != Condition.STALLING;
     }
 
     Node joined(Location location, long newIncarnation, long newSince) {
         return new Node(
-                id, name, location.machine(), location.zone(), newIncarnation, newSince, draining, Condition.SOUND, 0);
+                id,
+                name,
+                location.machine(),
+                location.zone(),
+                newIncarnation,
+                newSince,
+                draining,
+                false,
+                Condition.SOUND,
+                0);
     }
 
     Node gone() {
-        return new Node(id, name, machine, zone, 0, since, draining, Condition.SOUND, 0);
+        return new Node(id, name, machine, zone, 0, since, draining, false, Condition.SOUND, 0);
     }
 
     Node draining(boolean on) {
-        return new Node(id, name, machine, zone, incarnation, since, on, condition, 0);
+        return new Node(id, name, machine, zone, incarnation, since, on, false, condition, 0);
+    }
+
+    Node aboutToStop() {
+        return new Node(id, name, machine, zone, incarnation, since, draining, true, condition, 0);
     }
 
     Node in(Condition now) {
-        return new Node(id, name, machine, zone, incarnation, since, draining, now, 0);
+        return new Node(id, name, machine, zone, incarnation, since, draining, stopping, now, 0);
     }
 
     Node at(long epoch) {
-        return new Node(id, name, machine, zone, incarnation, since, draining, condition, epoch);
+        return new Node(id, name, machine, zone, incarnation, since, draining, stopping, condition, epoch);
     }
 
     static Node read(int id, In in, int version) {
+        String name = in.string();
+        String machine = in.string();
+        String zone = version < 4 ? "" : in.string();
+        long incarnation = in.varint();
+        long since = in.varint();
+        int marks = in.u8();
         return new Node(
                 id,
-                in.string(),
-                in.string(),
-                version < 4 ? "" : in.string(),
-                in.varint(),
-                in.varint(),
-                in.bool(),
+                name,
+                machine,
+                zone,
+                incarnation,
+                since,
+                (marks & DRAINING) != 0,
+                (marks & STOPPING) != 0,
                 version < 3 ? Condition.SOUND : Condition.of(in.varint()),
                 in.varint());
     }
@@ -101,7 +132,7 @@ public record Node(
                 .string(zone)
                 .varint(incarnation)
                 .varint(since)
-                .bool(draining)
+                .u8((draining ? DRAINING : 0) | (stopping ? STOPPING : 0))
                 .varint(condition.ordinal())
                 .varint(revision);
     }

@@ -283,6 +283,17 @@ public final class Placer {
     }
 
     /**
+     * Moves a node's primaries away, and those of its copies that can go without bringing a shard's copies closer together. Unlike
+     * a drain, this ends with the incarnation, and the node still counts for how many copies, machines and zones are wanted.
+     */
+    public void prepareStop(long incarnation) {
+        Integer id = byIncarnation.get(incarnation);
+        if (id != null) {
+            set(nodes.get(id).aboutToStop());
+        }
+    }
+
+    /**
      * Lets each shard that is not served go on from the newest copy on a live node, or empty if there is none. Saved
      * writes may be lost. Returns how many shards that is. The warnings of earlier losses are dismissed.
      */
@@ -381,7 +392,7 @@ public final class Placer {
 
     private int idOf(String name) {
         return byName.computeIfAbsent(name, _ -> {
-            nodes.add(new Node(nodes.size(), name, "", "", 0, 0, false, Node.Condition.SOUND, 0));
+            nodes.add(new Node(nodes.size(), name, "", "", 0, 0, false, false, Node.Condition.SOUND, 0));
             return nodes.size() - 1;
         });
     }

@@ -161,7 +161,7 @@ final class Planner {
         boolean canSave = needsTwoZones ? spread(storing) > 1 : storing.size() >= Entry.quorum(voters.size());
         Node primary = nodes.get(entry.primary());
         if (canSave
-                && (!primary.sound() || primary.is(Node.Condition.STALLING))
+                && (!primary.sound() || primary.stopping() || primary.is(Node.Condition.STALLING))
                 && entry.serving()
                 && handOver(shard)) {
             return;
@@ -202,7 +202,7 @@ final class Planner {
         return nodes.get(successor).open();
     }
 
-    /** Takes the shard off a draining node, or a copy out of a domain that has two. */
+    /** Takes the shard off a node that is leaving, or a copy out of a domain that has two. */
     private void relieve(int shard) {
         Entry entry = entries[shard];
         IntList voters = entry.voters();
@@ -212,10 +212,15 @@ final class Planner {
         int spread = spread(voters);
         for (int voter : voters) {
             boolean draining = nodes.get(voter).draining();
-            if (voter == entry.primary() || !(draining || spread < Math.min(domains, voters.size()))) {
+            boolean stopping = nodes.get(voter).stopping();
+            if (voter == entry.primary() || !(draining || stopping || spread < Math.min(domains, voters.size()))) {
                 continue;
             }
             IntList rest = without(voters, voter);
+            // The node drops a copy that has moved. So where no other place is as safe, the copy stays on its disk.
+            if (stopping && add(shard, rest, spread, Integer.MAX_VALUE)) {
+                return;
+            }
             boolean restIsSpread = spread(rest) >= Math.min(leastSpread, spread);
             if (draining && voters.size() > wanted && restIsSpread) {
                 set(shard, entry.withTarget(rest));

@@ -84,6 +84,12 @@ public final class Zones {
                 + ", whose loss would stop the cluster: with three zones or more, put them in different ones";
     }
 
+    /** Whether the cluster is zoned, and has running nodes in the two zones that a save needs. */
+    public static boolean areEnoughUp(Layout layout) {
+        return layout.isZoned()
+                && counted(layout.nodes().stream().filter(Node::live).toList()).size() >= 2;
+    }
+
     /** Whether the cluster is zoned, and every log saves in two zones, also once its move is done. */
     public static boolean savesInTwo(Layout layout) {
         return layout.isZoned()

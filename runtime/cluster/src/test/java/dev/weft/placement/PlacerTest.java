@@ -551,4 +551,74 @@ class PlacerTest {
         }
         assertThat(results.getFirst()).isEqualTo(results.getLast());
     }
+
+    private void prepareStopOfMachine(int machine) {
+        incarnations.forEach((node, incarnation) -> {
+            if (node % machines == machine) {
+                placer.prepareStop(incarnation);
+            }
+        });
+        settle();
+    }
+
+    private void stopMachine(int machine) {
+        incarnations.keySet().stream()
+                .filter(node -> node % machines == machine)
+                .forEach(this::evict);
+        settle();
+    }
+
+    private long leastSpread(Domain domain) {
+        Layout layout = placer.layout();
+        return IntStream.range(0, layout.count())
+                .mapToLong(shard -> layout.count(domain, layout.entry(shard).voters(), _ -> true))
+                .min()
+                .orElseThrow();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3,3", "6,3", "12,6"})
+    void machinesThatStopInTurnGiveUpNoCopyThatKeepsAShardSpread(int nodes, int machineCount) {
+        start(nodes, machineCount, 32);
+        for (int machine = 0; machine < machineCount - 1; machine++) {
+            prepareStopOfMachine(machine);
+            int running = machineCount - machine;
+            assertThat(leastSpread(Domain.MACHINE)).isEqualTo(Math.min(3, running));
+            Layout.Load load = placer.layout().loads().get(machine);
+            assertThat(load.primaries()).isZero();
+            assertThat(load.copies() == 0).isEqualTo(running > 3);
+            stopMachine(machine);
+        }
+        assertThat(placer.ready()).isFalse();
+    }
+
+    @Test
+    void aStoppedZoneStillCounts() {
+        zoneOf = machine -> "z" + machine;
+        start(6, 3, 32);
+        prepareStopOfMachine(0);
+        assertThat(leastSpread(Domain.ZONE)).isEqualTo(3);
+        stopMachine(0);
+        prepareStopOfMachine(1);
+        stopMachine(1);
+        assertThat(placer.layout().isZoned()).isTrue();
+        assertThat(Health.of(placer.layout()).served()).isZero();
+    }
+
+    @Test
+    void aStoppedNodeIsMissedAndTakesItsShareBackUnasked() {
+        start(3, 3, 32);
+        prepareStopOfMachine(0);
+        Out stored = new Out();
+        placer.write(stored);
+        placer = Placer.read(new In(stored.toBytes()));
+        assertThat(placer.layout().node(0).stopping()).isTrue();
+
+        stopMachine(0);
+        assertThat(placer.whyNotReady()).contains("lack a copy", "n0");
+        join(0);
+        settle();
+        assertCopies(3, 3);
+        assertThat(spreadOf(Layout.Load::primaries)).isLessThanOrEqualTo(1);
+    }
 }

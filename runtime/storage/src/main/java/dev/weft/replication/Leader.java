@@ -174,7 +174,7 @@ final class Leader implements Flusher.Copies {
         targetAcross = layout.savesAcross(now.target());
         stable = view.stableEpoch() >= now.fence();
         boolean balancing =
-                now.successor() != Node.NONE && !layout.nodes().get(self).draining();
+                now.successor() != Node.NONE && !layout.nodes().get(self).leaving();
         int otherNodes = layout.nodes().size() - now.voters().size();
         paceNanos = balancing ? Math.min(LONGEST_PACE_NANOS, otherNodes * PACE_PER_NODE_NANOS) : 0;
         if (revised) {

@@ -42,6 +42,11 @@ final class FakeRaft implements Consensus {
     }
 
     @Override
+    public List<RaftInstance> newestVoters() {
+        return instance == null ? List.of() : instance.newestVoters();
+    }
+
+    @Override
     public void propose(byte[] entry) {
         Objects.requireNonNull(instance).propose(entry);
     }

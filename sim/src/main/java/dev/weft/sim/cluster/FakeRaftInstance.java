@@ -95,6 +95,10 @@ final class FakeRaftInstance {
         wantedVoters = voters;
     }
 
+    List<RaftInstance> newestVoters() {
+        return log == null ? List.of() : log.voters();
+    }
+
     private void tick() {
         later(timeline.between(HEARTBEAT_NANOS / 2, HEARTBEAT_NANOS * 3 / 2), this::tick);
         long now = timeline.now();

@@ -154,10 +154,6 @@ class MachineCommandTest {
         assertThat(children).hasSize(2).noneMatch(ProcessHandle::isAlive);
         assertThat(note("b")).isEqualTo("note=ab");
 
-        assertThat(dir.resolve("data/m1.drained"))
-                .as("an operator's drain is not taken back")
-                .doesNotExist();
-
         // The stopped machine has lost its name, and nobody needs it to start.
         names(2, 3);
         startMachine(5);
@@ -166,9 +162,18 @@ class MachineCommandTest {
 
         Command last = machines.getLast();
         last.process().toHandle().destroy();
-        assertThat(last.awaitSuccess()).contains("m5-1 holds nothing now");
+        assertThat(last.awaitSuccess()).contains("m5-1 has no threads now");
+        // It comes back on a new disk, which knows nothing of the stop.
+        Files.move(dir.resolve("data/m5-1"), dir.resolve("old-disk"));
         startMachine(5);
-        machines.getLast().awaitLine("m5-1 may hold objects again");
+        machines.getLast().awaitLine("Joined");
         awaitAnswer(5, "/readyz/m5-1", 200);
+
+        names(1, 2, 3);
+        startMachine(1);
+        machines.getLast().awaitLine("Joined");
+        assertThat(statusOnceReady())
+                .as("an operator's drain is not taken back")
+                .containsPattern("m1-1 .* drained +0 +0");
     }
 }

@@ -203,12 +203,19 @@ final class ControllerSession {
     }
 
     private void granted(ControllerConnection controller, Grant grant) {
+        if (controller.grant != null
+                && controller.grant.voters() == grant.voters()
+                && lease.isOutvoted(controller.grant)) {
+            // This process may have been replaced, and its name may now lead to its successor.
+            controller.close();
+            return;
+        }
         boolean newLeader = grant.leads() && (controller.grant == null || !controller.grant.leads());
         controller.grant = grant;
         level = Math.max(level, grant.level());
         clocks.granted(controller.index, grant.time(), grant.sentAt(), clock.getAsLong());
         owner.readWallClock(controller.index, grant.wallMillis());
-        lease.add(controller.index, grant.sentAt(), grant.epoch());
+        lease.add(controller.index, grant);
         requests.placed(grant.placed());
         // A horizon passes lost records too. If this member holds one, the view that is missing evicts it.
         if (grant.epoch() <= view.epoch()) {

@@ -1,5 +1,7 @@
 package dev.weft.membership.client;
 
+import dev.weft.membership.Timing;
+import dev.weft.membership.protocol.FromController.Grant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -9,37 +11,63 @@ import java.util.List;
  *
  * <p>A grant counts only once the view has reached its epoch. So a member that holds a lease has applied every eviction
  * that a majority of controllers had applied one lease ago.
+ *
+ * <p>Grants add up only if they name the same voters. A controller that has been replaced may run on without knowing it. But
+ * a majority of the old voters had to store the change, so too few are left that agree with it.
  */
 final class Lease {
     static final long NEVER = Long.MIN_VALUE / 2;
 
-    /** For each controller, when the newest request that counts was sent. */
-    private final long[] granted;
+    /** For each controller, its newest grant that counts. */
+    private final Share[] granted;
 
     /** Grants whose epochs are ahead of the view. */
     private final List<Early> early = new ArrayList<>();
 
     Lease(int controllers) {
-        granted = new long[controllers];
-        Arrays.fill(granted, NEVER);
+        granted = new Share[controllers];
+        Arrays.fill(granted, Share.NONE);
     }
 
-    void add(int controller, long sentAt, long epoch) {
-        early.add(new Early(controller, sentAt, epoch));
+    void add(int controller, Grant grant) {
+        early.add(new Early(controller, grant.epoch(), new Share(grant.sentAt(), grant.voters())));
     }
 
     /** When the lease started: the latest time such that a majority granted a request sent then or later. */
     long start(long viewEpoch) {
         for (Early grant : early) {
-            if (grant.epoch <= viewEpoch) {
-                granted[grant.controller] = Math.max(granted[grant.controller], grant.sentAt);
+            if (grant.epoch <= viewEpoch && grant.share.sentAt >= granted[grant.controller].sentAt) {
+                granted[grant.controller] = grant.share;
             }
         }
         early.removeIf(grant -> grant.epoch <= viewEpoch);
-        long[] sorted = granted.clone();
-        Arrays.sort(sorted);
-        return sorted[(sorted.length - 1) / 2];
+        return newestOfMajority().sentAt;
     }
 
-    private record Early(int controller, long sentAt, long epoch) {}
+    /** Whether a majority have named other voters than that grant does, in the same round of requests or a later one. */
+    boolean isOutvoted(Grant grant) {
+        Share agreed = newestOfMajority();
+        return agreed.voters != grant.voters() && agreed.sentAt > grant.sentAt() - Timing.RETRY;
+    }
+
+    private Share newestOfMajority() {
+        Share newest = Share.NONE;
+        for (Share share : granted) {
+            if (share.sentAt > newest.sentAt
+                    && Arrays.stream(granted).filter(share::isBackedBy).count() > granted.length / 2) {
+                newest = share;
+            }
+        }
+        return newest;
+    }
+
+    private record Share(long sentAt, long voters) {
+        static final Share NONE = new Share(NEVER, Grant.UNNAMED);
+
+        boolean isBackedBy(Share other) {
+            return other.voters == voters && other.sentAt >= sentAt;
+        }
+    }
+
+    private record Early(int controller, long epoch, Share share) {}
 }

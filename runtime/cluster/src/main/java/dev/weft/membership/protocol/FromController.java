@@ -17,7 +17,7 @@ public sealed interface FromController extends Writable {
             case 1 -> new Welcome(in.varint());
             case 2 -> new Wait(in.string(), Encodings.list(in, Peer::read));
             case 3 -> new Refuse(in.string());
-            case 4 ->
+            case 4, 11 ->
                 new Grant(
                         in.varint(),
                         in.i64(),
@@ -30,7 +30,8 @@ public sealed interface FromController extends Writable {
                         in.bool(),
                         in.count(),
                         in.count(),
-                        new Horizon(in.varint(), new IntOpenHashSet(Encodings.counts(in))));
+                        new Horizon(in.varint(), new IntOpenHashSet(Encodings.counts(in))),
+                        tag == 4 ? Grant.UNNAMED : in.i64());
             case 5 -> new Evicted(in.string());
             case 6 -> new Whole(in.bytes());
             case 7 -> new Changes(Encodings.list(in, In::bytes));
@@ -79,6 +80,7 @@ public sealed interface FromController extends Writable {
      * @param level see {@link dev.weft.membership.Levels}
      * @param count with the epoch, the controller's {@link Round}
      * @param horizon it rests on no claim that was made after the epoch
+     * @param voters names the processes that this controller takes for the cluster's controllers
      */
     record Grant(
             long sentAt,
@@ -92,11 +94,15 @@ public sealed interface FromController extends Writable {
             boolean overdue,
             int level,
             int count,
-            Horizon horizon)
+            Horizon horizon,
+            long voters)
             implements FromController {
+        /** In place of the voters, at the first level. */
+        public static final long UNNAMED = 0;
+
         @Override
         public void write(Out out) {
-            Encodings.tag(out, 4)
+            Encodings.tag(out, voters == UNNAMED ? 4 : 11)
                     .varint(sentAt)
                     .i64(time)
                     .i64(wallMillis)
@@ -110,6 +116,9 @@ public sealed interface FromController extends Writable {
                     .varint(count)
                     .varint(horizon.round());
             Encodings.counts(out, horizon.excepted());
+            if (voters != UNNAMED) {
+                out.i64(voters);
+            }
         }
     }
 

@@ -131,6 +131,13 @@ public final class Layout implements ShardMap {
         return Arrays.stream(nodes).anyMatch(node -> node.incarnation() == incarnation && node.leaving());
     }
 
+    @Override
+    public int failedDisks() {
+        return (int) Arrays.stream(nodes)
+                .filter(node -> node.is(Node.Condition.DISK_FAILED))
+                .count();
+    }
+
     /** How many of those nodes can store a write. */
     public int sound(IntList ids) {
         int sound = 0;

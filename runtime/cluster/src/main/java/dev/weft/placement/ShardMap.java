@@ -54,4 +54,9 @@ public interface ShardMap {
     default boolean doubted(int shard) {
         return false;
     }
+
+    /** How many members have said that their disks are full, fail or hang. */
+    default int failedDisks() {
+        return 0;
+    }
 }

@@ -44,6 +44,10 @@ final class ConditionWatch {
     }
 
     void mapSays(Node.@Nullable Condition condition) {
+        if (known == null) {
+            // The map takes each joiner for sound, and would give it shards to lead before the next look.
+            loop.execute(this::report);
+        }
         known = condition;
         lookSoon();
     }

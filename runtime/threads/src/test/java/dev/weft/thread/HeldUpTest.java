@@ -293,6 +293,19 @@ class HeldUpTest {
     }
 
     @Test
+    void aDiskThatHasJustFailedIsSuchAFault() throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            node.handOver();
+            Outcome call = node.call();
+            node.failedDisks = 1;
+            node.awaitTicks(25);
+            node.hear(new Heartbeat(0, false, new long[] {-call.thread().number(), 0}, Baggage.NONE));
+            node.awaitTicks(25);
+            assertThat(call.thrown()).hasMessageContaining("held up");
+        }
+    }
+
+    @Test
     void oneEarlyWaitAtAGateGainsACallNoTime() throws Exception {
         try (LoneNode node = new LoneNode()) {
             node.handOver();

@@ -103,6 +103,7 @@ final class LoneNode implements AutoCloseable {
     volatile boolean leased = true;
     volatile long leaseLeftNanos = Long.MAX_VALUE;
     volatile boolean lacksQuorum;
+    volatile int failedDisks;
     volatile boolean recovering;
     volatile boolean draining;
     volatile boolean peerIsClient;
@@ -155,6 +156,7 @@ final class LoneNode implements AutoCloseable {
             case "isRecovering" -> recovering;
             case "isDraining" -> draining;
             case "isClosed" -> false;
+            case "failedDisks" -> failedDisks;
             case "lacksQuorum" -> lacksQuorum;
             default -> 1;
         });

@@ -96,10 +96,11 @@ public final class Deadlines {
     /** By {@link Peers#clock}. */
     private long busyUntil;
 
-    /** When this member last saw a new fence, an open barrier, or controllers that could not evict. */
+    /** When this member last saw a new fence, an open barrier, a newly failed disk, or controllers that could not evict. */
     private long troubledNanos;
 
     private long fenceEpoch;
+    private int failedDisks;
 
     /** As of the last tick. */
     private boolean loadExcuses;
@@ -116,6 +117,7 @@ public final class Deadlines {
         sweptAt = joinedNanos;
         troubledNanos = joinedNanos - Limits.START_WAIT_NANOS; // long before any call that it can meet
         fenceEpoch = local.view().fenceEpoch();
+        failedDisks = local.view().shards().failedDisks();
     }
 
     public void register(Inbox inbox) {
@@ -416,7 +418,12 @@ public final class Deadlines {
             busyUntil = peers.clock() + BUSY_NANOS;
         }
         View view = local.view();
-        if (view.fenceEpoch() != fenceEpoch || view.stableEpoch() < fenceEpoch || !local.membership.evictsInTime()) {
+        int failedBefore = failedDisks;
+        failedDisks = view.shards().failedDisks();
+        if (view.fenceEpoch() != fenceEpoch
+                || failedDisks > failedBefore
+                || view.stableEpoch() < fenceEpoch
+                || !local.membership.evictsInTime()) {
             fenceEpoch = view.fenceEpoch();
             troubledNanos = real;
         }

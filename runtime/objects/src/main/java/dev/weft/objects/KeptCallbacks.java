@@ -1,6 +1,7 @@
 package dev.weft.objects;
 
 import dev.weft.objects.barrier.KeptCopies;
+import dev.weft.objects.barrier.PartType;
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Identity;
 import dev.weft.thread.state.Frame;
@@ -10,7 +11,9 @@ import dev.weft.values.reflect.Fields;
 import dev.weft.values.registry.CapturedCopies;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.function.Predicate;
 
 /**
@@ -23,21 +26,22 @@ final class KeptCallbacks implements CapturedCopies {
         if (isState) {
             return KeptCopies.savedWith(callback);
         }
-        if (!CallbackTypes.isInnerListener(callback.getClass())) {
-            return List.of();
-        }
-        List<Object> copies = new ArrayList<>(KeptCopies.heldBy(callback));
-        Frame frame = CurrentThreads.frame();
-        Object sender = frame == null ? null : frame.maybeBody();
-        if (sender != null) {
-            List<Object> data = KeptCopies.reachedFrom(values(callback, false), _ -> true);
-            data.removeIf(KeptCopies::isExempt);
+        boolean isInnerListener = CallbackTypes.isInnerListener(callback.getClass());
+        List<Object> copies = new ArrayList<>(isInnerListener ? KeptCopies.heldBy(callback) : List.of());
+        // These stand for originals only if they are parts of the sender.
+        List<Object> data = KeptCopies.reachedFrom(capturedBy(callback), _ -> true);
+        data.removeIf(one -> !(one instanceof Iterator));
+        data.stream().filter(KeptCopies::needsGuarding).forEach(copies::add);
+        if (isInnerListener) {
+            data.addAll(KeptCopies.reachedFrom(values(callback, false), one -> !(one instanceof Semaphore)));
             if (KeptCopies.needsGuarding(callback)) {
                 data.add(callback);
             }
-            if (data.stream().anyMatch(KeptCopies::needsGuarding)) {
-                copies.addAll(PartPaths.exactPartsAmong(sender, data));
-            }
+        }
+        Frame frame = CurrentThreads.frame();
+        Object sender = frame == null ? null : frame.maybeBody();
+        if (sender != null && !data.stream().allMatch(PartType::isFixed)) {
+            copies.addAll(PartPaths.exactPartsAmong(sender, data));
         }
         return copies;
     }
@@ -75,8 +79,8 @@ final class KeptCallbacks implements CapturedCopies {
     }
 
     @Override
-    public void copied(Object callback, List<Object> roots, Predicate<Object> isCopy) {
-        KeptCopies.mark(callback, roots, isCopy);
+    public void copied(Object callback, List<Object> roots, Predicate<Object> isCopy, Predicate<Object> isListed) {
+        KeptCopies.mark(callback, roots, isCopy, isListed);
     }
 
     @Override

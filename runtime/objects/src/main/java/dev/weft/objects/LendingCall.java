@@ -106,7 +106,7 @@ final class LendingCall implements LentValues.Lender {
 
     @Override
     public void storedAgain(Object original) {
-        BorrowedStores.storing(original);
+        BorrowedStores.storedElsewhere(original);
     }
 
     /** Does what woven code does around a change. A collection calls its keys while it is half filled, and no save may see that. */
@@ -114,6 +114,7 @@ final class LendingCall implements LentValues.Lender {
     public void change(List<Object> originals, Runnable action) {
         originals.forEach(Stores::unfixing); // another version of its class may have a field that is not final
         originals.forEach(Stores::before);
+        originals.forEach(BorrowedStores::storedElsewhere);
         int updates = 0;
         boolean completed = false;
         try {

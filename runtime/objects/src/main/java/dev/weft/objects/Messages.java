@@ -140,7 +140,7 @@ final class Messages {
         skipMark(request);
         BorrowedValues borrowed = values.borrow(request);
         if (reportsStores.getAsBoolean()) {
-            borrowed.watchStores(BorrowedStores::watch);
+            borrowed.watchStores(BorrowedStores::new);
         }
         return borrowed;
     }

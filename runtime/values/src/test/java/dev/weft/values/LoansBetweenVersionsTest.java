@@ -185,7 +185,8 @@ class LoansBetweenVersionsTest {
             }
 
             @Override
-            public void copied(Object callback, List<Object> roots, Predicate<Object> isCopy) {
+            public void copied(
+                    Object callback, List<Object> roots, Predicate<Object> isCopy, Predicate<Object> isListed) {
                 guarded.addAll(roots);
             }
         };

@@ -1,21 +1,25 @@
 package dev.weft.objects.barrier;
 
 import dev.weft.values.lending.LockWatch;
+import dev.weft.values.lending.StoreWatch;
 import dev.weft.values.reflect.Classes;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Notes the borrowed copies that any thread stores into. A store that leaves a copy as it was still counts, since the original may
  * have changed meanwhile.
  */
-public final class BorrowedStores {
+public final class BorrowedStores implements StoreWatch {
     private static final WeakTable<Mark> MARKS = new WeakTable<>();
 
     private static final class Mark extends WeakReference<Object> {
@@ -24,16 +28,34 @@ public final class BorrowedStores {
 
         volatile boolean isStored;
 
+        /** Null unless the copy is an ordinary argument too, and only that callee has stored into it so far. */
+        volatile @Nullable Callee callee;
+
         Mark(Object copy, @Nullable Mark whole) {
             super(copy);
             this.whole = whole == null ? this : whole;
         }
+
+        void noteStore() {
+            Callee only = callee;
+            if (only != null && !only.isActing()) {
+                callee = null;
+            }
+            if (!isStored) {
+                isStored = true;
+            }
+        }
     }
 
-    private BorrowedStores() {}
+    /** The thread that runs a call, and the code of the callbacks that it has borrowed. Any other thread may work for those. */
+    private record Callee(long threadId, Set<CallbackCode> callbacks) {
+        boolean isActing() {
+            return Thread.currentThread().threadId() == threadId && !CallbackCode.isAnyRunning(callbacks);
+        }
+    }
 
-    /** Returns a test of whether one of these copies has been stored into since. */
-    public static Predicate<Object> watch(List<Object> copies) {
+    /** See {@link StoreWatch.Source}. */
+    public BorrowedStores(List<Object> copies, List<Object> arguments, List<Object> callbacks) {
         for (Object copy : copies) {
             // A reader may take a permit and give it back.
             if (!(copy instanceof Semaphore)) {
@@ -45,10 +67,24 @@ public final class BorrowedStores {
                 markInside(copy);
             }
         }
-        return copy -> {
-            Mark mark = MARKS.get(copy);
-            return mark != null && mark.isStored;
-        };
+        if (!arguments.isEmpty()) {
+            Callee callee = new Callee(
+                    Thread.currentThread().threadId(),
+                    callbacks.stream().map(CallbackCode::of).collect(Collectors.toSet()));
+            arguments.stream().map(MARKS::get).filter(Objects::nonNull).forEach(mark -> mark.callee = callee);
+        }
+    }
+
+    @Override
+    public boolean isStoredInto(Object copy) {
+        Mark mark = MARKS.get(copy);
+        return mark != null && mark.isStored;
+    }
+
+    @Override
+    public boolean isChangedOnlyByCallee(Object copy) {
+        Mark mark = MARKS.get(copy);
+        return mark != null && mark.isStored && mark.callee != null;
     }
 
     /** An entry or an iterator changes what lies inside its collection. */
@@ -69,13 +105,22 @@ public final class BorrowedStores {
         var _ = MARKS.add(copy, new Mark(copy, whole));
     }
 
+    /** The object has been lent, and a callback has stored into its copy. It may be a borrowed copy itself. */
+    public static void storedElsewhere(Object object) {
+        Mark mark = MARKS.get(object);
+        if (mark != null) {
+            mark.callee = null;
+            mark.isStored = true;
+        }
+    }
+
     /** Comes with each store into the target, which may be a view of a copy. */
-    public static void storing(Object target) {
+    static void storing(Object target) {
         if (LockWatch.any()) {
             var _ = PartType.behind(target, copy -> {
                 Mark mark = MARKS.get(copy);
-                if (mark != null && !mark.whole.isStored) {
-                    mark.whole.isStored = true;
+                if (mark != null) {
+                    mark.whole.noteStore();
                 }
                 return false;
             });

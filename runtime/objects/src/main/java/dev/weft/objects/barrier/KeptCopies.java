@@ -48,6 +48,7 @@ public final class KeptCopies {
     private static final ThreadLocal<@Nullable Loan> LOANS = new ThreadLocal<>();
 
     private static boolean any;
+    private static boolean anyChangedByReads;
 
     /** What one running call has borrowed. */
     private record Loan(
@@ -100,10 +101,11 @@ public final class KeptCopies {
 
     // Marking
 
-    /** The callback holds copies: the roots and all that they lead to, as far as the objects pass the test. */
-    public static void mark(Object callback, List<Object> roots, Predicate<Object> isCopy) {
+    /** The callback holds copies: the roots and all that they lead to, as far as the objects pass the first test. An iterator must pass the second too. */
+    public static void mark(Object callback, List<Object> roots, Predicate<Object> isCopy, Predicate<Object> isPart) {
         List<Object> copies = reachedFrom(roots, isCopy);
-        if (copies.stream().noneMatch(KeptCopies::needsGuarding)) {
+        copies.removeIf(copy -> copy instanceof Iterator && !isPart.test(copy));
+        if (copies.stream().noneMatch(copy -> copy instanceof Iterator || needsGuarding(copy))) {
             return;
         }
         Holder holder = HOLDERS.putIfAbsent(callback, new Holder(callback));
@@ -111,6 +113,12 @@ public final class KeptCopies {
         any = true;
         for (Object copy : copies) {
             PartType.of(copy).claiming();
+            if (PartType.isChangedByReads(copy)) {
+                anyChangedByReads = true;
+            }
+            if (copy instanceof Iterator) {
+                ClaimedIterators.claiming();
+            }
             Mark mark = MARKS.add(copy, new Mark(copy, holder.alone));
             List<Holder> earlier = mark.holders;
             if (!earlier.contains(holder)) {
@@ -154,9 +162,9 @@ public final class KeptCopies {
         return reached;
     }
 
-    /** An iterator is there to be used up, and a semaphore may only be a lock. */
-    public static boolean isExempt(Object object) {
-        return object instanceof Iterator || object instanceof Semaphore;
+    /** An iterator is there to be used up, unless it stands for a part of its sender. A semaphore may only be a lock. */
+    private static boolean isExempt(Object object) {
+        return (object instanceof Iterator && MARKS.get(object) == null) || object instanceof Semaphore;
     }
 
     public static boolean needsGuarding(Object object) {
@@ -187,7 +195,7 @@ public final class KeptCopies {
             // What was attached to their copies during the loan gets an original now, so it is only a copy too.
             callbacks.stream()
                     .filter(callback -> HOLDERS.get(callback) != null)
-                    .forEach(callback -> mark(callback, heldBy(callback), _ -> true));
+                    .forEach(callback -> mark(callback, heldBy(callback), _ -> true, _ -> false));
             holders.forEach(holder -> holder.isBorrowed = false);
         };
     }
@@ -225,7 +233,7 @@ public final class KeptCopies {
         if (copies.isEmpty() || (holder != null && !holder.mayBeDropped)) {
             return copies;
         }
-        mark(callback, copies, _ -> true);
+        mark(callback, copies, _ -> true, KeptCopies::needsGuarding);
         if (holder != null) {
             holder.mayBeDropped = holder.isBorrowed;
         }
@@ -250,6 +258,21 @@ public final class KeptCopies {
 
     public static boolean any() {
         return any;
+    }
+
+    public static boolean anyChangedByReads() {
+        return anyChangedByReads;
+    }
+
+    /** Comes before an iterator's {@code next} or a map's {@code get}. Neither changes what an iterator walks. */
+    public static void reading(Object target) {
+        if (!anyChangedByReads) {
+            return;
+        }
+        Object changed = target instanceof Iterator ? target : PartType.behind(target, PartType::isChangedByReads);
+        if (changed != null && MARKS.get(changed) != null) {
+            changing(changed);
+        }
     }
 
     /** Comes before a change to the target, which may be a view of a copy. */

@@ -60,6 +60,7 @@ public final class Stores {
 
     /** A look-up changes a map that keeps its entries in order of use. */
     public static void beforeLookUp(Object map) {
+        KeptCopies.reading(map);
         if (Parts.anyChangedByReads()) {
             Parts.reading(map);
         }

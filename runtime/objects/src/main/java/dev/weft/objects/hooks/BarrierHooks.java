@@ -2,6 +2,7 @@ package dev.weft.objects.hooks;
 
 import dev.weft.objects.barrier.ChangeReports;
 import dev.weft.objects.barrier.ClaimedIterators;
+import dev.weft.objects.barrier.KeptCopies;
 import dev.weft.objects.barrier.PartType;
 import dev.weft.objects.barrier.Parts;
 import dev.weft.objects.barrier.Stores;
@@ -289,14 +290,17 @@ public final class BarrierHooks {
 
     /** Before a map's {@code get}. */
     public static void reading(@Nullable Object map) {
-        if (map != null && (Parts.anyChangedByReads() || WriteBarrier.armed != 0) && map.getClass() != HashMap.class) {
+        if (map != null
+                && (Parts.anyChangedByReads() || KeptCopies.anyChangedByReads() || WriteBarrier.armed != 0)
+                && map.getClass() != HashMap.class) {
             Stores.beforeLookUp(map);
         }
     }
 
     /** Before an iterator's {@code next}. */
     public static void advancing(@Nullable Object iterator) {
-        if (Parts.anyChangedByReads() && ClaimedIterators.any() && iterator != null) {
+        if (ClaimedIterators.any() && iterator != null) {
+            KeptCopies.reading(iterator);
             Parts.reading(iterator);
         }
     }

@@ -65,7 +65,8 @@ final class ReadCallbacks {
                     roots,
                     one -> all.find(one) < 0
                             ? mayBeInsideACollection(one)
-                            : spared.find(one) < 0 && (isWhole || listed.find(one) >= 0));
+                            : spared.find(one) < 0 && (isWhole || listed.find(one) >= 0),
+                    one -> listed.find(one) >= 0);
         }
         copies.allCopied(copied, graphRoots);
     }

@@ -6,6 +6,7 @@ import dev.weft.values.graph.GraphCodec;
 import dev.weft.values.jdk.JdkTypes;
 import dev.weft.values.lending.Shadow.Entry;
 import dev.weft.values.object.ObjectCodec;
+import dev.weft.values.object.Reachable;
 import dev.weft.values.reflect.IdentityIndex;
 import dev.weft.values.registry.CodecRegistry;
 import dev.weft.wire.In;
@@ -17,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +37,13 @@ public final class BorrowedValues {
     /** The objects that have fields which the lender's version of their class lacks. */
     private final IdentityIndex withDefaults = new IdentityIndex();
 
-    private Predicate<Object> isStoredInto = _ -> false;
+    /** The objects from which all lent ones are reached. */
+    private final IdentityIndex lent = new IdentityIndex();
+
+    private @Nullable StoreWatch stores;
+
+    /** Whether the callee has changed its ordinary arguments, and the callbacks nothing. The call then ends as any that copies. */
+    private boolean endsAsACopy;
 
     /** The numbers of the objects that were stored into, and are as they were. */
     private final List<Integer> rewritten = new ArrayList<>();
@@ -55,11 +61,10 @@ public final class BorrowedValues {
         for (int left = in.count(); left > 0; left--) {
             kept.add(received.get(in.count()));
         }
-        List<Object> lent = new ArrayList<>();
         while (in.remaining() > 0) {
-            lent.add(received.get(in.count()));
+            lent.numberOrAdd(received.get(in.count()));
         }
-        shadow = new Shadow(graphs, codecs, lent);
+        shadow = new Shadow(graphs, codecs, lent.items());
         received.forEach(LockWatch::prepare);
     }
 
@@ -77,9 +82,16 @@ public final class BorrowedValues {
         return kept;
     }
 
-    /** The watcher gets the copies that can change, and returns a test of whether one has been stored into since. */
-    public void watchStores(Function<List<Object>, Predicate<Object>> watcher) {
-        isStoredInto = watcher.apply(shadow.changeable());
+    /** Comes before the call runs. */
+    public void watchStores(StoreWatch.Source source) {
+        List<Object> arguments = new ArrayList<>();
+        Reachable.walk(values, one -> {
+            if (lent.find(one) < 0 && shadow.maybeEntry(one) != null) {
+                arguments.add(one);
+            }
+            return lent.find(one) < 0;
+        });
+        stores = source.watch(shadow.changeable(), arguments, shadow.innerObjects());
     }
 
     /** The result is kept open while the call runs. */
@@ -91,12 +103,19 @@ public final class BorrowedValues {
     public boolean findChanges(String callName) {
         List<Entry> different =
                 shadow.entries().stream().filter(shadow::hasChanged).toList();
-        if (!different.isEmpty()) {
-            addChanges(different, callName);
-        }
-        for (int i = 0; i < received.size(); i++) {
-            if (isStoredInto.test(received.get(i)) && changed.find(received.get(i)) < 0) {
+        StoreWatch watch = stores;
+        for (int i = 0; watch != null && i < received.size(); i++) {
+            if (watch.isStoredInto(received.get(i)) && !watch.isChangedOnlyByCallee(received.get(i))) {
                 rewritten.add(i);
+            }
+        }
+        if (!different.isEmpty()) {
+            endsAsACopy = watch != null
+                    && rewritten.isEmpty()
+                    && different.stream().map(Entry::object).allMatch(watch::isChangedOnlyByCallee);
+            if (!endsAsACopy) {
+                addChanges(different, callName);
+                rewritten.removeIf(number -> changed.find(received.get(number)) >= 0);
             }
         }
         return changed.size() > 0 || !rewritten.isEmpty();
@@ -185,7 +204,7 @@ public final class BorrowedValues {
                 roots[1 + change] = received.get(i);
                 numbersInRequest[change] = i;
             }
-            if (change >= 0 || shadow.maybeEntry(received.get(i)) == null) {
+            if (endsAsACopy || change >= 0 || shadow.maybeEntry(received.get(i)) == null) {
                 unchanged.set(i, null);
             }
         }

@@ -9,12 +9,15 @@ import java.lang.annotation.RetentionPolicy;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** What a callback does to its copies, and a comparison of each with its former self does not show. */
 public final class UnseenStores {
@@ -64,6 +67,20 @@ public final class UnseenStores {
         }
     }
 
+    static final class Numbers implements Iterator<Integer> {
+        private int last;
+
+        @Override
+        public boolean hasNext() {
+            return true;
+        }
+
+        @Override
+        public Integer next() {
+            return ++last;
+        }
+    }
+
     record Lane(List<String> name) {}
 
     record Parcel(String label) {}
@@ -82,6 +99,26 @@ public final class UnseenStores {
         private final Bay bay = new Bay();
         private final Load load = new Load();
         private transient Consumer<String> listener;
+        private Supplier<Integer> source;
+
+        synchronized void keep(Supplier<Integer> next) {
+            source = next;
+        }
+
+        synchronized int draw() {
+            return source.get();
+        }
+
+        synchronized Bay assign(Bay wanted, Runnable done) {
+            wanted.state = "assigned";
+            done.run();
+            return wanted;
+        }
+
+        synchronized void assignBy(Carrier other, Bay wanted, Runnable done) {
+            wanted.state = "assigned";
+            other.run(done);
+        }
 
         synchronized void with(Consumer<Bay> action) {
             action.accept(bay);
@@ -146,6 +183,8 @@ public final class UnseenStores {
     static class Carrier {
         private final Set<String> pending = new HashSet<>();
         private final Map<String, List<String>> events = new HashMap<>();
+        private final Bay wanted = new Bay();
+        private Iterator<Integer> numbers = new Numbers();
         private int loads;
 
         synchronized void begin(String job) {
@@ -269,6 +308,54 @@ public final class UnseenStores {
             }
         }
 
+        synchronized void aKeptListenerAdvancesAPart(Dock dock) {
+            Iterator<Integer> same = numbers;
+            dock.keep(same::next);
+            loads = dock.draw() + numbers.next();
+        }
+
+        synchronized void aKeptListenerAdvancesAnIteratorOfTheJdks(Dock dock) {
+            numbers = List.of(1, 2).iterator();
+            dock.keep(numbers::next);
+            loads = dock.draw() + numbers.next();
+        }
+
+        synchronized void aKeptListenerReordersAMap(Dock dock) {
+            Map<String, Integer> recent = new LinkedHashMap<>(4, 1, true);
+            recent.put("north", 1);
+            recent.put("south", 2);
+            dock.keep(() -> recent.get("north"));
+            loads = dock.draw() + recent.values().iterator().next();
+        }
+
+        synchronized void aKeptListenerUsesUpAnIteratorOfItsOwn(Dock dock) {
+            dock.keep(List.of(1, 2).iterator()::next);
+            loads = dock.draw() + dock.draw();
+        }
+
+        synchronized void aCalleeChangesAnArgumentThatItsCallbackReads(Dock dock) {
+            Bay bay = wanted;
+            pending.add(dock.assign(bay, () -> begin("pallets" + bay.pallets[0])).state);
+        }
+
+        synchronized void thatChangeStaysInTheCopy(Dock dock) {
+            Bay bay = new Bay();
+            var _ = dock.assign(bay, () -> begin(bay.state.replace("assigned", "free")));
+            pending.add(bay.state);
+        }
+
+        synchronized void aCalleeAndItsCallbackChangeAnArgument(Dock dock) {
+            Bay bay = new Bay();
+            var _ = dock.assign(bay, () -> bay.state += " and paid");
+            pending.add(bay.state);
+        }
+
+        synchronized void aThirdObjectRunsTheCallbackBesideAnArgument(Dock dock) {
+            Bay bay = new Bay();
+            dock.assignBy(Weft.get(Carrier.class, Weft.keyOf(this) + "x"), bay, () -> bay.state += " and paid");
+            pending.add(bay.state);
+        }
+
         synchronized void aValueThatAnUnsavedListenerHasAttached(Dock dock) {
             Map<String, List<String>> same = events;
             dock.listen(event -> {
@@ -354,5 +441,41 @@ public final class UnseenStores {
 
     public static Object aPartThatAnEarlierCallbackHasAttached(Run run) {
         return show(run, Carrier::aPartThatAnEarlierCallbackHasAttached);
+    }
+
+    @Differs({"RefusedError", "has been kept"})
+    public static Object aKeptListenerAdvancesAPart(Run run) {
+        return show(run, Carrier::aKeptListenerAdvancesAPart);
+    }
+
+    @Differs({"RefusedError", "has been kept"})
+    public static Object aKeptListenerAdvancesAnIteratorOfTheJdks(Run run) {
+        return show(run, Carrier::aKeptListenerAdvancesAnIteratorOfTheJdks);
+    }
+
+    @Differs({"RefusedError", "has been kept"})
+    public static Object aKeptListenerReordersAMap(Run run) {
+        return show(run, Carrier::aKeptListenerReordersAMap);
+    }
+
+    public static Object aKeptListenerUsesUpAnIteratorOfItsOwn(Run run) {
+        return show(run, Carrier::aKeptListenerUsesUpAnIteratorOfItsOwn);
+    }
+
+    public static Object aCalleeChangesAnArgumentThatItsCallbackReads(Run run) {
+        return show(run, Carrier::aCalleeChangesAnArgumentThatItsCallbackReads);
+    }
+
+    @Differs("[free]")
+    public static Object thatChangeStaysInTheCopy(Run run) {
+        return show(run, Carrier::thatChangeStaysInTheCopy);
+    }
+
+    public static Object aCalleeAndItsCallbackChangeAnArgument(Run run) {
+        return show(run, Carrier::aCalleeAndItsCallbackChangeAnArgument);
+    }
+
+    public static Object aThirdObjectRunsTheCallbackBesideAnArgument(Run run) {
+        return show(run, Carrier::aThirdObjectRunsTheCallbackBesideAnArgument);
     }
 }

@@ -1,0 +1,17 @@
+package dev.weft.values.lending;
+
+import java.util.List;
+
+/** What the write barrier has seen of the stores into one call's borrowed copies. */
+public interface StoreWatch {
+    /** Starts one. */
+    interface Source {
+        /** {@code arguments} are those of the copies that the call has also got as its ordinary arguments. */
+        StoreWatch watch(List<Object> copies, List<Object> arguments, List<Object> callbacks);
+    }
+
+    boolean isStoredInto(Object copy);
+
+    /** Whether it is one of the arguments, and has been stored into, but by no callback. */
+    boolean isChangedOnlyByCallee(Object copy);
+}

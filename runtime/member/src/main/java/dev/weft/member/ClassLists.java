@@ -1,28 +1,126 @@
 package dev.weft.member;
 
 import dev.weft.link.Links;
+import dev.weft.loop.Loop;
+import dev.weft.membership.Levels;
 import dev.weft.membership.Membership;
 import dev.weft.membership.View;
+import dev.weft.membership.protocol.Profile;
 import dev.weft.objects.KnownClasses;
+import dev.weft.placement.Layout;
+import dev.weft.placement.Node;
+import dev.weft.wire.In;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Sends a node's {@link KnownClasses} to each node that it meets. The list is queued ahead of any shard that it gives that node.
  * It waits for the meeting, since a joiner that all nodes dialled at once would lose its lease in the handshakes.
+ *
+ * <p>From {@link Levels#SECOND} on, the list begins with an empty name and the digest of the sender's application, for {@link NodeVersions}.
  */
-final class ClassLists {
-    private ClassLists() {}
+final class ClassLists implements Membership.Listener {
+    private final Loop loop;
+    private final Membership membership;
+    private final Links links;
+    private final KnownClasses known;
+    private final String digest;
+    private final NodeVersions versions;
 
-    static void exchange(Membership membership, Links links, KnownClasses known) {
-        links.handle(Links.Lane.OPERATIONS, (_, list) -> {
-            if (known.hear(list)) {
-                Thread.ofPlatform().daemon().name("weft-classes").start(known::learn);
+    /** The incarnations that have been sent the digest. */
+    private final Set<Long> told = new HashSet<>();
+
+    private volatile boolean isOnlyVersion;
+
+    /** Whether a load has needed that answer. From then on this node meets all others. */
+    private final AtomicBoolean isAsked = new AtomicBoolean();
+
+    ClassLists(Loop loop, Membership membership, Links links, KnownClasses known, Profile own) {
+        this.loop = loop;
+        this.membership = membership;
+        this.links = links;
+        this.known = known;
+        this.digest = own.digest();
+        this.versions = new NodeVersions(own.name());
+    }
+
+    void exchange() {
+        links.handle(Links.Lane.OPERATIONS, this::hear);
+        if (known != KnownClasses.NONE) {
+            links.onMeeting(this::tell);
+            membership.listen(this);
+        }
+    }
+
+    /** Whether every node is known to run this application. Needs no lock. */
+    boolean isOnlyVersion() {
+        if (!isOnlyVersion && isAsked.compareAndSet(false, true)) {
+            loop.execute(this::review);
+        }
+        return isOnlyVersion;
+    }
+
+    @Override
+    public void joined() {
+        review();
+    }
+
+    @Override
+    public void viewChanged(View before, View now) {
+        review();
+    }
+
+    @Override
+    public void expelled(String reason) {
+        told.clear();
+    }
+
+    private void review() {
+        if (membership.view().shards() instanceof Layout layout) {
+            isOnlyVersion = versions.areAllSame(layout.nodes());
+            if (!isOnlyVersion && isAsked.get()) {
+                layout.nodes().stream().filter(Node::live).forEach(node -> tellOnce(node.incarnation()));
             }
-        });
-        links.onMeeting(peer -> {
-            View.Member member = membership.view().member(peer);
-            if (known != KnownClasses.NONE && (member == null || member.isNode())) {
-                links.send(peer, Links.Lane.OPERATIONS, known::tell);
+        }
+    }
+
+    private void tellOnce(long peer) {
+        if (membership.level() >= Levels.SECOND && peer != membership.self() && !told.contains(peer)) {
+            tell(peer);
+        }
+    }
+
+    private void tell(long peer) {
+        View.Member member = membership.view().member(peer);
+        if (member == null || member.isNode()) {
+            boolean hasDigest = membership.level() >= Levels.SECOND;
+            if (hasDigest && member != null) {
+                told.add(peer);
             }
-        });
+            links.send(
+                    peer,
+                    Links.Lane.OPERATIONS,
+                    out -> known.tell(hasDigest ? out.string("").string(digest) : out));
+        }
+    }
+
+    private void hear(long from, In list) {
+        if (list.remaining() > 0
+                && new In(list.array(), list.position(), list.remaining())
+                        .string()
+                        .isEmpty()) {
+            var _ = list.string();
+            boolean isSame = list.string().equals(digest);
+            View.Member sender = membership.view().member(from);
+            if (sender != null && known != KnownClasses.NONE) {
+                versions.heard(sender.name(), from, isSame);
+                tellOnce(from);
+                review();
+            }
+        }
+        if (known.hear(list)) {
+            Thread.ofPlatform().daemon().name("weft-classes").start(known::learn);
+        }
     }
 }

@@ -106,7 +106,11 @@ public final class Member implements AutoCloseable {
             threads.migrateWith(Objects.requireNonNull(space).upgrader(app.digest(), storedNames));
         }
         layers.desk().consult(threads.witness());
-        ClassLists.exchange(membership, layers.links(), known);
+        ClassLists classLists = new ClassLists(loop, membership, layers.links(), known, profile);
+        classLists.exchange();
+        if (known != KnownClasses.NONE) {
+            Objects.requireNonNull(space).dropFieldsOnlyIf(classLists::isOnlyVersion);
+        }
         membership.listen(new Membership.Listener() {
             @Override
             public void joined() {

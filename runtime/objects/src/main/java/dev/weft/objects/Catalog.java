@@ -18,6 +18,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.lang.reflect.Field;
 import java.util.IdentityHashMap;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,8 @@ final class Catalog implements Values.References {
 
     /** The classes met so far, by the hash of their refs' prefix. Replaced, never changed. */
     private volatile Long2ObjectOpenHashMap<SharedType> types = new Long2ObjectOpenHashMap<>();
+
+    volatile BooleanSupplier isOnlyVersion = () -> true;
 
     Catalog(ClassLoader loader, Function<ThreadId, LogicalThread<?>> threadHandles) {
         this.loader = loader;
@@ -163,5 +166,10 @@ final class Catalog implements Values.References {
     @Override
     public boolean partsMayBeLocked() {
         return Snapshots.isBesidePrivateLocks();
+    }
+
+    @Override
+    public boolean mayDropFields() {
+        return isOnlyVersion.getAsBoolean();
     }
 }

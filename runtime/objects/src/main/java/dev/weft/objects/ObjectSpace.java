@@ -66,6 +66,11 @@ public final class ObjectSpace implements AutoCloseable {
         this.backend = new ClusterBackend(this, threads, nodeName);
     }
 
+    /** For a node, which may drop saved fields only while that says that no node runs another version of the application. */
+    public void dropFieldsOnlyIf(BooleanSupplier isOnlyVersion) {
+        catalog.isOnlyVersion = isOnlyVersion;
+    }
+
     /** What the thread runtime calls. */
     public Application application() {
         return application;

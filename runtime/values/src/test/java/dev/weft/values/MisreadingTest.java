@@ -447,4 +447,68 @@ class MisreadingTest {
         String members = types + " Row row = Row.NONE; { row = Full.one(); }";
         assertThat(opened(members, members, "(Row.NONE != null)")).isEqualTo("true");
     }
+
+    /** A library's list, whose transient fields are saved since it writes itself. */
+    private static String listWith(String members) {
+        return """
+                static class Row extends AbstractList<String> implements java.io.Serializable {
+                    transient String[] all = {"Kiel", null};
+                    Object writeReplace() { return List.copyOf(this); }
+                    public String get(int at) { return all[at]; }
+                    public int size() { return 1; }
+                """ + members + "} Row row = new Row(1);";
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "final transient int count; Row(int count) { this.count = count; }",
+                "transient int count; Row(int count) {} public boolean add(String stop) { return ++count > 0; }",
+                "transient Map<String, Integer> count = new HashMap<>(); Row(int count) {}"
+            })
+    void aLibrarysCollectionThatGainsOrLosesDataIsRefused(String members) throws Exception {
+        String without = listWith("Row(int count) {}");
+        refused(without, listWith(members)).hasMessageContainingAll("Body$Row", "count", "library");
+        refused(listWith(members), without).hasMessageContainingAll("Body$Row", "count", "library");
+    }
+
+    @Test
+    void butItMayGainOrLoseAnEmptyCache() throws Exception {
+        String without = listWith("Row(int count) {}");
+        String with = listWith("Row(int count) {} transient String text;"
+                + " String text() { return text == null ? text = toString() : text; }");
+        assertThat(opened(without, with, "row.text()")).isEqualTo("[Kiel]");
+        assertThat(opened(with, without, "row")).isEqualTo("[Kiel]");
+    }
+
+    @Test
+    void aSavedTransientFieldThatOnlyAConstructorSetsIsRefused() throws Exception {
+        String day =
+                "static class Day implements java.io.Serializable { Object writeReplace() { return 0; } %s } Day day = new Day(7);";
+        refused(
+                        day.formatted("int kind; Day(int number) {}"),
+                        day.formatted("int kind; transient int number; Day(int number) { this.number = number; }"))
+                .hasMessageContainingAll("Body$Day.number", "library");
+    }
+
+    @Test
+    void aFieldOfANewJdkSuperclassIsRefused() throws Exception {
+        refused(
+                        "static class Band { String range = \"0..10\"; Object value = 500; } Band band = new Band();",
+                        "static class Band extends AbstractMap.SimpleImmutableEntry<String, Object> { Band() { super(\"\", 0); } } Band band;")
+                .hasMessageContainingAll("Body$Band", "key", "library");
+    }
+
+    @Test
+    void aRemovedFieldIsCarriedThoughASuperclassHasAnotherOfItsName() throws Exception {
+        String truck = "static class Base extends AbstractMap<String, String> { private static final Object log = null;"
+                + " public Set<Entry<String, String>> entrySet() { return Set.of(); } }"
+                + " static class Truck extends Base { %s } Truck truck = new Truck();";
+        Version first = version(
+                truck.formatted("String log; String values;")
+                        + " { truck.log = \"Kiel\"; truck.values = \"Bonn\"; } public String toString() { return truck.log + truck.values; }");
+        Version second = version(truck.formatted(""));
+        assertThat(first.load(second.codecs().codec.save(second.load(first.fresh()))))
+                .hasToString("KielBonn");
+    }
 }

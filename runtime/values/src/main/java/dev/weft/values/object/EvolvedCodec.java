@@ -13,6 +13,7 @@ import dev.weft.values.format.ValueException;
 import dev.weft.values.jdk.Loggers;
 import dev.weft.values.naming.FormerNames;
 import dev.weft.values.naming.NumberedClass;
+import dev.weft.values.reflect.Classes;
 import dev.weft.values.reflect.FieldSlot;
 import dev.weft.values.reflect.Fields;
 import dev.weft.wire.In;
@@ -28,6 +29,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>in both: the value must fit today's type without loss;
  *   <li>only in the class: it gets its initialiser's value;
- *   <li>only in the bytes: it is carried along, unless the class declares it transient or static, which drops it;
+ *   <li>only in the bytes: it is carried along, unless the class declares it transient or static, which drops it once no other version runs;
  *   <li>one only in the class and one only in the bytes, of one type: refused, since it looks like a rename.
  * </ul>
  */
@@ -64,11 +66,25 @@ public final class EvolvedCodec extends TypeCodec {
     /** For a saved field, the added fields that may be the same one under a new name. */
     private final Map<String, List<String>> lookalikes = new TreeMap<>();
 
-    private EvolvedCodec(TypeLayout savedLayout, ObjectCodec today, SortedMap<String, FieldEntry> written) {
+    /** The saved fields that today's class declares transient or static. */
+    private final Set<String> unwanted;
+
+    private final boolean isLibrarysCollection;
+
+    /** Null unless this codec drops fields: its twin that carries them, for when it may not. */
+    private @Nullable EvolvedCodec keeper;
+
+    private BooleanSupplier mayDrop = () -> true;
+
+    private EvolvedCodec(
+            TypeLayout savedLayout, ObjectCodec today, SortedMap<String, FieldEntry> written, Set<String> unwanted) {
         super(
                 today.layout().withFields(written.values()),
                 REBUILDS | today.traitsAmong(SETTLES | ORDERED | HOOKED | RESOLVES | TABLE | INNER));
         this.today = today;
+        this.unwanted = unwanted;
+        this.isLibrarysCollection =
+                layout().form() == TypeLayout.Form.OBJECT && LibraryFields.isCollection(today.type());
         this.savedLazyVals = savedLayout.lazyVals();
         this.saved = savedLayout.fields();
         this.hasOtherTypeArguments = savedLayout.hasOtherTypeArguments(today.layout());
@@ -84,7 +100,12 @@ public final class EvolvedCodec extends TypeCodec {
         }
         for (FieldEntry field : saved) {
             for (FieldEntry other : added.values()) {
-                if (carried.contains(field.name()) && !field.carried() && mayHaveBeen(other, field)) {
+                if (isLost(field)
+                        && mayHaveBeen(
+                                Objects.requireNonNull(today.slots().get(other.name()))
+                                        .field(),
+                                field,
+                                today)) {
                     lookalikes
                             .computeIfAbsent(field.name(), _ -> new ArrayList<>())
                             .add(other.name());
@@ -100,8 +121,12 @@ public final class EvolvedCodec extends TypeCodec {
                 FieldSlot slot = Objects.requireNonNull(today.slots().get(name));
                 if (slot.field().equals(field)) {
                     addedFields.add(field);
+                    LibraryFields.requireAddable(field, today.type(), constructors);
                     Optional.ofNullable(Initialisers.maybeOfAdded(
-                                    constructors, field, layout().form() == TypeLayout.Form.BODY))
+                                    constructors,
+                                    field,
+                                    layout().form() == TypeLayout.Form.BODY,
+                                    LibraryFields.mayNotHaveBeenSaved(field, today.type(), savedLayout)))
                             .ifPresent(steps::add);
                 }
             }
@@ -111,20 +136,24 @@ public final class EvolvedCodec extends TypeCodec {
         }
     }
 
+    /** Whether the class that wrote the field had it, and today's says nothing of it. */
+    private boolean isLost(FieldEntry field) {
+        return carried.contains(field.name()) && !field.carried() && !unwanted.contains(field.name());
+    }
+
     /** Whether today's field has the saved one's type, which may have been saved before some of its classes were renamed. */
-    private boolean mayHaveBeen(FieldEntry now, FieldEntry before) {
-        if (now.primitive() != Primitive.NONE || before.primitive() != Primitive.NONE) {
-            return now.hasTypeOf(before);
+    private static boolean mayHaveBeen(Field now, FieldEntry before, ObjectCodec today) {
+        if (now.getType().isPrimitive() || before.primitive() != Primitive.NONE) {
+            return Primitive.of(now.getType()) == before.primitive();
         }
-        Field field = Objects.requireNonNull(today.slots().get(now.name())).field();
         return FormerNames.ofType(
-                        today.type().getClassLoader(), field.getGenericType().getTypeName())
+                        today.type().getClassLoader(), now.getGenericType().getTypeName())
                 .stream()
                 .anyMatch(name -> name.hashCode() == before.typeHash());
     }
 
     /** The codec that reads this layout into today's class. */
-    public static TypeCodec reading(TypeLayout saved, ObjectCodec today) {
+    public static TypeCodec reading(TypeLayout saved, ObjectCodec today, BooleanSupplier mayDrop) {
         TypeLayout now = today.layout();
         if (!saved.jdkBase().equals(now.jdkBase())) {
             throw new ValueException(
@@ -145,17 +174,25 @@ public final class EvolvedCodec extends TypeCodec {
             return today;
         }
         SortedMap<String, FieldEntry> written = byName(now);
-        Set<String> dropped = declaredNames(today.type());
+        Set<String> unwanted = new HashSet<>();
         for (FieldEntry field : saved.fields()) {
-            if (!dropped.contains(field.name())) {
-                written.putIfAbsent(
-                        field.name(), new FieldEntry(field.name(), field.primitive(), field.typeHash(), true));
-            } else if (KEEPING.isBound() && !field.carried() && !written.containsKey(field.name())) {
-                throw new ValueException(now.name() + " declares " + field.name()
-                        + " transient or static, and so would drop its saved value");
+            FieldEntry kept = new FieldEntry(field.name(), field.primitive(), field.typeHash(), true);
+            if (written.putIfAbsent(field.name(), kept) == null && isUnwanted(field, today)) {
+                if (KEEPING.isBound() && !field.carried()) {
+                    throw new ValueException(now.name() + " declares " + field.name()
+                            + " transient or static, and so would drop its saved value");
+                }
+                unwanted.add(field.name());
             }
         }
-        return new EvolvedCodec(saved, today, written);
+        EvolvedCodec keeper = new EvolvedCodec(saved, today, written, unwanted);
+        if (!written.keySet().removeAll(unwanted)) {
+            return keeper;
+        }
+        EvolvedCodec dropper = new EvolvedCodec(saved, today, written, unwanted);
+        dropper.keeper = keeper;
+        dropper.mayDrop = mayDrop;
+        return dropper;
     }
 
     /** Runs a load that refuses to drop a saved field. Each layout is judged once, so its codecs must be used for nothing else. */
@@ -163,16 +200,18 @@ public final class EvolvedCodec extends TypeCodec {
         ScopedValue.where(KEEPING, true).run(load);
     }
 
-    private static Set<String> declaredNames(Class<?> type) {
-        Set<String> names = new HashSet<>();
-        for (Class<?> level = type; level != null; level = level.getSuperclass()) {
+    /** A superclass may always have had an unsaved field of that name. So it counts only if it is not the JDK's, and has the saved type. */
+    private static boolean isUnwanted(FieldEntry saved, ObjectCodec today) {
+        for (Class<?> level = today.type(); !Classes.isJdk(level); level = level.getSuperclass()) {
             for (Field field : level.getDeclaredFields()) {
-                if ((field.getModifiers() & (Modifier.TRANSIENT | Modifier.STATIC)) != 0) {
-                    names.add(field.getName());
+                if ((field.getModifiers() & (Modifier.TRANSIENT | Modifier.STATIC)) != 0
+                        && field.getName().equals(saved.name())
+                        && (level == today.type() || mayHaveBeen(field, saved, today))) {
+                    return true;
                 }
             }
         }
-        return names;
+        return false;
     }
 
     private static SortedMap<String, FieldEntry> byName(TypeLayout layout) {
@@ -195,6 +234,10 @@ public final class EvolvedCodec extends TypeCodec {
 
     @Override
     public void fill(GraphNode node, ReadContext reader) {
+        if (keeper != null && !mayDrop.getAsBoolean()) {
+            keeper.fill(node, reader);
+            return;
+        }
         Map<String, @Nullable Object> extra = new HashMap<>();
         Set<String> unevaluated = savedLazyVals.isEmpty() ? Set.of() : new HashSet<>();
         int part = 0;
@@ -222,6 +265,9 @@ public final class EvolvedCodec extends TypeCodec {
                                 ? Conversions.convert(value, slot.field())
                                 : Loggers.fitting(slot.field().getType(), value));
             } else if (carried.contains(field.name())) {
+                if (isLibrarysCollection && value != null && isLost(field)) {
+                    throw LibraryFields.changed(today.type(), "lost", field.name());
+                }
                 List<String> others = lookalikes.get(field.name());
                 if (others != null && value != null && (isReference || Primitive.bits(value) != 0)) {
                     throw renamed(field.name(), others.getLast());
@@ -271,7 +317,7 @@ public final class EvolvedCodec extends TypeCodec {
 
     /** What needs the object's parts to be complete. */
     private void checkParts(Object value) {
-        if (!carried.isEmpty()) {
+        if (!carried.isEmpty() || keeper != null) {
             today.carried().loosen(value);
         }
         retyped.forEach(slot -> ContentsCheck.ofField(value, slot));

@@ -68,8 +68,9 @@ final class Initialisers {
     /** Lombok's {@code @Builder.Default} moves an initialiser into a static method with this before the field's name. */
     private static final String LOMBOK_DEFAULT = "$default$";
 
-    /** Null if the field may start as null or zero. Throws if only a constructor could give it its value. */
-    static @Nullable Step maybeOfAdded(ConstructorAnalysis constructors, Field field, boolean isBody) {
+    /** Null if the field may start as null or zero. Throws if only a constructor could give it its value, unless it may be unset. */
+    static @Nullable Step maybeOfAdded(
+            ConstructorAnalysis constructors, Field field, boolean isBody, boolean mayBeUnset) {
         if (field.getDeclaringClass().isRecord()) {
             return maybeOfComponent(constructors, field);
         }
@@ -78,8 +79,7 @@ final class Initialisers {
             return assignment(Step.Kind.ADDED_FIELD, field, expression, List.of(), constructors);
         }
         List<CodeElement> statement = maybeStatement(constructors, field);
-        // A transient field of a library's entry was not saved at first, and such a state must still open.
-        if (statement == null && Modifier.isTransient(field.getModifiers())) {
+        if (statement == null && mayBeUnset) {
             return null;
         }
         if (statement == null && constructors.onlyPassOn(field)) {
@@ -96,10 +96,10 @@ final class Initialisers {
             return null;
         }
         if (statement == null || constructors.assignElsewhere(field)) {
-            throw new ValueException(
-                    "the new field " + Fields.name(field) + " gets its value from a constructor, and none"
-                            + " runs for a saved object. Give it an initialiser that does all the work, or a constructor"
-                            + " without arguments that assigns its default");
+            throw new ValueException("the new field " + Fields.name(field)
+                    + " gets its value from a constructor, and none"
+                    + " runs for a saved object. Give it an initialiser that does all the work, or a constructor"
+                    + " without arguments that assigns its default" + (isBody ? "" : ". " + LibraryFields.WAY_OUT));
         }
         if (canChange(field.getType()) && constructors.read(field)) {
             throw new ValueException("the new field " + Fields.name(field) + " is read by a constructor, which may fill"
@@ -114,7 +114,7 @@ final class Initialisers {
     }
 
     /** Whether code that has a value of this type could change what is saved of it. */
-    private static boolean canChange(Class<?> type) {
+    static boolean canChange(Class<?> type) {
         return !(type.isPrimitive()
                 || type.isEnum()
                 || type.isAnnotationPresent(Shared.class)

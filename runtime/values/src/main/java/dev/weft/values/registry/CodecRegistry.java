@@ -203,7 +203,9 @@ public final class CodecRegistry {
             }
         }
         TypeCodec codec = todays(saved);
-        return codec instanceof ObjectCodec today ? EvolvedCodec.reading(saved, today) : codec;
+        return codec instanceof ObjectCodec today
+                ? EvolvedCodec.reading(saved, today, references::mayDropFields)
+                : codec;
     }
 
     /** The codec that writes today's version of the saved type. Its fields may differ from the saved ones. */

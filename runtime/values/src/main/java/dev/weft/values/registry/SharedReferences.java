@@ -43,4 +43,9 @@ public interface SharedReferences {
 
     /** A lambda or an inner object has been filled. The handles in its fields are new, and only it has them. */
     default void innerObjectRead(Object inner) {}
+
+    /** Whether a load may drop the saved value of a transient or static field. It may not while a version that saves the field may be running. */
+    default boolean mayDropFields() {
+        return true;
+    }
 }

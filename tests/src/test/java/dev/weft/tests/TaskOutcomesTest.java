@@ -3,6 +3,7 @@ package dev.weft.tests;
 import static dev.weft.tests.harness.Promises.EVENTUALLY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.weft.LogicalThread;
 import dev.weft.OnTimer;
@@ -12,7 +13,11 @@ import dev.weft.ThreadFailedError;
 import dev.weft.Timers;
 import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
+import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
+import dev.weft.tests.harness.Unwoven;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +26,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -28,6 +34,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /** What a task or a timer has told of is saved. If it cannot be, whoever waits gets an error. */
@@ -131,18 +138,44 @@ class TaskOutcomesTest {
             }
         }
 
+        void addByFuture() throws Exception {
+            POOL.submit(() -> entries.add(new ThreadLocal<>())).get();
+        }
+
+        @SuppressWarnings("unchecked")
+        void addUnseen() throws Exception {
+            MethodHandle add = MethodHandles.lookup().unreflect(Queue.class.getMethod("add", Object.class));
+            Consumer<Object> adder = Unwoven.proxy(Consumer.class, add.bindTo(entries));
+            ARRIVED.release();
+            GO_ON.acquire();
+            adder.accept("task");
+        }
+
+        void addAndAwaitAnother() throws InterruptedException {
+            entries.add("paid");
+            ARRIVED.release();
+            while (entries.size() < 2) {
+                Thread.sleep(1);
+            }
+        }
+
         void spoilForAWhile() throws InterruptedException {
             entries.add(new ThreadLocal<>());
             ARRIVED.release();
             GO_ON.acquire();
         }
 
-        void awaitSpoiling() throws InterruptedException {
+        void awaitArrival() throws InterruptedException {
             ARRIVED.acquire();
         }
 
-        void endSpoiling() {
+        void letGoOn() {
             GO_ON.release();
+        }
+
+        void closeGates() {
+            ARRIVED.drainPermits();
+            GO_ON.drainPermits();
         }
 
         void setNote(String text) {
@@ -288,14 +321,60 @@ class TaskOutcomesTest {
             journal.spoilForAWhile();
             return null;
         });
-        journal.awaitSpoiling();
+        journal.awaitArrival();
         try {
             journal.setNote("paid");
         } finally {
-            journal.endSpoiling();
+            journal.letGoOn();
         }
         assertFails(spoiler, "the spoiler", RefusedError.class);
         assertThat(journal.show()).isEqualTo("[] paid");
+    }
+
+    @Test
+    @KnownBug(value = "refused-write-stays", failsWith = "the entry of a refused call")
+    void aCallThatIsRefusedForAnothersChangeToItsOwnFieldLeavesNoWrite() throws Exception {
+        Journal journal = fresh();
+        Future<Throwable> payer = POOL.submit(() -> catchThrowable(journal::addAndAwaitAnother));
+        journal.awaitArrival();
+        journal.setNote("saved");
+        Future<Throwable> spoiler = POOL.submit(() -> catchThrowable(journal::spoilForAWhile));
+        Throwable outcome = payer.get();
+        journal.letGoOn();
+        var _ = spoiler.get();
+        journal.closeGates();
+        assertThat(outcome instanceof RefusedError && journal.show().contains("paid"))
+                .as("the entry of a refused call")
+                .isFalse();
+    }
+
+    @Test
+    void aFutureTakesItsTasksRefusalAndTheCallLives() {
+        assertThatThrownBy(fresh()::addByFuture)
+                .isInstanceOf(ExecutionException.class)
+                .hasCauseInstanceOf(RefusedError.class);
+    }
+
+    @Test
+    void anUnseenChangeToATransactionsFieldFailsWithThatTransaction() throws Exception {
+        Journal journal = fresh();
+        journal.add("first");
+        FutureTask<Void> call = new FutureTask<>(() -> {
+            journal.addUnseen();
+            return null;
+        });
+        transact(false, () -> {
+            journal.setNote("held");
+            POOL.execute(call);
+            journal.awaitArrival();
+            journal.add("transaction");
+            journal.letGoOn();
+            return assertThatThrownBy(() -> call.get(500, TimeUnit.MILLISECONDS))
+                    .isInstanceOf(TimeoutException.class);
+        });
+        assertThat(catchThrowable(call::get) != null || journal.show().contains("task"))
+                .as("an error, or the entry")
+                .isTrue();
     }
 
     @Test

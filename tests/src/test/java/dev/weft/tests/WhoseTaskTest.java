@@ -21,6 +21,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.Future;
 import java.util.concurrent.RecursiveTask;
 import java.util.concurrent.TimeUnit;
@@ -105,6 +106,30 @@ class WhoseTaskTest {
             Price left = new Price(depth - 1);
             var _ = left.fork();
             return new Price(depth - 1).compute() + left.join();
+        }
+    }
+
+    @SuppressWarnings("serial")
+    private static final class Job extends ForkJoinTask<String> {
+        final CompletableFuture<Void> done = new CompletableFuture<>();
+        private final Runnable work;
+
+        Job(Runnable work) {
+            this.work = work;
+        }
+
+        @Override
+        public String getRawResult() {
+            return "";
+        }
+
+        @Override
+        protected void setRawResult(String value) {}
+
+        @Override
+        protected boolean exec() {
+            work.run();
+            return done.complete(null);
         }
     }
 
@@ -233,35 +258,44 @@ class WhoseTaskTest {
     void aTransactionsTaskIsRefusedHoweverItIsHandedOver() throws Exception {
         Map<String, HandOver> ways = Map.of(
                 "one object many times",
-                        task -> {
-                            try (ExecutorService pool = Executors.newFixedThreadPool(2)) {
-                                for (int i = 0; i < 50; i++) {
-                                    pool.execute(task);
-                                }
-                            }
-                        },
+                task -> {
+                    try (ExecutorService pool = Executors.newFixedThreadPool(2)) {
+                        for (int i = 0; i < 50; i++) {
+                            pool.execute(task);
+                        }
+                    }
+                },
                 "a factory",
-                        task -> {
-                            Thread thread = Thread.ofVirtual().factory().newThread(task);
-                            thread.start();
-                            thread.join();
-                        },
+                task -> {
+                    Thread thread = Thread.ofVirtual().factory().newThread(task);
+                    thread.start();
+                    thread.join();
+                },
                 "with a timeout",
-                        task -> {
-                            try (ForkJoinPool pool = new ForkJoinPool(1)) {
-                                CompletableFuture<Void> done = new CompletableFuture<>();
-                                var _ = pool.submitWithTimeout(
-                                        () -> {
-                                            task.run();
-                                            return done.complete(null);
-                                        },
-                                        1,
-                                        TimeUnit.MINUTES,
-                                        null);
-                                done.join();
-                            }
-                        },
-                "a stream that turns parallel later", task -> inParallel(onAnotherThread(task)));
+                task -> {
+                    try (ForkJoinPool pool = new ForkJoinPool(1)) {
+                        CompletableFuture<Void> done = new CompletableFuture<>();
+                        var _ = pool.submitWithTimeout(
+                                () -> {
+                                    task.run();
+                                    return done.complete(null);
+                                },
+                                1,
+                                TimeUnit.MINUTES,
+                                null);
+                        done.join();
+                    }
+                },
+                "a fork/join task of its own kind",
+                task -> {
+                    try (ForkJoinPool pool = new ForkJoinPool(1)) {
+                        Job job = new Job(task);
+                        pool.execute(job);
+                        job.done.join();
+                    }
+                },
+                "a stream that turns parallel later",
+                task -> inParallel(onAnotherThread(task)));
         List<String> escaped = new ArrayList<>();
         for (var way : ways.entrySet()) {
             Credit credit = new Credit(Box.fresh(), new ConcurrentLinkedQueue<>());

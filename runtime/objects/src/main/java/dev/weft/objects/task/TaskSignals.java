@@ -17,6 +17,9 @@ import java.io.Closeable;
 import java.io.StringWriter;
 import java.util.Formatter;
 import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,6 +78,9 @@ public final class TaskSignals {
                 && frame.tasks().isVisiting()
                 && (Identity.of(via) != null || Parts.isClaimed(via))) {
             FrameTasks.publish(frame);
+            if (via instanceof CountDownLatch || via instanceof Semaphore || via instanceof BlockingQueue) {
+                FrameTasks.wake(frame);
+            }
             FrameTasks.failWaitersIfLost(frame);
             return;
         }

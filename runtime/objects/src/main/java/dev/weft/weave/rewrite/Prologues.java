@@ -25,7 +25,7 @@ import java.util.Set;
 
 /** The start of a method or a lambda that may belong to a shared object, which sends the call where it must run. */
 final class Prologues {
-    private static final Set<String> TASK_METHODS = Names.words("run call get compute");
+    private static final Set<String> TASK_METHODS = Names.words("run call get compute exec");
 
     private Prologues() {}
 

@@ -1,6 +1,7 @@
 package dev.weft.thread.state;
 
 import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,9 @@ public final class FrameTasks {
 
     /** The task's last save has been put off until a transaction ends. */
     private boolean putOff;
+
+    /** Since it last saved, the task has changed a part that others wait on. */
+    private boolean hasWoken;
 
     /** How many tasks the call has given out that may hold parts of the state. */
     private int given;
@@ -155,20 +159,40 @@ public final class FrameTasks {
         FrameTasks part = frame.tasks();
         if (part.visiting) {
             part.loss = why;
-            if (part.published) {
+            if (part.hasWoken) {
                 failWaitersIfLost(frame);
+            } else if (part.published) {
+                failWaiters(frame, why, waiter -> mayHaveRead(waiter, frame.touched()));
             }
         }
     }
 
-    /** For where a task's error cannot reach those who wait for it. An undone holder has an error of its own. */
+    /** A synchronized method does not mark which fields it reads. */
+    private static boolean mayHaveRead(Frame frame, long fields) {
+        return ((frame.read | frame.readOnly | frame.reachable()) & fields) != 0
+                || (frame.isInHold() && frame.hasReadAField);
+    }
+
+    /** For where a task's error cannot reach those who wait for it. */
     public static void failWaitersIfLost(Frame frame) {
-        FrameTasks part = frame.tasks();
-        String why = part.loss;
-        if (why != null && part.waiters != null && (part.startedBy == null || !part.startedBy.isUndone())) {
-            part.loss = null;
-            part.waiters.fail(frame, why);
+        String why = frame.tasks().loss;
+        if (why != null) {
+            frame.tasks().loss = null;
+            failWaiters(frame, why, _ -> true);
         }
+    }
+
+    /** An undone holder has an error of its own. */
+    private static void failWaiters(Frame frame, String why, Predicate<Frame> which) {
+        FrameTasks part = frame.tasks();
+        if (part.waiters != null && (part.startedBy == null || !part.startedBy.isUndone())) {
+            part.waiters.fail(frame, why, which);
+        }
+    }
+
+    /** The task is about to change a part that others wait on, such as a latch. */
+    public static void wake(Frame frame) {
+        inflate(frame).hasWoken = true;
     }
 
     /** The task goes on with unsaved changes. Whoever reads the object must save them first. */
@@ -197,6 +221,7 @@ public final class FrameTasks {
         if (published) {
             published = false;
             putOff = false;
+            hasWoken = false;
         }
     }
 

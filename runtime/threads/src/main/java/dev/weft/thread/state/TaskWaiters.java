@@ -1,6 +1,7 @@
 package dev.weft.thread.state;
 
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +21,7 @@ public record TaskWaiters(Frame giver, Frame call) {
     }
 
     /** Once both frames have left, any call that is parked in the object may be the one that waits. Takes the lock. */
-    void fail(Frame task, String why) {
+    void fail(Frame task, String why, Predicate<Frame> which) {
         try (var _ = task.segment.loop().lock()) {
             List<Frame> waiters = Stream.of(giver, call)
                     .filter(frame -> frame.resident.frames.contains(frame))
@@ -31,7 +32,7 @@ public record TaskWaiters(Frame giver, Frame call) {
                         .toList();
             }
             for (Frame waiter : waiters) {
-                if (waiter.segment != task.segment) {
+                if (waiter.segment != task.segment && which.test(waiter)) {
                     waiter.segment.kill("a task that it may wait for has lost a write to " + task.ref() + ": " + why);
                 }
             }

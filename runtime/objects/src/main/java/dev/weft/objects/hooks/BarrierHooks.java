@@ -170,6 +170,14 @@ public final class BarrierHooks {
         }
     }
 
+    /** Before the calling code gives objects to code whose changes no hook reports. */
+    public static void hidingParts() {
+        Frame frame = CurrentThreads.frame();
+        if (frame != null) {
+            FrameReports.hidingParts(frame);
+        }
+    }
+
     /** Before and after a call that may change any array. */
     public static void changingUnknown() {
         if (WriteBarrier.isOnNow()) {

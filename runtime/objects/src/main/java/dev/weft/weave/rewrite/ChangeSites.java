@@ -446,6 +446,15 @@ final class ChangeSites {
                         .allMatch(parameter -> parameter.isPrimitive() || site.owner.hierarchy.isImmutable(parameter));
     }
 
+    /** Whether the operands go to native code, or into a method handle that unwoven code may run. */
+    private boolean hidesItsOperands(InvokeInstruction call) {
+        String owner = call.owner().asInternalName();
+        String name = call.name().stringValue();
+        return owner.startsWith("java/lang/invoke/MethodHandle")
+                ? name.equals("bindTo") || name.equals("bind") || name.equals("insertArguments")
+                : site.owner.purity.isNative(owner, name);
+    }
+
     private boolean reachesOutside(InvokeInstruction call) {
         return site.owner.purity.exposes(
                 call.owner().asInternalName(), call.name().stringValue(), call.typeSymbol());
@@ -468,6 +477,9 @@ final class ChangeSites {
         }
         if (JdkEffects.fillsSupplied(call.owner().asInternalName(), type) || mayChangeUnseen(call)) {
             site.hook("changingUnseen");
+        }
+        if (mayChangeUnseen(call) && hidesItsOperands(call)) {
+            site.hook("hidingParts");
         }
         if (call.owner().name().equalsString("java/util/stream/Collectors")
                 && type.parameterList().contains(SUPPLIER)) {

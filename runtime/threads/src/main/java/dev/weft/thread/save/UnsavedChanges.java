@@ -134,7 +134,8 @@ final class UnsavedChanges {
 
     /**
      * Those of these fields that a watched call may have changed with no report. They are not as they were saved, nor as the
-     * call first found them, and nothing that the holder has done since accounts for that.
+     * call first found them, and nothing that the holder has done since accounts for that. The holder accounts for nothing in a
+     * field whose parts the call has given to code that reports no change.
      */
     long unreported(Frame frame, long among) {
         ChangeLog log = frame.saves().log();
@@ -147,12 +148,12 @@ final class UnsavedChanges {
         for (Baseline baseline : log.baselines()) {
             if (hold != null && baseline.holders() == hold.log() && (baseline.fields() & unknown) != 0) {
                 long moved = baseline.moved(checksums(baseline.fields() & unknown)) & unknown;
-                suspects |= moved == 0 ? 0 : moved & ~byHolderSince(hold, baseline);
+                suspects |= moved == 0 ? 0 : moved & (frame.saves().hidden() | ~byHolderSince(hold, baseline));
                 covered |= baseline.fields();
             }
         }
         if ((unknown & ~covered) != 0) {
-            suspects |= unknown & ~covered & ~diff.sharing(marks);
+            suspects |= unknown & ~covered & (frame.saves().hidden() | ~diff.sharing(marks));
         }
         return suspects == 0 ? 0 : diff.differing(suspects);
     }

@@ -78,6 +78,13 @@ public final class FrameReports {
         }
     }
 
+    /** The call gives objects to code whose changes no hook reports, now or later. */
+    public static void hidingParts(Frame frame) {
+        if (frame.reachable() != 0) {
+            FrameSaves.hide(frame, frame.reachable());
+        }
+    }
+
     /** A getter in the call keeps a result in the target. */
     public static void caching(Frame frame, Object target) {
         if (frame.segment != null) {

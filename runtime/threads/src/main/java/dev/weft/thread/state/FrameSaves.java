@@ -62,6 +62,9 @@ public final class FrameSaves {
     /** The frame is in its object's list. It joins when it turns unsettled, and leaves some time after. */
     private boolean listed;
 
+    /** Fields whose parts the call may have given to code that reports no change. Its own thread writes this without the lock. */
+    private volatile long hidden;
+
     private FrameSaves() {}
 
     private static FrameSaves inflate(Frame frame) {
@@ -70,6 +73,14 @@ public final class FrameSaves {
 
     public @Nullable ChangeLog log() {
         return log;
+    }
+
+    public long hidden() {
+        return hidden;
+    }
+
+    static void hide(Frame frame, long fields) {
+        inflate(frame).hidden = frame.saves().hidden() | fields;
     }
 
     public long owed() {

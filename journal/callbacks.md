@@ -65,7 +65,7 @@ Microseconds for one callback, with both objects on one of three nodes. Each ran
 | changes one of them | refused | 9,600–12,300 | 7,500–9,800 |
 | changes all of them | refused | 12,700–18,300 | 15,900–21,900 |
 
-Values that cannot change are not lent, and so keep the codec's short cut. A callback that has changed nothing sends an ordinary reply.
+Values that cannot change were not lent, and so kept the codec's short cut. That was [wrong for exceptions](bugs/thrown-argument-is-a-copy.md). A callback that has changed nothing sends an ordinary reply.
 
 Listing the parts at each re-entry first took 1,620 µs for a dock of 10,000 bookings. `PartPaths` keeps one path to each part, and checks only the paths of what is lent.
 Claims alone cannot answer, since a claim outlasts its part's removal, and `action.accept(queue.poll())` would be an error. But they can rule a value out.
@@ -94,7 +94,7 @@ The barrier has the fault for which borrowing gave it up: it refuses a lazy gett
 A kept listener that runs on its maker's node was at first only compared there. Its request now names the copies, so that the barrier guards them there too.
 
 The stack shows a callback's class, not which object it is. Where a dropped callback may have left a copy behind, one walk of the keeper's state decides.
-A listener that is never saved, and attaches a new value to its copies during its loan, can change that value unnoticed.
+A listener that is never saved, and attaches a new value to its copies during its loan, could [at first](bugs/unsaved-listener-changes-what-it-attached.md) change that value unnoticed.
 
 These are microseconds on one node, on three cores of a busy machine. Each range is of three runs in turn, and each run is the best of eight loops.
 

@@ -67,7 +67,7 @@ class ArchitectureTest {
                 .map(field -> field.getOwner().getSimpleName() + "." + field.getName());
         assertThat(open).containsExactlyInAnyOrderElementsOf(words("""
                 Frame.running FrameMarks.written FrameMarks.reached FrameMarks.filled FrameMarks.readOnly
-                FrameMarks.read FrameMarks.hasRead FrameMarks.hasReadAField FrameMarks.keepsPart FrameMarks.walked
+                FrameMarks.read FrameMarks.hasRead FrameMarks.hasReadUnmarked FrameMarks.keepsPart
                 WriteBarrier.armed WriteBarrier.threshold WriteBarrier.thresholdNow
                 """));
     }

@@ -1108,7 +1108,6 @@ class UndoingTest {
     }
 
     @Test
-    @KnownBug(value = "walker-fails", failsWith = "ThreadFailedError: .* when writes there were undone")
     void alsoOneThatHasKeptOnlyACopy() throws Exception {
         Purse purse = Weft.get(Purse.class, UUID.randomUUID().toString());
         Box gate = Box.fresh();
@@ -1172,7 +1171,7 @@ class UndoingTest {
     }
 
     @Test
-    void norOneThatTookItDuringAnothersHold() throws Exception {
+    void anEntryThatWasTakenDuringAnothersHoldIsStillTheMaps() throws Exception {
         Purse purse = Weft.get(Purse.class, UUID.randomUUID().toString());
         Box gate = Box.fresh();
         LogicalThread<Integer> taker;
@@ -1183,8 +1182,7 @@ class UndoingTest {
         }
         assertThatThrownBy(purse::spoil).isInstanceOf(RefusedError.class);
         gate.add(1);
-        assertThatThrownBy(() -> taker.join(EVENTUALLY)).hasCauseInstanceOf(ThreadFailedError.class);
-        assertThat(purse.first()).isOne();
+        assertThat(outcome(taker) + " " + purse.first()).isEqualTo("1 99");
     }
 
     @Shared
@@ -1219,6 +1217,10 @@ class UndoingTest {
             return true;
         }
 
+        synchronized String show() {
+            return jobs + " " + notes;
+        }
+
         synchronized void spoil() {
             jobs.add("c");
             notes.put("a", 0);
@@ -1226,7 +1228,7 @@ class UndoingTest {
         }
     }
 
-    private static void changeByAnothersNodeAfterARefusal(boolean inItself) throws Exception {
+    private static String changeByAnothersNodeAfterARefusal(boolean inItself) throws Exception {
         Relay relay = Weft.get(Relay.class, UUID.randomUUID().toString());
         Box gate = Box.fresh();
         LogicalThread<Boolean> taker;
@@ -1237,17 +1239,17 @@ class UndoingTest {
         }
         assertThatThrownBy(relay::spoil).isInstanceOf(RefusedError.class);
         gate.add(1);
-        var _ = taker.join(EVENTUALLY);
+        return outcome(taker) + " " + relay.show();
     }
 
     @Test
-    void norOneThatHasAnothersIterator() {
-        assertThatThrownBy(() -> changeByAnothersNodeAfterARefusal(false)).hasCauseInstanceOf(ThreadFailedError.class);
+    void soIsAnothersIteratorTheQueues() throws Exception {
+        assertThat(changeByAnothersNodeAfterARefusal(false)).isEqualTo("true [b] {a=1}");
     }
 
     @Test
-    void anEntryThatCameThroughItsOwnMapCannotBeChangedAfterAnUndoing() {
-        assertThatThrownBy(() -> changeByAnothersNodeAfterARefusal(true)).hasCauseInstanceOf(RefusedError.class);
+    void andAnEntryThatCameThroughItsOwnMap() throws Exception {
+        assertThat(changeByAnothersNodeAfterARefusal(true)).isEqualTo("true [a, b] {a=99}");
     }
 
     @Test

@@ -1,15 +1,25 @@
 package dev.weft.model;
 
+import java.util.List;
+import java.util.function.Predicate;
+
 /**
- * What an undoing could not put back in place, so that a running method may still refer to an object that is not the
- * state's.
+ * What an undoing has made <em>stale</em>: the objects that are no longer the state's, and the iterators and entries that have
+ * lost their place in a collection.
  *
  * @param fields those below which an object was replaced, dropped or moved away
- * @param movable whether one of those objects was in the saved state, where it may once have been in another field
- * @param unmarked whether one may be immutable, so that a method can have read it and have no mark
- * @param refilled the fields that hold a collection which has new nodes, so that its iterators and entries are stale
- * @param refilledBelow those that lead to such a collection by way of another object
+ * @param renewed those that lead to a collection which stays, but whose entries or iterators may be stale with no error to show it
+ * @param elsewhere those whose types allow that they once led to something stale
+ * @param toChanged those whose types allow that they once led to any object in a changed field
+ * @param unmarked whether a replaced object may be immutable, so that a method can have read it and have no mark
+ * @param isReachedFrom whether any of these values may lead to something stale. It is right only until the state next changes
  */
-public record Replaced(long fields, boolean movable, boolean unmarked, long refilled, long refilledBelow) {
-    public static final Replaced NOTHING = new Replaced(0, false, false, 0, 0);
+public record Replaced(
+        long fields,
+        long renewed,
+        long elsewhere,
+        long toChanged,
+        boolean unmarked,
+        Predicate<List<Object>> isReachedFrom) {
+    public static final Replaced NOTHING = new Replaced(0, 0, 0, 0, false, _ -> false);
 }

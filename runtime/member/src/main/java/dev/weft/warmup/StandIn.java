@@ -166,7 +166,7 @@ final class StandIn implements Invoking, Lifecycle, Encoding, Undoing {
     }
 
     @Override
-    public Replaced restore(Object body, byte[] state, long keep, long walked) {
+    public Replaced restore(Object body, byte[] state, long keep) {
         if ((keep & COUNTER) == 0) {
             ((byte[]) body)[0] = state[0];
         }

@@ -6,7 +6,6 @@ import dev.weft.objects.shared.Caches;
 import dev.weft.objects.shared.Identity;
 import dev.weft.thread.api.Undoing;
 import dev.weft.values.Values;
-import java.util.Map;
 
 /** Puts a body back to a saved state. It runs on the object's owner. */
 final class StateRestorer implements Undoing {
@@ -24,16 +23,11 @@ final class StateRestorer implements Undoing {
     }
 
     @Override
-    public Replaced restore(Object body, byte[] state, long keep, long walked) {
+    public Replaced restore(Object body, byte[] state, long keep) {
         Parts.undoing(Identity.require(body));
-        Replaced replaced = catalog.filling(body, () -> values.restore(body, state, keep, walked));
+        Replaced replaced = catalog.filling(body, () -> values.restore(body, state, keep));
         Parts.undone(Identity.require(body));
         return replaced;
-    }
-
-    @Override
-    public boolean hasEntries(Object body) {
-        return Parts.partsNow(Identity.require(body)).stream().anyMatch(Map.class::isInstance);
     }
 
     @Override

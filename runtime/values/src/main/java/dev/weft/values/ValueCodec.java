@@ -108,8 +108,8 @@ public final class ValueCodec implements Values {
     }
 
     @Override
-    public Replaced restore(Object body, byte[] state, long keep, long walked) {
-        Replaced replaced = bodyFields.restore(body, state, keep, walked);
+    public Replaced restore(Object body, byte[] state, long keep) {
+        Replaced replaced = bodyFields.restore(body, state, keep);
         refused.undone(body, codecs.ofBody(body.getClass())::scratch);
         return replaced;
     }

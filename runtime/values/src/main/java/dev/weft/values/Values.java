@@ -55,9 +55,9 @@ public interface Values {
 
     /**
      * Gives the body's fields their values in that state, but for those in the mask {@code keep}. Objects keep their identity
-     * where they can, but for the collections of the changed fields in {@code walked}.
+     * where they can.
      */
-    Replaced restore(Object body, byte[] state, long keep, long walked);
+    Replaced restore(Object body, byte[] state, long keep);
 
     /** The names of the fields in the mask, for a message. */
     String fieldNames(Object body, long fields);

@@ -124,7 +124,7 @@ class GraphTest {
         Till till = new Till();
         byte[] saved = codecs.codec.save(till);
         till.summed.cached = ++till.summed.amount;
-        assertThat(codecs.codec.restore(till, saved, 0, 0).fields()).isNotZero();
+        assertThat(codecs.codec.restore(till, saved, 0).fields()).isNotZero();
         assertThat(till.summed.amount).isZero();
         assertThat(till.summed.cached).isNull();
     }

@@ -199,7 +199,7 @@ class LoansBetweenVersionsTest {
         start(1, MUTABLE, "long added;", "added++;");
         byte[] saved = old.codecs.codec.save(body);
         lend().run();
-        var _ = old.codecs.codec.restore(body, saved, 0, 0);
+        var _ = old.codecs.codec.restore(body, saved, 0);
         assertThat(afterTheRoll()).isEqualTo("0");
     }
 }

@@ -137,9 +137,9 @@ final class BankApplication implements Invoking, Lifecycle, Encoding, Undoing {
     }
 
     @Override
-    public Replaced restore(Object body, byte[] state, long keep, long walked) {
+    public Replaced restore(Object body, byte[] state, long keep) {
         if (!(body instanceof Account account)) {
-            return rest.undoing().restore(body, state, keep, walked);
+            return rest.undoing().restore(body, state, keep);
         }
         account.take(Account.read(state), ~keep);
         return Replaced.NOTHING;

@@ -101,7 +101,7 @@ final class FakeApplication implements Invoking, Lifecycle, Encoding, Undoing {
     }
 
     @Override
-    public Replaced restore(Object body, byte[] state, long keep, long walked) {
+    public Replaced restore(Object body, byte[] state, long keep) {
         ((Body) body).take(Body.read(state), ~keep);
         return Replaced.NOTHING;
     }

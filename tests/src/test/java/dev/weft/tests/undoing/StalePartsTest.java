@@ -5,11 +5,11 @@ import static dev.weft.tests.undoing.Undone.undone;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.weft.LogicalThread;
 import dev.weft.RefusedError;
 import dev.weft.Shared;
 import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
+import dev.weft.tests.harness.Faults;
 import dev.weft.tests.harness.OnCluster;
 import java.util.ArrayList;
 import java.util.List;
@@ -91,6 +91,7 @@ class StalePartsTest {
     }
 
     private static Board begunBoard() {
+        Faults.awaitBalance(); // what an object leaves on its node does not move with it
         Board board = Weft.get(Board.class, freshKey());
         board.begin();
         return board;
@@ -121,21 +122,7 @@ class StalePartsTest {
     @Test
     void norWhileTheDeletionMayYetBeUndone() throws Exception {
         Board board = begunBoard();
-        String key = Weft.keyOf(board);
-        CompletableFuture<Void> deleted = new CompletableFuture<>();
-        CompletableFuture<Void> tried = new CompletableFuture<>();
-        LogicalThread<?> deleter = Weft.start(() -> {
-            undone(() -> {
-                delete(board);
-                deleted.complete(null);
-                tried.get();
-            });
-            return null;
-        });
-        deleted.get();
-        String task = runTask(key);
-        tried.complete(null);
-        deleter.join();
+        String task = Undone.undoneAfter(() -> delete(board), () -> runTask(Weft.keyOf(board)));
         assertThat(task + " " + board.state()).isEqualTo("refused running");
     }
 

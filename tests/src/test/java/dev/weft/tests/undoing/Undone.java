@@ -7,6 +7,8 @@ import dev.weft.RefusedError;
 import dev.weft.ThreadFailedError;
 import dev.weft.Weft;
 import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 
 /** Undoes work with no fault, by a transaction that throws. */
@@ -30,6 +32,25 @@ final class Undone {
         } catch (Declined _) {
             // That is how it is undone.
         }
+    }
+
+    /** The transaction does its work, and throws once this thread has done the rest. Returns the result of that. */
+    static <T> T undoneAfter(Work work, Callable<T> meanwhile) throws Exception {
+        CompletableFuture<Void> worked = new CompletableFuture<>();
+        CompletableFuture<Void> over = new CompletableFuture<>();
+        LogicalThread<?> transaction = Weft.start(() -> {
+            undone(() -> {
+                work.run();
+                worked.complete(null);
+                over.get();
+            });
+            return null;
+        });
+        worked.get();
+        T result = meanwhile.call();
+        over.complete(null);
+        transaction.join();
+        return result;
     }
 
     /** All objects with this key are on one node. */

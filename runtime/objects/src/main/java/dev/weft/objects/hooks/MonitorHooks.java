@@ -10,6 +10,7 @@ import dev.weft.thread.api.Threads;
 import dev.weft.thread.jvm.ClassInits;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FrameLocks;
+import dev.weft.thread.state.SavedLocals;
 import dev.weft.thread.state.ThreadSegments;
 import dev.weft.values.lending.LockWatch;
 import java.lang.reflect.Proxy;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** What woven code calls around monitors, and around waits on private locks. */
 public final class MonitorHooks {
     /** What the JVM locks in place of a shared object. */
-    private record Hold(Threads threads, Ref ref) {}
+    private record Hold(Threads threads, Ref ref) implements SavedLocals.WeaversOwn {}
 
     private MonitorHooks() {}
 

@@ -15,7 +15,7 @@ public final class FieldMarks {
         PLAIN.readOnly = -1;
         PLAIN.read = -1;
         PLAIN.hasRead = true;
-        PLAIN.hasReadAField = true;
+        PLAIN.hasReadUnmarked = true;
         PLAIN.keepsPart = true;
     }
 
@@ -31,8 +31,8 @@ public final class FieldMarks {
     /** The frame has read a field that can change. The mask is 0 in code that takes a monitor. */
     public static void looked(Frame frame, long mask) {
         met(frame);
-        if (!frame.hasReadAField) {
-            frame.hasReadAField = true;
+        if (mask == 0 && !frame.hasReadUnmarked) {
+            frame.hasReadUnmarked = true;
         }
         if ((frame.read & mask) != mask) {
             frame.read |= mask;

@@ -121,7 +121,7 @@ final class FieldSites {
         site.code.aload(site.frameSlot).loadConstant(mask);
         site.hook(
                 verdict != ReadOnlyAccess.Verdict.HARMLESS
-                        ? ReadOnlyAccess.usesOnlyElements(site, index) ? "reachedElements" : "reached"
+                        ? "reached"
                         : readsNoElement(site, index) ? "readOnlyOnce" : "readOnly");
         return 0;
     }

@@ -9,18 +9,9 @@ public interface Undoing {
         return false;
     }
 
-    /**
-     * Puts the saved state back into the body, in place where it can, leaving the fields in {@code keep} alone.
-     *
-     * @param walked fields whose collections are replaced instead, since a thread that goes on may be in a loop over them
-     */
-    Replaced restore(Object body, byte[] state, long keep, long walked);
+    /** Puts the saved state back into the body, in place where it can, leaving the fields in {@code keep} alone. */
+    Replaced restore(Object body, byte[] state, long keep);
 
-    /** Comes before {@link #restore} if a thread will go on in the body. It may not change what gets replaced. */
+    /** Comes before {@link #restore} if a thread may go on in the body with values that nobody has seen. It may not change what gets replaced. */
     default void outliving(Object body, byte[] state) {}
-
-    /** Whether the body has a map, whose entries {@link #restore} may leave behind. */
-    default boolean hasEntries(Object body) {
-        return false;
-    }
 }

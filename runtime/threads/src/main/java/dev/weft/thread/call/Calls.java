@@ -147,9 +147,6 @@ public final class Calls {
         Outgoing call = begin(segment, op, ref, payload);
         Frame frame = Objects.requireNonNull(segment.frame());
         call.canUnwind = !frame.isTiedToThread();
-        if (call.canUnwind) {
-            frame.endWalks();
-        }
         return proceed(call);
     }
 
@@ -206,6 +203,9 @@ public final class Calls {
             StreamStep.operating(segment);
         }
         frames.pause(segment, op != Op.EXIT);
+        if (segment.frame() != null && (op == Op.INVOKE || op == Op.WAIT)) {
+            segment.frame().beginCall();
+        }
         Outgoing call = new Outgoing(segment, op, ref, payload, local.loop.nanoTime());
         segment.beginCall(call);
         return call;
@@ -351,6 +351,9 @@ public final class Calls {
             }
         } finally {
             segment.endCall(call);
+            if (segment.frame() != null) {
+                segment.frame().endCall();
+            }
             frames.resume(segment, call.op, call.sinceNanos);
         }
     }

@@ -37,7 +37,7 @@ public final class LateChanges {
     /** The thread that was armed for a frame, and the number of its failure in its object. */
     private record Failure(@Nullable Thread armed, long number) {}
 
-    /** The number for a step whose failed call has left, so that nobody has noted what has changed since. */
+    /** Every field counts as changed since. It is for a call that is half undone, and for a step whose failed call has left. */
     private static final long FORGOTTEN = -1;
 
     private final Loop loop;
@@ -97,6 +97,11 @@ public final class LateChanges {
         List<Frame> steps = call.resident.frames.all();
         steps.removeIf(frame -> frame == call || FrameTasks.callOf(frame) != call || frame.isDead());
         return steps;
+    }
+
+    /** An undoing takes back changes of the dead call. Its handlers would take them back again, so no further change of its may be saved. */
+    void undone(Frame frame) {
+        failures.computeIfPresent(frame, (_, failure) -> new Failure(failure.armed, FORGOTTEN));
     }
 
     /** The thread has not failed after all. */

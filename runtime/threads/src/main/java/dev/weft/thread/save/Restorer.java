@@ -7,6 +7,7 @@ import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.resident.ResidentObjects;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.FrameFailure;
 import dev.weft.thread.state.FrameLocks;
 import dev.weft.thread.state.FrameSaves;
 import dev.weft.thread.state.FrameTasks;
@@ -20,6 +21,7 @@ import dev.weft.thread.state.ThreadSegment;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 
@@ -192,24 +194,26 @@ public final class Restorer {
                                 != 0)
                 .toList();
         failAll(saver, losers);
+        noteHalfUndone(saver, changes, losers, undone);
         if (failAll(saver, updaters)) {
             return false;
         }
+        long leftToWorkers = 0;
         if (holdGoes) {
             try (var _ = local.loop.lock()) {
                 stopTasks(resident);
+                leftToWorkers = resident.leftToWorkers();
             }
         }
-        List<Frame> spared = framesIn(saver, resident);
-        if (!spared.isEmpty() || mayLeaveAnEntryInUse(resident, body)) {
+        if (anyMayHoldPartsUnseen(resident)) {
             app.undoing().outliving(body, state);
         }
-        changes.diff.detach(changes.lentBy(Frame::isDead) & undone);
-        boolean differs = changes.diff.differing(undone) != 0;
-        long walked = spared.stream().mapToLong(Frame::allWalks).reduce(0, (a, b) -> a | b);
+        changes.diff.detach((leftToWorkers | changes.lentBy(Frame::isDead)) & undone);
+        long differing = changes.diff.differing(undone);
+        boolean differs = differing != 0;
         Replaced replaced;
         try (var _ = StuckUndoing.maybeWatch(saver, () -> letOthersOut(resident, saver))) {
-            replaced = app.undoing().restore(body, state, ~undone, walked);
+            replaced = app.undoing().restore(body, state, ~undone);
         }
         KeptHold hold = resident.kept();
         if (holdGoes && hold != null && hold.mayBeLeftLocked()) {
@@ -222,18 +226,19 @@ public final class Restorer {
             restartTransients(resident, saver, holdGoes);
             return true;
         }
+        Set<Frame> stale = StaleFrames.among(framesOf(resident), replaced);
         try (var _ = local.loop.lock()) {
             List<Frame> users = resident.frames.all().stream()
                     .filter(frame -> frame.segment != saver
-                            && (mayHold(frame, replaced) || (differs && FrameLocks.isStrandedByUndoing(frame))))
+                            && (stale.contains(frame)
+                                    || (StaleFrames.mayHaveRead(frame, differing, replaced)
+                                            && FrameLocks.isStrandedByUndoing(frame))))
                     .toList();
             failAll(saver, users);
             // A private lock that has been replaced is free, whoever had it.
             ResidentLocks.addHoldersOfOldLocks(
                     resident, users.stream().map(frame -> frame.segment).toList());
-            if (resident.locks()
-                    .isPinnedBeside(
-                            saver, replaced.movable() || replaced.unmarked() ? Frame.ALL_FIELDS : replaced.fields())) {
+            if (resident.locks().isPinnedBeside(saver, StaleFrames.fieldsOfOldLocks(replaced))) {
                 giveUp(resident, saver, "with a private lock that a thread held between its calls");
             }
             // The monitor's waiters have seen nothing of the hold, but may have seen anything else.
@@ -250,9 +255,16 @@ public final class Restorer {
             if (holdGoes
                     && resident.kept() != null
                     && resident.maker() == null
-                    && !resident.locks().isPinnedBeside(saver, Frame.ALL_FIELDS)
-                    && resident.frames.all().stream().noneMatch(FrameLocks::mayHoldPrivateLock)) {
+                    && !resident.locks().isPinnedBeside(saver, Frame.ALL_FIELDS)) {
                 failAll(saver, resident.frames.all());
+                // The next body's private locks are free, so whoever asks for one waits until these threads have left
+                // theirs.
+                ResidentLocks.addHoldersOfOldLocks(
+                        resident,
+                        resident.frames.all().stream()
+                                .filter(frame -> frame.segment != saver && FrameLocks.mayHoldPrivateLock(frame))
+                                .map(frame -> frame.segment)
+                                .toList());
                 resident.dropBody();
                 return;
             }
@@ -266,22 +278,26 @@ public final class Restorer {
         Snapshots.letDeadOut(resident);
     }
 
-    /** One thread can hand another a map's entry through any part, and no mark shows that. A change to it must then be refused. */
-    private boolean mayLeaveAnEntryInUse(ResidentObject resident, Object body) {
-        try (var _ = local.loop.lock()) {
-            if (resident.frames.all().stream().allMatch(frame -> frame.isDead() || frame.held() == 0)) {
-                return false;
-            }
-        }
-        return app.undoing().hasEntries(body);
+    /** Only an unwound frame shows all that it holds. Any other may go on with a stale part, so a change to that must be refused. */
+    private boolean anyMayHoldPartsUnseen(ResidentObject resident) {
+        return framesOf(resident).stream()
+                .anyMatch(frame -> !frame.isDead() && frame.held() != 0 && !frame.isUnwound());
     }
 
-    private static boolean mayHold(Frame frame, Replaced replaced) {
-        return (replaced.unmarked() && frame.hasUsedState())
-                || (replaced.movable() && frame.mayHoldMovedPart())
-                || ((frame.touched() | frame.readOnly) & replaced.fields()) != 0
-                || (frame.allWalks() & replaced.refilled()) != 0
-                || (frame.reachable() & replaced.refilledBelow()) != 0;
+    /** A call that had failed before the undoing can lose its unsaved changes too. */
+    private void noteHalfUndone(ThreadSegment saver, UnsavedChanges changes, List<Frame> losers, long undone) {
+        List<Frame> dead = changes.calls().stream()
+                .filter(frame -> frame.segment != saver && frame.isDead())
+                .toList();
+        long differing = dead.isEmpty() ? 0 : changes.diff.differing(undone);
+        for (Frame frame : dead) {
+            long unsaved = losers.contains(frame) ? Frame.ALL_FIELDS : FrameFailure.leftUnsaved(frame);
+            if ((unsaved & differing) != 0 && (changes.of(frame).all() & differing) != 0) {
+                try (var _ = local.loop.lock()) {
+                    lateChanges.undone(frame);
+                }
+            }
+        }
     }
 
     /** No comparison shows a change to a transient field, so it counts whether the hold's code could get at one. */
@@ -295,14 +311,10 @@ public final class Restorer {
         }
     }
 
-    private static List<Frame> framesIn(ThreadSegment saver, ResidentObject resident) {
-        List<Frame> frames = new ArrayList<>();
-        for (Frame frame = saver.frame(); frame != null; frame = frame.outer) {
-            if (frame.resident == resident) {
-                frames.add(frame);
-            }
+    private List<Frame> framesOf(ResidentObject resident) {
+        try (var _ = local.loop.lock()) {
+            return resident.frames.all();
         }
-        return frames;
     }
 
     /** Adds the calls that have a change in those fields to the list, and returns the fields with their other ones. */

@@ -17,12 +17,6 @@ public abstract sealed class FrameMarks extends FrameTimes permits FramePath {
     /** The fields whose mutable contents were reached since then. A transient field may lead into all. */
     public long reached;
 
-    /** The fields of whose collections the call may have an iterator, an entry or a view. No save clears them; see {@link FrameStack#endWalks}. */
-    public long walked;
-
-    /** The same, by way of {@linkplain PassedWalks another thread}. Savers write this, under the lock. */
-    long passedWalks;
-
     /** The fields that hold an array of primitives which was stored into, and to which no local variable leads. */
     public long filled;
 
@@ -35,8 +29,8 @@ public abstract sealed class FrameMarks extends FrameTimes permits FramePath {
     /** The call has read a field that can change, since it last called another object; see {@code Causality.isIndependent}. */
     public boolean hasRead;
 
-    /** The call has ever read such a field. */
-    public boolean hasReadAField;
+    /** The call has ever read such a field in code that takes a monitor, where {@link #read} does not say which. */
+    public boolean hasReadUnmarked;
 
     /** The call may hold a part that it only reads, and read it again with no further mark. */
     public boolean keepsPart;
@@ -65,24 +59,9 @@ public abstract sealed class FrameMarks extends FrameTimes permits FramePath {
 
     /** Marks the fields, before the call can get at their parts. */
     public final void reach(long fields) {
-        reachElements(fields);
-        walked |= fields;
-    }
-
-    /** As {@link #reach}, if the call only adds, finds or removes elements, and so gets at no node of a collection. */
-    public final void reachElements(long fields) {
         if ((reached & fields) != fields) {
             FrameReports.reaching(frame(), fields);
             reached |= fields;
-            takeOverWalks();
-        }
-    }
-
-    /** An earlier call of the same hold may have left an entry in a field. */
-    private void takeOverWalks() {
-        ResidentObject resident = frame().resident;
-        if (resident != null && resident.heldWalks != 0 && frame().isInHold()) {
-            walked |= resident.heldWalks;
         }
     }
 
@@ -94,7 +73,7 @@ public abstract sealed class FrameMarks extends FrameTimes permits FramePath {
 
     /** The call is about to change a part of these fields. */
     public final void admit(long fields) {
-        reachElements(fields);
+        reach(fields);
         if ((changed() & fields) != fields) {
             admitted |= fields;
         }
@@ -105,7 +84,6 @@ public abstract sealed class FrameMarks extends FrameTimes permits FramePath {
         if (fields != 0) {
             FrameReports.reaching(frame(), fields);
             aliased |= fields;
-            walked |= fields;
         }
     }
 
@@ -133,10 +111,6 @@ public abstract sealed class FrameMarks extends FrameTimes permits FramePath {
     }
 
     // Reading them
-
-    public final long allWalks() {
-        return walked | passedWalks;
-    }
 
     /** The fields that the call may have changed and not saved. */
     public final long touched() {
@@ -184,6 +158,6 @@ public abstract sealed class FrameMarks extends FrameTimes permits FramePath {
 
     /** Whether a local variable may hold anything of the state. */
     public final boolean hasUsedState() {
-        return hasReadAField || keepsPart || (touched() | aliased | readOnly | read) != 0;
+        return hasReadUnmarked || keepsPart || (touched() | aliased | readOnly | read) != 0;
     }
 }

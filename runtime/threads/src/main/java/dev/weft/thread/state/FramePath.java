@@ -83,6 +83,11 @@ public abstract sealed class FramePath extends FrameMarks permits FrameStack {
         return (path & (FIRST_PATH | NEEDS_STACK)) == FIRST_PATH;
     }
 
+    /** Whether a call has begun by a known path, on which no method has a value that may lead to a part. */
+    final boolean isOnPathWithNoPart() {
+        return callee == null && (path & (FIRST_PATH | MAY_HOLD_PART)) == FIRST_PATH;
+    }
+
     /** Returns the path, and forgets it. */
     public final long endPath() {
         long ended = path;

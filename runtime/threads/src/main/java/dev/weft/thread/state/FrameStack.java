@@ -5,6 +5,7 @@ import dev.weft.thread.head.PendingCall;
 import dev.weft.thread.message.Reply;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,8 @@ public abstract sealed class FrameStack extends FramePath permits Frame {
         List<StackTraceElement> stack();
     }
 
+    private static final SavedLocals NO_LOCALS = new SavedLocals(0, 0, 0, null, null, null);
+
     /** The operation that runs in the frame. Null unless all that lies below it on the Java stack can be unwound. */
     private @Nullable PendingCall operation;
 
@@ -32,6 +35,10 @@ public abstract sealed class FrameStack extends FramePath permits Frame {
 
     private @Nullable CallSite site;
     private @Nullable SavedLocals saved;
+
+    /** As {@link #saved}, but it lasts through the rewinding, to the end of the call. An undoer reads it. */
+    private @Nullable SavedLocals inHand;
+
     private boolean unwinding;
     private boolean rewinding;
 
@@ -62,14 +69,29 @@ public abstract sealed class FrameStack extends FramePath permits Frame {
         return operation != null && isPathUnwindable() && !segment.keepsThread() && segment.transaction() == null;
     }
 
+    /** The frame begins a wait, or a call of another object's method, by its present path. */
+    public final void beginCall() {
+        inHand = isOnPathWithNoPart() ? NO_LOCALS : null;
+    }
+
+    /** Whatever the frame has asked for is over, and its code goes on. */
+    public final void endCall() {
+        inHand = null;
+    }
+
     /**
-     * For a frame that may unwind at its present call. Nothing outside it has been given a part, so if its methods hold none either, and
-     * it has no unsaved field to keep one in, it has no iterator, entry or view left.
+     * All that the frame's methods have in hand that may lead to a part. Null unless that is known, as it is while the frame
+     * waits or calls, if it has unwound or its call sites have no such values. For an undoer, while the object is frozen.
      */
-    public final void endWalks() {
-        if (walked != 0 && isPathUnwindable() && (path() & MAY_HOLD_PART) == 0 && fresh() == 0) {
-            walked = 0;
-        }
+    public final @Nullable List<Object> valuesInHand() {
+        SavedLocals first = inHand;
+        return first == null
+                ? null
+                : Stream.iterate(first, Objects::nonNull, SavedLocals::next)
+                        .flatMap(locals -> Stream.of(locals.object0(), locals.object1()))
+                        .filter(value ->
+                                value != null && !(value instanceof Frame || value instanceof SavedLocals.WeaversOwn))
+                        .toList();
     }
 
     /** Where it has last unwound. */
@@ -82,7 +104,6 @@ public abstract sealed class FrameStack extends FramePath permits Frame {
     public final void beginUnwinding(CallSite from) {
         site = from;
         unwinding = true;
-        endWalks(); // a waiter has only now saved
     }
 
     public final boolean isUnwinding() {
@@ -97,6 +118,7 @@ public abstract sealed class FrameStack extends FramePath permits Frame {
     /** The call's own method has returned. */
     public final void endUnwinding() {
         unwinding = false;
+        inHand = saved;
     }
 
     public final boolean isUnwound() {

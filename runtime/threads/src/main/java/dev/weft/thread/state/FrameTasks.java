@@ -170,7 +170,7 @@ public final class FrameTasks {
     /** A synchronized method does not mark which fields it reads. */
     private static boolean mayHaveRead(Frame frame, long fields) {
         return ((frame.read | frame.readOnly | frame.reachable()) & fields) != 0
-                || (frame.isInHold() && frame.hasReadAField);
+                || (frame.isInHold() && frame.hasReadUnmarked);
     }
 
     /** For where a task's error cannot reach those who wait for it. */

@@ -15,10 +15,8 @@ public abstract sealed class ResidentHold extends Monitor permits ResidentBody {
     private long heldTouched;
     private boolean holdIsExposed;
     private boolean holdIsVoid;
+    private long abandoned;
     private volatile @Nullable SharedHold sharedHold;
-
-    /** What the hold's ended calls have {@linkplain FrameMarks#walked walked}. Until the next save, any field may have an entry that they left there. */
-    long heldWalks;
 
     /** What an undoing of the hold must take back, though no state shows it. Null for nothing. Grows under the lock. */
     private volatile @Nullable List<Runnable> takeBacks;
@@ -50,7 +48,6 @@ public abstract sealed class ResidentHold extends Monitor permits ResidentBody {
     /** All that the hold has changed so far is saved. */
     public final void holdSaved() {
         heldTouched = 0;
-        heldWalks = 0;
         forgetTakeBacks();
     }
 
@@ -67,7 +64,7 @@ public abstract sealed class ResidentHold extends Monitor permits ResidentBody {
     /** The holder's changes are undone, and it goes on holding. */
     public final void holdUndone() {
         heldTouched = 0;
-        heldWalks = 0;
+        abandoned = 0;
         sharedHold = null;
         token = 0; // the old one names a hold that is void
         holdIsVoid = false;
@@ -84,7 +81,7 @@ public abstract sealed class ResidentHold extends Monitor permits ResidentBody {
     final void holdEnded(ThreadSegment segment) {
         kept = null;
         heldTouched = 0;
-        heldWalks = 0;
+        abandoned = 0;
         token = 0;
         holdIsVoid = false;
         if (sharedHold != null) {
@@ -121,14 +118,18 @@ public abstract sealed class ResidentHold extends Monitor permits ResidentBody {
         heldTouched |= holder == null ? 0 : marks;
     }
 
-    /** A frame ends. If it is the hold's, the holder's other calls may come by its entries and iterators. */
-    final void passWalksOn(Frame ended) {
-        if (ended.walked != 0 && ended.isInHold()) {
-            heldWalks |= ended.walked;
-            for (Frame frame = ended.outer; frame != null; frame = frame.outer) {
-                frame.walked |= frame.resident == this ? heldWalks : 0;
-            }
+    /** A frame of the hold ends while workers of its parallel streams may still store into these fields. */
+    final void addAbandoned(long fields) {
+        abandoned |= fields;
+    }
+
+    /** The fields into whose parts workers of the hold's parallel streams may still store. No barrier sees the JDK's own stores. */
+    public final long leftToWorkers() {
+        long fields = abandoned;
+        for (Frame frame = holder == null ? null : holder.frame; frame != null; frame = frame.outer) {
+            fields |= frame.resident == this && StreamWorkers.anyRunFor(frame) ? frame.reachable() : 0;
         }
+        return fields;
     }
 
     /** The marks of the frames that the holder and its streams have left since it took the monitor. */

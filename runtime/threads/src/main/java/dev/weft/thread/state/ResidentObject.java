@@ -175,7 +175,7 @@ public final class ResidentObject extends ResidentSaver {
     public void pop(Frame frame) {
         FrameSaves.unwatch(frame);
         FrameFailure.noteChanges(frame);
-        passWalksOn(frame);
+        StreamWorkers.left(frame);
         frames.remove(frame);
         frame.segment.setFrame(frame.outer);
     }

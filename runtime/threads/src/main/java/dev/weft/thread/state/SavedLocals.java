@@ -18,4 +18,7 @@ public record SavedLocals(
         @Nullable SavedLocals next) {
     /** How many numbers one holds, and how many objects. */
     public static final int WIDTH = 2;
+
+    /** Marks a value that the weaver keeps in a local of its own, and that gives the application nothing. */
+    public interface WeaversOwn {}
 }

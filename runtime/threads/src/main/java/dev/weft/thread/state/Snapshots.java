@@ -97,11 +97,6 @@ public final class Snapshots {
         if (othersRun) {
             stopOthers(saver, resident, harmless);
         }
-        if (othersRun
-                || resident.frames.anyWatchedOrUnsaved()
-                || (resident.holder != null && resident.holder != saver)) {
-            PassedWalks.note(saver, resident);
-        }
         if (resident.locks().areUsed() && !isBesidePrivateLocks()) {
             try (var _ = saver.loop().lock()) {
                 if (resident.frames.anyBeside(saver) || resident.locks().isPinnedBeside(saver, Frame.ALL_FIELDS)) {

@@ -20,6 +20,9 @@ public final class StreamWorkers {
     /** One has claimed the parts, so that the write barrier sees each change that woven code makes to them. */
     private volatile boolean claimed;
 
+    /** The frame was part of a hold, and has ended. Only an operation that has thrown can have pieces left then. */
+    private volatile boolean leftItsHold;
+
     /** Those that are bound to the call. Guarded by the loop lock. */
     private final List<ThreadSegment> bound = new ArrayList<>(0);
 
@@ -32,12 +35,13 @@ public final class StreamWorkers {
     // Stores that no barrier sees
 
     /**
-     * A worker begins a piece, and must {@link #end} it. False if it must not run that, since the frame has failed and left.
+     * A worker begins a piece, and must {@link #end} it. False if it must not run that, since the frame has left, and has failed or may be undone.
      * It counts itself and then looks, and a leaving frame does the reverse.
      */
     public static boolean begin(Frame waiting) {
         of(waiting).running.incrementAndGet();
-        return !waiting.failure().hasLeftDead()
+        return !of(waiting).leftItsHold
+                && !waiting.failure().hasLeftDead()
                 && !FrameTasks.callOf(waiting).failure().hasLeftDead();
     }
 
@@ -46,6 +50,14 @@ public final class StreamWorkers {
             of(waiting).ranLate = true;
         }
         of(waiting).running.decrementAndGet();
+    }
+
+    /** Under the lock: the frame ends. The JDK passes one piece's exception on while the others still run. */
+    static void left(Frame frame) {
+        if (anyOf(frame) && frame.isInHold()) {
+            of(frame).leftItsHold = true;
+            frame.resident.addAbandoned(anyRunFor(frame) ? frame.reachable() : 0);
+        }
     }
 
     public static void markClaimed(Frame waiting) {

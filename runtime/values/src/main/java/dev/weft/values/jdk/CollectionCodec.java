@@ -9,15 +9,16 @@ import dev.weft.values.format.TypeLayout;
 import dev.weft.values.reflect.FieldSlot;
 import dev.weft.values.reflect.QueueLocks;
 import dev.weft.wire.In;
+import dev.weft.wire.Out;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.Hashtable;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Properties;
 import java.util.concurrent.BlockingQueue;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -76,6 +77,23 @@ public class CollectionCodec extends TypeCodec {
         }
     }
 
+    /**
+     * Whether two collections with equal contents also have their keys under the same hashes. They may not if a key is a shared
+     * object, which is written only by its name.
+     */
+    public final boolean hashAlike(Object one, Object other) {
+        return !is(SETTLES) || Arrays.equals(savedHashes(one), savedHashes(other));
+    }
+
+    private byte[] savedHashes(Object collection) {
+        Out out = new Out();
+        List<@Nullable Object> keys = keys(collection, partsOf(collection));
+        if (SavedHashes.areNeeded(keys.toArray(), 0, 1)) {
+            SavedHashes.write(collection, keys, out);
+        }
+        return out.toBytes();
+    }
+
     final @Nullable Object[] partsOf(Object value) {
         if (first == null && value instanceof Collection<?> elements) {
             return elementsOf(elements);
@@ -87,9 +105,9 @@ public class CollectionCodec extends TypeCodec {
         if (first != null) {
             parts.add(first.get(ownerOfFirst(value)));
         }
-        if (value instanceof Properties properties) {
+        if (value instanceof Hashtable<?, ?> table) {
             // Only its iterator takes no lock.
-            for (var entry : properties.entrySet()) {
+            for (var entry : table.entrySet()) {
                 Collections.addAll(parts, entry.getKey(), entry.getValue());
             }
         } else if (value instanceof Map<?, ?> map) {

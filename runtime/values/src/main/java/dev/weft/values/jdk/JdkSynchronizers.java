@@ -45,10 +45,7 @@ final class JdkSynchronizers {
                         (v, node) -> {});
             }
             case "atomic.LongAdder" ->
-                mutable(name, LongAdder::new, (v, w) -> w.out().i64(v.sum()), (v, in) -> {
-                    v.reset();
-                    v.add(in.i64());
-                });
+                mutable(name, LongAdder::new, (v, w) -> w.out().i64(v.sum()), (v, in) -> v.add(in.i64() - v.sum()));
             case "atomic.DoubleAdder" ->
                 mutable(name, DoubleAdder::new, (v, w) -> w.out().i64(Primitive.bits(v.sum())), (v, in) -> {
                     v.reset();

@@ -13,6 +13,7 @@ import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +53,21 @@ public final class QueueLocks {
     /** Whether the value is a queue that some thread has locked. */
     public static boolean isHeld(Object value) {
         return value instanceof BlockingQueue && of(value).stream().anyMatch(ReentrantLock::isLocked);
+    }
+
+    /** Runs the action with the locks of a queue that is not {@linkplain #isHeld held}, ahead of any stopped thread that waits for a fair one. */
+    public static <T> T barging(Collection<?> queue, Supplier<T> action) {
+        List<ReentrantLock> locks = of(queue);
+        for (ReentrantLock lock : locks) {
+            while (!lock.tryLock()) {
+                Thread.yield();
+            }
+        }
+        try {
+            return action.get();
+        } finally {
+            locks.forEach(ReentrantLock::unlock);
+        }
     }
 
     /** The queue's elements. It waits for a lock only while the queue's own code runs under it. */

@@ -46,10 +46,10 @@ public final class BodyFields {
         return new FieldDiff(codecs, graphs, references, tables, byClass.get(body.getClass()), body, state, beforeSave);
     }
 
-    /** Restores all fields but those in {@code keep}, and refills no collection of those in {@code walked}. */
-    public Replaced restore(Object body, byte[] state, long keep, long walked) {
+    /** Restores all fields but those in {@code keep}. */
+    public Replaced restore(Object body, byte[] state, long keep) {
         return new FieldRestorer(codecs, graphs, body, new SavedCopy(graphs, body, state))
-                .restore(byClass.get(body.getClass()), state, keep, walked, tables);
+                .restore(byClass.get(body.getClass()), state, keep, tables);
     }
 
     /** The fields' names, for a message. */

@@ -1,32 +1,41 @@
 package dev.weft.values.undo;
 
 import dev.weft.model.Replaced;
+import dev.weft.values.codec.GraphNode;
 import dev.weft.values.codec.TypeCodec;
 import dev.weft.values.graph.EncodedValue;
 import dev.weft.values.graph.GraphCodec;
 import dev.weft.values.graph.ObjectTable;
 import dev.weft.values.graph.ObjectTables;
 import dev.weft.values.graph.Reuse;
+import dev.weft.values.jdk.CollectionCodec;
+import dev.weft.values.jdk.JdkTypes;
+import dev.weft.values.jdk.Mending;
 import dev.weft.values.object.ObjectCodec;
 import dev.weft.values.reflect.FieldSlot;
 import dev.weft.values.reflect.QueueLocks;
 import dev.weft.values.registry.CodecRegistry;
 import java.lang.reflect.Modifier;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Puts a body's fields back as they were saved, and replaces as few objects as it can, since threads may still refer to them.
- * A field that has not changed is left alone. One that has is filled again in place as far as final fields lead, since
- * those are certainly the same objects. Below that, an object that has not changed stays, and any other is replaced. Used once.
+ * A field that has not changed is left alone. One that has is put back in place as far as final fields lead, since
+ * those are certainly the same objects. Below that, an object that has not changed stays, and any other is replaced.
+ *
+ * <p>A collection is put back by {@link Mending}. Where that cannot be done, a concurrent one is replaced, since any thread may be
+ * reading it. Any other is filled afresh. Used once.
  */
 final class FieldRestorer {
     /** The search for unchanged objects writes at most this many for each of the state's. */
@@ -42,8 +51,19 @@ final class FieldRestorer {
 
     private final Reuse reuse;
 
-    /** The saved collections whose live ones are filled again. */
-    private final Set<Object> refilledCollections = Collections.newSetFromMap(new IdentityHashMap<>());
+    private final Tokens tokens;
+    private final StaleObjects stale;
+
+    /** The saved objects whose live ones are put back in place. */
+    private final Set<Object> refilled = Collections.newSetFromMap(new IdentityHashMap<>());
+
+    /** The saved collections that final fields lead to, with their live ones. */
+    private final IdentityHashMap<Object, Object> fixedCollections = new IdentityHashMap<>();
+
+    private final IdentityHashMap<Object, Mending> mendings = new IdentityHashMap<>();
+
+    /** The live collections in which an entry or an iterator may have lost its place, with no error to show it. */
+    private final Set<Object> renewed = Collections.newSetFromMap(new IdentityHashMap<>());
 
     /** The live objects that the state was written from, by their numbers in it. Empty if they are not known. */
     private List<Object> originals = List.of();
@@ -53,11 +73,13 @@ final class FieldRestorer {
         this.graphs = graphs;
         this.body = body;
         this.saved = saved;
-        this.reuse = new Reuse(saved.objects().size());
+        this.reuse = new Reuse(saved.objects().size(), (node, _) -> mend(node));
+        this.tokens = new Tokens(codecs, graphs);
+        this.stale = new StaleObjects(tokens, body);
     }
 
-    /** Restores all fields but those in {@code keep}, and refills no collection of those in {@code walked}. */
-    Replaced restore(List<BodyField> all, byte[] state, long keep, long walked, ObjectTables tables) {
+    /** Restores all fields but those in {@code keep}. */
+    Replaced restore(List<BodyField> all, byte[] state, long keep, ObjectTables tables) {
         ObjectTable last = tables.maybeTable(body, state);
         originals = last == null ? List.of() : last.objects();
         Map<BodyField, List<EncodedValue>> changed = pairUnchanged(all);
@@ -65,21 +87,22 @@ final class FieldRestorer {
         for (boolean kept : new boolean[] {true, false}) {
             for (BodyField field : changed.keySet()) {
                 if (field.isIn(keep) == kept && field.isFixed()) {
-                    pairThroughFinalFields(
-                            field.slot.get(saved.body()), field.slot.get(body), !kept, field.isIn(walked));
+                    pairThroughFinalFields(field.slot.get(saved.body()), field.slot.get(body), !kept);
                 }
             }
         }
         boolean searchedAll = pairUnchangedBelow(changed, keep);
+        pairCollections();
+        noteFormerObjects(changed, keep);
         boolean unmarked =
                 last == null && all.stream().anyMatch(field -> !field.isIn(keep) && mayHoldALookalike(field));
         Object restored = codecs.ofBody(body.getClass()).scratch();
         ObjectTable table = graphs.readCopy(state, restored, body, reuse);
         tables.putTable(body, state, withKept(table, changed, keep));
         long replaced = 0;
-        boolean movable = false;
-        long refilled = 0;
-        long refilledBelow = 0;
+        long renewedFields = 0;
+        Set<Class<?>> staleClasses = new HashSet<>();
+        Set<Class<?>> changedClasses = new HashSet<>();
         for (BodyField field : all) {
             List<EncodedValue> versions = changed.get(field);
             if (field.isIn(keep) || (versions == null && field.slot.isReference())) {
@@ -87,22 +110,88 @@ final class FieldRestorer {
             }
             field.slot.copy(restored, body);
             if (versions != null) {
-                Object fixed = field.isFixed() ? field.slot.get(saved.body()) : null;
                 for (Object then : unpaired(versions.getFirst())) {
                     replaced |= field.bit;
-                    movable |= then != fixed;
+                    staleClasses.add(then.getClass());
                     unmarked |= !searchedAll && !codecs.isMutable(then);
                 }
                 replaced |= losesAPart(versions.getFirst(), versions.getLast()) ? field.bit : 0;
                 for (Object then : versions.getFirst().objects()) {
-                    if (refilledCollections.contains(then)) {
-                        refilled |= then == fixed ? field.bit : 0;
-                        refilledBelow |= then == fixed ? 0 : field.bit;
+                    changedClasses.add(then.getClass());
+                    if (renewed.contains(partners.get(then))) {
+                        renewedFields |= field.bit;
+                        staleClasses.add(then.getClass());
                     }
                 }
             }
         }
-        return new Replaced(replaced, movable, unmarked, refilled, refilledBelow);
+        return new Replaced(
+                replaced,
+                renewedFields,
+                FieldTypes.mayHaveLedTo(staleClasses, all, body),
+                FieldTypes.mayHaveLedTo(changedClasses, all, body),
+                unmarked,
+                stale::isReachedFrom);
+    }
+
+    /** Chooses how each changed collection is put back, now that it is known which of its elements stay. */
+    private void pairCollections() {
+        fixedCollections.forEach((then, now) -> {
+            if (partners.containsKey(then) || partners.containsKey(now) || QueueLocks.isHeld(now)) {
+                return;
+            }
+            Mending mending = new Mending((CollectionCodec) codecs.of(now.getClass()), now, tokens::of);
+            if (mending.isPossible(then, element -> tokens.of(partners.getOrDefault(element, element)), this::stays)) {
+                mendings.put(now, mending);
+                pair(then, now, true);
+            } else if (!JdkTypes.isConcurrent(now.getClass())) {
+                pair(then, now, true);
+            }
+        });
+    }
+
+    private boolean stays(@Nullable Object then) {
+        return partners.containsKey(then) ? !refilled.contains(then) : tokens.isScalar(then);
+    }
+
+    /** The reader offers each object that is put back in place. False leaves it to be filled afresh. */
+    private boolean mend(GraphNode node) {
+        if (!(node.codec() instanceof CollectionCodec)) {
+            return false;
+        }
+        Object collection = node.value();
+        Mending mending = mendings.get(collection);
+        Mending.Outcome outcome = mending == null ? Mending.Outcome.FAILED : mending.mend(node.parts());
+        boolean isConcurrent = JdkTypes.isConcurrent(collection.getClass());
+        if (outcome != Mending.Outcome.EXACT || !isConcurrent) {
+            stale.addShifted(collection);
+        }
+        // The other collections have no entries, and their iterators throw after any change.
+        if (outcome != Mending.Outcome.EXACT
+                && (isConcurrent || collection instanceof Map || collection instanceof ArrayDeque)) {
+            renewed.add(collection);
+            if (collection instanceof TreeMap<?, ?> tree) {
+                stale.addNodesOf(tree);
+            }
+        }
+        return outcome != Mending.Outcome.FAILED;
+    }
+
+    private void noteFormerObjects(Map<BodyField, List<EncodedValue>> changed, long keep) {
+        changed.forEach((field, versions) -> {
+            if (field.isIn(keep)) {
+                return;
+            }
+            stale.addFormer(field.slot.get(body));
+            for (Object then : unpaired(versions.getFirst())) {
+                Object original = maybeOriginal(then);
+                if (original == null) {
+                    stale.addUnknown(then.getClass());
+                } else {
+                    stale.addFormer(original);
+                }
+            }
+        });
     }
 
     /** The reader has made copies for a kept field that has changed, whose saved objects still stand for their originals. */
@@ -212,12 +301,14 @@ final class FieldRestorer {
         return changed;
     }
 
-    /** Pairs none if one has another partner, or is not its original: then what the fields share has changed. */
+    /** Pairs none if one has another partner, or is not its original: then what the fields share has changed. Nor if a key has been hashed anew. */
     private boolean pairAll(List<Object> then, List<Object> now) {
         for (int i = 0; i < then.size(); i++) {
             if (partners.getOrDefault(then.get(i), now.get(i)) != now.get(i)
                     || partners.getOrDefault(now.get(i), then.get(i)) != then.get(i)
-                    || isLookalike(then.get(i), now.get(i))) {
+                    || isLookalike(then.get(i), now.get(i))
+                    || (codecs.of(now.get(i).getClass()) instanceof CollectionCodec table
+                            && !table.hashAlike(then.get(i), now.get(i)))) {
                 return false;
             }
         }
@@ -228,8 +319,7 @@ final class FieldRestorer {
     }
 
     /** A final field still holds the object that it held at the save. Any other may hold a stranger. */
-    private void pairThroughFinalFields(
-            @Nullable Object firstThen, @Nullable Object firstNow, boolean refill, boolean isWalked) {
+    private void pairThroughFinalFields(@Nullable Object firstThen, @Nullable Object firstNow, boolean refill) {
         List<@Nullable Object> due = new ArrayList<>(Arrays.asList(firstThen, firstNow));
         while (!due.isEmpty()) {
             Object now = due.removeLast();
@@ -243,12 +333,14 @@ final class FieldRestorer {
                 continue;
             }
             TypeCodec of = codecs.of(now.getClass());
-            boolean hasNodes = of.isJdkObject() && (now instanceof Collection || now instanceof Map);
-            if (!refill || (of.is(TypeCodec.REFILLABLE) && !QueueLocks.isHeld(now) && !(hasNodes && isWalked))) {
-                pair(then, now, refill);
-                if (refill && hasNodes) {
-                    refilledCollections.add(then);
+            if (refill && of.is(TypeCodec.REFILLABLE) && of instanceof CollectionCodec) {
+                EncodedValue was = graphs.encode(then);
+                EncodedValue is = graphs.encode(now);
+                if (!is.matches(was) || !pairAll(was.objects(), is.objects())) {
+                    fixedCollections.put(then, now);
                 }
+            } else if (!refill || of.is(TypeCodec.REFILLABLE)) {
+                pair(then, now, refill);
                 for (FieldSlot slot : of instanceof ObjectCodec object ? object.references() : new FieldSlot[0]) {
                     if (Modifier.isFinal(slot.field().getModifiers())) {
                         due.add(slot.get(then));
@@ -262,6 +354,7 @@ final class FieldRestorer {
     private void pair(Object then, Object now, boolean refill) {
         partners.put(then, now);
         partners.put(now, then);
+        var _ = refill ? refilled.add(then) : refilled.remove(then);
         Integer number = saved.maybeNumber(then);
         if (number != null) {
             reuse.put(number, now, refill);

@@ -38,6 +38,11 @@ final class SavedCopy {
         this.state = state;
     }
 
+    /** All the fields of the class that can hold an object. */
+    static List<FieldSlot> referencesOf(Class<?> type) {
+        return REFERENCES.get(type);
+    }
+
     Object body() {
         if (body == null) {
             Object blank = RawMemory.blank(liveBody.getClass());

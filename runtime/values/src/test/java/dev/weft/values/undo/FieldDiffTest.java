@@ -58,7 +58,7 @@ class FieldDiffTest {
         yard.visits.incrementAndGet();
         yard.gate.opened++;
         yard.gate.passes.put("a", 1);
-        assertThat(codec.restore(yard, saved, 0, 0).fields()).isZero();
+        assertThat(codec.restore(yard, saved, 0).fields()).isZero();
         assertThat(codec.save(yard)).isEqualTo(saved);
         assertThat(List.of(yard.lock, yard.totals, yard.gate, yard.gate.lock, yard.gate.passes, yard.first))
                 .zipSatisfy(before, (now, then) -> assertThat(now).isSameAs(then));
@@ -69,7 +69,7 @@ class FieldDiffTest {
         Crate second = yard.crates.getLast();
         yard.crates.removeFirst();
         second.weight = 9;
-        assertThat(codec.restore(yard, saved, 0, 0).fields()).isEqualTo(bits("crates"));
+        assertThat(codec.restore(yard, saved, 0).fields()).isEqualTo(bits("crates"));
         assertThat(codec.save(yard)).isEqualTo(saved);
         assertThat(yard.crates.getFirst()).isSameAs(yard.first);
         assertThat(second.weight).isEqualTo(9);
@@ -90,7 +90,7 @@ class FieldDiffTest {
         Crate left = twins.left;
         twins.left = twins.right;
         twins.right = left;
-        assertThat(codec.restore(twins, state, 0, 0).fields()).isEqualTo(codecs.bits(Twins.class, "left", "right"));
+        assertThat(codec.restore(twins, state, 0).fields()).isEqualTo(codecs.bits(Twins.class, "left", "right"));
         assertThat(twins.left).isSameAs(left);
     }
 
@@ -109,7 +109,7 @@ class FieldDiffTest {
         codecs.keepTables();
         byte[] state = codec.save(yard);
         Crate dropped = yard.crates.removeLast();
-        codec.restore(yard, state, bits("crates", "first"), 0);
+        codec.restore(yard, state, bits("crates", "first"));
         StateDiff diff = codec.compare(yard, state, () -> {});
         assertThat(diff.fieldsWith(List.of(new Crate()), 0, -1)).isZero();
         assertThat(diff.fieldsWith(List.of(dropped), 0, -1)).isEqualTo(bits("crates"));
@@ -150,7 +150,7 @@ class FieldDiffTest {
     @Test
     void aValueThatCouldNotBeSavedIsUndone() {
         yard.anything = Thread.currentThread();
-        codec.restore(yard, saved, 0, 0);
+        codec.restore(yard, saved, 0);
         assertThat(yard.anything).isEqualTo("text");
     }
 
@@ -171,7 +171,7 @@ class FieldDiffTest {
         byte[] state = codec.save(shelf);
         shelf.label = new Label(List.of("new"));
         shelf.items.replaceAll(_ -> Optional.of(shelf.label));
-        assertThat(codec.restore(shelf, state, 0, 0).fields()).isZero();
+        assertThat(codec.restore(shelf, state, 0).fields()).isZero();
         assertThat(List.of(shelf.fixed, shelf.label, shelf.items.getFirst())).allMatch(item -> item == Label.BLANK);
         assertThat(shelf.items.get(1)).isEqualTo(Label.BLANK.words).isEqualTo(List.of("-"));
         assertThat(shelf.items.get(2)).isSameAs(Optional.empty());
@@ -182,7 +182,7 @@ class FieldDiffTest {
         yard.count++;
         yard.closed = true;
         yard.visits.set(5);
-        codec.restore(yard, saved, bits("closed", "visits"), 0);
+        codec.restore(yard, saved, bits("closed", "visits"));
         assertThat(List.of(yard.count, yard.closed, yard.visits.get())).containsExactly(1, true, 5L);
         assertThat(yard.sameVisits).isSameAs(yard.visits);
     }

@@ -7,22 +7,20 @@ import dev.weft.local.UserError;
 import dev.weft.model.Ref;
 import dev.weft.model.SavedState;
 import dev.weft.objects.ObjectSpace;
-import dev.weft.thread.api.Application;
-import dev.weft.thread.api.Threads;
+import dev.weft.objects.shared.ScratchCopy;
 import dev.weft.thread.resident.StoredKeys;
 import dev.weft.weave.AppCode;
 import dev.weft.weave.AppLoader;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** Finds out, changing nothing, whether a new application can take over every saved object from the running one. */
 final class AppCheck {
     private final Quarantine quarantine = new Quarantine();
     private long objects;
     private long untried;
-    private @Nullable Ref firstUntried;
+    private String firstUntried = "";
 
     private AppCheck() {}
 
@@ -30,42 +28,66 @@ final class AppCheck {
      * Returns the lines of its report. During a roll-out shards move both ways, so the running code must also read what
      * the new code saves.
      */
-    static List<String> run(ClusterConfig config, AppCode next, List<AppCode> running) throws InterruptedException {
+    static List<String> run(ClusterConfig config, AppCode next, List<AppCode> running, boolean acceptsUnchecked)
+            throws InterruptedException {
         List<String> refusals = ((AppLoader) next.loader()).strayHooks();
         if (!refusals.isEmpty()) {
             throw new UserError("nothing was changed, because " + String.join("\n", refusals));
         }
         MigrationWatch.requireFinished(config);
         try (Tool tool = Tool.join(config, "check-app")) {
-            return Tool.retrying(() -> new AppCheck().checkAll(tool, next, running));
+            return Tool.retrying(() -> new AppCheck()
+                    .checkAll(tool, next, running)
+                    .report(acceptsUnchecked || isUnchanged(next, running)));
         }
     }
 
-    private List<String> checkAll(Tool tool, AppCode next, List<AppCode> running) {
-        Threads threads = quarantine.around(tool.threads());
-        try (ObjectSpace after = new ObjectSpace(next.loader(), threads, "check-app")) {
-            after.install();
+    private static boolean isUnchanged(AppCode next, List<AppCode> running) {
+        return !running.isEmpty()
+                && running.stream().allMatch(old -> old.digest().equals(next.digest()));
+    }
+
+    private AppCheck checkAll(Tool tool, AppCode next, List<AppCode> running) {
+        ObjectSpace after = quarantine.spaceOf(next.loader());
+        try {
             List<RunningVersion> before = running.stream()
-                    .map(code -> new RunningVersion(code, threads))
+                    .map(code -> new RunningVersion(code, quarantine))
                     .toList();
             before.forEach(old -> old.requireSameEquality((AppLoader) next.loader()));
-            tool.states().export(object -> {
-                if (StoredKeys.isObject(object.ref())) {
-                    count(object, after.application(), before);
+            do {
+                if (quarantine.lacksKeys()) {
+                    quarantine.fetchKeys(tool.states());
                 }
-            });
+                objects = 0;
+                untried = 0;
+                tool.states().export(object -> {
+                    if (StoredKeys.isObject(object.ref())) {
+                        count(object, after, before);
+                    }
+                });
+            } while (quarantine.lacksKeys());
+        } finally {
+            after.install(); // in place of whichever version ran last
+            after.close();
         }
-        return untried == 0
-                ? List.of("The new code can take over all " + Console.count(objects, "object") + ".")
-                : List.of(
-                        "The new code can take over " + (objects - untried) + " of " + Console.count(objects, "object")
-                                + ".",
-                        "The other " + untried + ", such as " + firstUntried
-                                + ", could not be tried to the end: loading them"
-                                + " uses other shared objects, which a check must not do. Their nodes check them as they load them.");
+        return this;
     }
 
-    private void count(SavedState object, Application after, List<RunningVersion> before) {
+    private List<String> report(boolean acceptsUnchecked) {
+        if (untried == 0) {
+            return List.of("The new code can take over all " + Console.count(objects, "object") + ".");
+        }
+        String gap =
+                untried + " of " + Console.count(objects, "object") + " could not be checked, such as " + firstUntried;
+        if (!acceptsUnchecked) {
+            throw new UserError("nothing was changed, because " + gap
+                    + "\nMove that work from the initialiser to an @OnLoad method, and let keys hash and sort by saved fields."
+                    + " Or pass --accept-unchecked, and leave it to the nodes to refuse what they cannot load.");
+        }
+        return List.of("The new code can take over " + Console.count(objects - untried, "object") + ".", gap);
+    }
+
+    private void count(SavedState object, ObjectSpace after, List<RunningVersion> before) {
         UserError unfit = null;
         try {
             check(object, after, before);
@@ -73,18 +95,20 @@ final class AppCheck {
             unfit = e;
         }
         objects++;
-        if (quarantine.takeRefusal()) {
-            firstUntried = untried++ == 0 ? object.ref() : firstUntried;
+        String lack = quarantine.endTrial(unfit != null);
+        if (lack != null) {
+            firstUntried = untried++ == 0 ? object.ref() + ": " + lack : firstUntried;
         } else if (unfit != null) {
             throw unfit;
         }
     }
 
-    private static void check(SavedState object, Application after, List<RunningVersion> before) {
+    private void check(SavedState object, ObjectSpace after, List<RunningVersion> before) {
         Ref ref = object.ref();
-        Object body = takingOver(ref, () -> after.lifecycle().load(ref, object.state(), _ -> {}));
-        before.forEach(old -> old.requireSameKeys(object, body));
-        byte[] resaved = takingOver(ref, () -> after.encoding().save(body));
+        ScratchCopy copy = takingOver(ref, () -> quarantine.load(after, ref, object.state()));
+        before.forEach(old -> old.requireSameKeys(object, copy));
+        after.install();
+        byte[] resaved = takingOver(ref, () -> after.save(copy));
         if (!Arrays.equals(resaved, object.state())) {
             before.forEach(old -> old.requireReadable(ref, resaved));
         }

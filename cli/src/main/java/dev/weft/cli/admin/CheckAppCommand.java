@@ -22,6 +22,9 @@ public final class CheckAppCommand implements Callable<Integer> {
     @Mixin
     AppOption app = new AppOption();
 
+    @Mixin
+    UncheckedOption unchecked = new UncheckedOption();
+
     @Option(
             names = "--beside",
             paramLabel = "OLD.jar",
@@ -34,7 +37,7 @@ public final class CheckAppCommand implements Callable<Integer> {
         List<AppCode> running = beside.isEmpty() ? List.of() : List.of(UserError.ifRefused(() -> AppCode.load(beside)));
         AppCode next = app.load();
         HoldWarnings.print(next);
-        AppCheck.run(dir.config(), next, running).forEach(System.out::println);
+        AppCheck.run(dir.config(), next, running, unchecked.isAccepted).forEach(System.out::println);
         return 0;
     }
 }

@@ -35,6 +35,9 @@ public final class RollCommand implements Callable<Integer> {
     AppOption app = new AppOption();
 
     @Mixin
+    UncheckedOption unchecked = new UncheckedOption();
+
+    @Mixin
     DeadlineOption deadline = new DeadlineOption();
 
     @Override
@@ -68,7 +71,7 @@ public final class RollCommand implements Callable<Integer> {
                     node -> Drain.requireRoom(admin, List.of(node.profile().name())));
             List<AppCode> running =
                     cluster.installedApps().stream().map(AppCode::load).toList();
-            AppCheck.run(cluster.config(), next, running).forEach(Console::say);
+            AppCheck.run(cluster.config(), next, running, unchecked.isAccepted).forEach(Console::say);
             cluster.installApp(app.jars);
             List<String> outdated = withThoseStartedSince(nodes, cluster);
             rollControllers(cluster, admin, status.leader());

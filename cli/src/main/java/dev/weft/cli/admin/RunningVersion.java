@@ -6,8 +6,7 @@ import dev.weft.model.Ref;
 import dev.weft.model.SavedState;
 import dev.weft.objects.ObjectSpace;
 import dev.weft.objects.shared.Identity;
-import dev.weft.thread.api.Application;
-import dev.weft.thread.api.Threads;
+import dev.weft.objects.shared.ScratchCopy;
 import dev.weft.values.naming.FormerNames;
 import dev.weft.values.object.EvolvedCodec;
 import dev.weft.values.object.HiddenTables;
@@ -17,19 +16,22 @@ import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** What a new application must fit, if it is to be rolled in beside one that runs. Each check throws UserError. */
 final class RunningVersion {
     private final AppLoader loader;
-    private final Application loading;
+    private final Quarantine quarantine;
+    private final ObjectSpace loading;
 
     /** Only for {@link EvolvedCodec#keepingFields}. */
-    private final Application keepingFields;
+    private final ObjectSpace keepingFields;
 
-    RunningVersion(AppCode code, Threads threads) {
+    RunningVersion(AppCode code, Quarantine quarantine) {
+        this.quarantine = quarantine;
         loader = (AppLoader) code.loader();
-        loading = new ObjectSpace(loader, threads, "check-app").application();
-        keepingFields = new ObjectSpace(loader, threads, "check-app").application();
+        loading = quarantine.spaceOf(loader);
+        keepingFields = quarantine.spaceOf(loader);
     }
 
     /** A handle answers these by itself unless its own version of the class overrides them, so the versions would disagree. */
@@ -61,19 +63,21 @@ final class RunningVersion {
         }
     }
 
-    /** @param body has just been loaded from that state by the new code */
-    void requireSameKeys(SavedState object, Object body) {
-        List<Object> after = objectsOf(body, object.state());
+    /** @param copy has just been loaded from that state by the new code */
+    void requireSameKeys(SavedState object, ScratchCopy copy) {
+        List<Object> after = objectsOf(copy.body(), object.state());
         if (after.stream().noneMatch(HiddenTables::isOne)) {
             return;
         }
         List<Object> before;
         try {
-            before = objectsOf(loading.lifecycle().load(object.ref(), object.state(), _ -> {}), object.state());
+            before = objectsOf(
+                    quarantine.load(loading, object.ref(), object.state()).body(), object.state());
         } catch (RefusedError | RuntimeException | LinkageError _) {
             return; // the new code may be what mends it
         }
-        String lost = HiddenTables.maybeLostKey(before, after, value -> Identity.of(value) != null);
+        String lost = copy.<@Nullable String, RuntimeException>run(
+                () -> HiddenTables.maybeLostKey(before, after, value -> Identity.of(value) != null));
         if (lost != null) {
             throw new UserError("nothing was changed, because in " + object.ref() + ", " + lost + ".");
         }
@@ -89,7 +93,7 @@ final class RunningVersion {
     /** During a roll-out shards move both ways, so the running code must read what the new code saves. */
     void requireReadable(Ref ref, byte[] resaved) {
         try {
-            EvolvedCodec.keepingFields(() -> keepingFields.lifecycle().load(ref, resaved, _ -> {}));
+            EvolvedCodec.keepingFields(() -> quarantine.load(keepingFields, ref, resaved));
         } catch (RefusedError | RuntimeException | LinkageError e) {
             throw new UserError(
                     "nothing was changed, because the running code could not read " + ref + " once the new code"

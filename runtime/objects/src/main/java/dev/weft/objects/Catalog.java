@@ -6,9 +6,11 @@ import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
 import dev.weft.objects.shared.Identity;
 import dev.weft.objects.shared.IdentityMap;
+import dev.weft.objects.shared.ScratchCopy;
 import dev.weft.objects.shared.SharedType;
 import dev.weft.thread.state.Snapshots;
 import dev.weft.values.Values;
+import dev.weft.values.codec.DeferredOrders;
 import dev.weft.values.codec.KeyUse;
 import dev.weft.values.graph.ObjectTable;
 import dev.weft.values.naming.FormerNames;
@@ -70,6 +72,27 @@ final class Catalog implements Values.References {
             read.run();
             return 0;
         }));
+    }
+
+    /** Reads state into a scratch copy, as its own code. An order that its keys' saved states cannot tell stays unchecked. */
+    void load(ScratchCopy copy, Values values, byte[] state) {
+        Object body = copy.body();
+        DeferredOrders unchecked = new DeferredOrders(false, copy.identity.type.callbacks.hasOnLoad());
+        var _ = copy.run(() -> {
+            if (mayMeetOuterLoad(copy.identity.type) || !values.loadIfPlain(body, state)) {
+                loading(body, () -> unchecked.collect(() -> values.load(body, state)));
+            }
+            return body;
+        });
+        copy.requireNoRefusal();
+    }
+
+    /** A save calls only to check keys. */
+    byte[] save(ScratchCopy copy, Values values) {
+        Object body = copy.body();
+        byte[] state = copy.run(() -> KeyUse.SEARCH.during(() -> filling(body, () -> values.save(body))));
+        copy.requireNoRefusal();
+        return state;
     }
 
     /**

@@ -7,6 +7,7 @@ import dev.weft.Timers;
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
 import dev.weft.objects.shared.Identity;
+import dev.weft.objects.shared.ScratchCopy;
 import dev.weft.objects.shared.SharedType;
 import dev.weft.objects.task.Tasks;
 import dev.weft.spi.Backend;
@@ -137,7 +138,7 @@ final class ClusterBackend implements Backend {
 
     private static void requireFreeToAct() {
         ClassInits.requireNone();
-        Scans.refuse("uses", "a method of Weft other than get, keyOf and nodeName");
+        ScratchCopy.refuse("uses", "a method of Weft other than get, keyOf and nodeName");
     }
 
     private void refuseInTransaction(String method, String causeAndFix) {
@@ -205,6 +206,7 @@ final class ClusterBackend implements Backend {
 
     @Override
     public <V> LogicalThread<V> startStandIn(String name, Callable<V> task) {
+        ScratchCopy.refuse("starts", "a logical thread");
         Outcome outcome = threads.startStandIn(name, withContext(name, task), encoder);
         return new ThreadHandle<>(space, outcome.thread(), outcome);
     }
@@ -216,6 +218,7 @@ final class ClusterBackend implements Backend {
 
     @Override
     public long fencingToken(Object shared) {
+        ScratchCopy.refuse("uses", "Weft.fencingToken");
         return threads.fencingToken(Identity.require(shared).ref);
     }
 

@@ -4,6 +4,7 @@ import dev.weft.RefusedError;
 import dev.weft.objects.barrier.BorrowedStores;
 import dev.weft.objects.shared.Immutables;
 import dev.weft.objects.shared.Operation;
+import dev.weft.objects.shared.ScratchCopy;
 import dev.weft.thread.jvm.OutOfMemory;
 import dev.weft.values.Values;
 import dev.weft.values.codec.KeyUse;
@@ -115,7 +116,7 @@ final class Messages {
         out.i64(id);
         KeyUse use = KeyUse.current();
         if (use != KeyUse.NONE) {
-            out.u8(use != KeyUse.PROBE && StateUpgrades.isUnderWay() ? MIGRATION_PROBE : markOf(use));
+            out.u8(markOf(use));
         }
     }
 
@@ -152,6 +153,10 @@ final class Messages {
     }
 
     private static byte markOf(KeyUse use) {
+        ScratchCopy copy = ScratchCopy.current();
+        if (copy != null && use != KeyUse.PROBE) {
+            return copy.purpose == ScratchCopy.Purpose.CHECK ? PROBE : MIGRATION_PROBE; // a check burdens no node
+        }
         return use == KeyUse.PROBE ? PROBE : use == KeyUse.EXISTING ? EXISTING : FOR_KEYS;
     }
 

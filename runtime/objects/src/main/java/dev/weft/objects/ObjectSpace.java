@@ -1,7 +1,9 @@
 package dev.weft.objects;
 
 import dev.weft.context.Contexts;
+import dev.weft.model.Ref;
 import dev.weft.objects.shared.CurrentThreads;
+import dev.weft.objects.shared.ScratchCopy;
 import dev.weft.spi.Backend;
 import dev.weft.spi.Backends;
 import dev.weft.spi.ContextCarrier;
@@ -79,6 +81,19 @@ public final class ObjectSpace implements AutoCloseable {
     /** For a node whose application has that digest, and shared classes with those stored names. */
     public StateUpgrader upgrader(String digest, List<String> storedNames) {
         return new StateUpgrades(loader, catalog, values, digest, Set.copyOf(storedNames));
+    }
+
+    /** For a tool that tries these classes on a saved state. */
+    public ScratchCopy blankCopy(Ref ref) {
+        return ScratchCopy.blank(catalog.typeOf(ref), ref, ScratchCopy.Purpose.CHECK);
+    }
+
+    public void load(ScratchCopy blank, byte[] state) {
+        catalog.load(blank, values, state);
+    }
+
+    public byte[] save(ScratchCopy copy) {
+        return catalog.save(copy, values);
     }
 
     /** Makes this the process's backend, for the public API and for woven code. */

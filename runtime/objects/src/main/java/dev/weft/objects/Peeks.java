@@ -5,6 +5,8 @@ import dev.weft.model.UnansweredKeys;
 import dev.weft.objects.shared.Constructions;
 import dev.weft.objects.shared.Identity;
 import dev.weft.objects.shared.Operation;
+import dev.weft.objects.shared.ScratchCopy;
+import dev.weft.objects.shared.ScratchCopy.Purpose;
 import dev.weft.objects.shared.SharedType;
 import dev.weft.thread.state.Frame;
 import dev.weft.values.Values;
@@ -68,8 +70,7 @@ final class Peeks {
             SILENCE.get().anyButForOrder |= KeyUse.current() != KeyUse.ORDER && KeyUse.current() != KeyUse.PROBE;
             throw new CutOff();
         }
-        StateUpgrades.calling(operation);
-        Scans.refuse("calls", operation);
+        ScratchCopy.calling(operation);
     }
 
     /** See {@code SharedReferences.withoutCalls}. */
@@ -95,7 +96,7 @@ final class Peeks {
                 return messages.threw(UnansweredKeys.absent(ref));
             }
             return operation != null && reads != null && reads.only() && use != KeyUse.NONE
-                    ? peekAbsent(new Identity(type, ref), operation, reads, in)
+                    ? peekAbsent(type, ref, operation, reads, in)
                     : null;
         }
         boolean must = rather && use != KeyUse.NONE;
@@ -108,15 +109,17 @@ final class Peeks {
                 || (!rather && (state.length >= LARGE_BYTES || type.hasTransients()))) {
             return null;
         }
-        Identity identity = new Identity(type, ref);
-        Object copy = type.blank(identity);
-        identity.bind(copy);
-        identity.markScratch();
         Silence reading = new Silence();
-        try {
+        try (ScratchCopy scratch = ScratchCopy.blank(type, ref, Purpose.KEY)) {
+            Identity identity = scratch.identity;
+            Object copy = scratch.body();
             DeferredOrders unused = new DeferredOrders(true, false); // those of the asking load are not the copy's
             Runnable fill = () -> identity.setHasAddedFields(unused.collect(() -> values.load(copy, state)));
-            ScopedValue.where(SILENCE, reading).run(() -> catalog.loading(copy, fill));
+            var _ = scratch.run(() -> {
+                ScopedValue.where(SILENCE, reading).run(() -> catalog.loading(copy, fill));
+                return copy;
+            });
+            scratch.requireNoRefusal();
             // Only a real load saves what it has given an added field.
             if ((identity.hasAddedFields() && !rather) || (reading.anyButKeyMethods && reads.transients())) {
                 return null;
@@ -134,11 +137,9 @@ final class Peeks {
     }
 
     /** Hashing a deleted key must not make it anew. It answers as a new object would, if that takes no code with an effect. */
-    private byte @Nullable [] peekAbsent(Identity identity, Operation operation, Reads reads, In in) {
-        SharedType type = identity.type;
-        identity.markScratch();
-        identity.setLoader(Thread.currentThread());
-        try {
+    private byte @Nullable [] peekAbsent(SharedType type, Ref ref, Operation operation, Reads reads, In in) {
+        try (ScratchCopy scratch = new ScratchCopy(type, ref, Purpose.KEY)) {
+            Identity identity = scratch.identity;
             if (!reads.fields()) {
                 identity.bind(type.blank(identity));
             } else if (Reads.isConstructorInert(type.type) && !type.callbacks.hasOnLoad()) {
@@ -152,11 +153,11 @@ final class Peeks {
         }
     }
 
+    /** The method answers for the real object, so it is the asker's code and not the copy's own. */
     private byte @Nullable [] answer(
             Identity identity, Operation operation, @Nullable Object[] arguments, boolean inSilence) throws Throwable {
         Frame frame = new Frame(identity.ref);
         frame.bind(Objects.requireNonNull(identity.body()));
-        identity.setLoader(Thread.currentThread());
         Silence running = new Silence();
         Object result = inSilence
                 ? ScopedValue.where(SILENCE, running).call(() -> operation.run(frame, arguments))

@@ -3,14 +3,14 @@ package dev.weft.objects;
 import dev.weft.RefusedError;
 import dev.weft.ThreadFailedError;
 import dev.weft.model.Ref;
-import dev.weft.objects.shared.Identity;
+import dev.weft.objects.shared.ScratchCopy;
+import dev.weft.objects.shared.ScratchCopy.Purpose;
 import dev.weft.objects.shared.SharedType;
 import dev.weft.spi.SharedClasses;
 import dev.weft.thread.api.Threads;
 import dev.weft.thread.api.Viewer;
 import dev.weft.thread.jvm.OutOfMemory;
 import dev.weft.values.Values;
-import dev.weft.values.codec.DeferredOrders;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.nio.charset.StandardCharsets;
@@ -25,16 +25,9 @@ import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Both ends of {@code Weft.scan}, and the nodes' end of the tools' views. Each object is read into a scratch copy, which is a plain object for
- * ever: its methods run in place, on any thread, and its monitor is the JVM's.
+ * Both ends of {@code Weft.scan}, and the nodes' end of the tools' views. Each object is read into a {@link ScratchCopy}.
  */
 final class Scans {
-    /** The copy that the application's code is looking at. */
-    private static final ScopedValue<Object> COPY = ScopedValue.newInstance();
-
-    /** It spares every call a look at {@link #COPY} until this process has served a scan. */
-    private static volatile boolean any;
-
     private final Threads threads;
     private final Catalog catalog;
     private final Values values;
@@ -45,21 +38,6 @@ final class Scans {
         this.catalog = catalog;
         this.values = values;
         this.messages = messages;
-    }
-
-    /** Null unless the calling code is a scan's hook, filter or view. */
-    static @Nullable Object currentCopy() {
-        return any && COPY.isBound() ? COPY.get() : null;
-    }
-
-    /** Comes before each use of a shared object. */
-    static void refuse(String verb, Object target) {
-        Object copy = currentCopy();
-        if (copy != null) {
-            throw new RefusedError("The scan of " + Identity.require(copy).ref + " " + verb + " " + target
-                    + " in its filter, its view or the load hook, which see only a copy of that one object."
-                    + " Have the view return what is needed, and use other objects in the stream.");
-        }
     }
 
     // The caller's end
@@ -109,12 +87,12 @@ final class Scans {
         @Nullable Object[] code = values.read(new In(request));
         Predicate<Object> filter = (Predicate<Object>) Objects.requireNonNull(code[0]);
         Function<Object, ?> view = (Function<Object, ?>) Objects.requireNonNull(code[1]);
-        any = true;
         return (ref, state) -> {
             threads.poll();
-            try {
-                Object copy = load(type, ref, state);
-                return ScopedValue.where(COPY, copy).call(() -> {
+            try (ScratchCopy scratch = ScratchCopy.blank(type, ref, Purpose.SCAN)) {
+                catalog.load(scratch, values, state);
+                Object copy = scratch.body();
+                return scratch.<byte @Nullable [], RuntimeException>run(() -> {
                     type.callbacks.onLoad(copy);
                     return filter.test(copy)
                             ? messages.returned(view.apply(copy), "the result of a scan's view")
@@ -131,8 +109,9 @@ final class Scans {
     private byte[] describe(SharedType type, Ref ref, byte[] state) {
         threads.poll();
         String line;
-        try {
-            line = "+" + StateJson.of(type.type, ref.key(), load(type, ref, state), state.length);
+        try (ScratchCopy copy = ScratchCopy.blank(type, ref, Purpose.LOOK)) {
+            catalog.load(copy, values, state);
+            line = "+" + copy.run(() -> StateJson.of(type.type, ref.key(), copy.body(), state.length));
         } catch (ThreadFailedError e) {
             throw e;
         } catch (RuntimeException | Error e) {
@@ -142,21 +121,5 @@ final class Scans {
                             type.type, ref.key(), e instanceof RefusedError ? "" + e.getMessage() : e.toString());
         }
         return line.getBytes(StandardCharsets.UTF_8);
-    }
-
-    private Object load(SharedType type, Ref ref, byte[] state) {
-        Identity identity = new Identity(type, ref);
-        Object copy = type.blank(identity);
-        identity.bind(copy);
-        identity.markScratch();
-        if (!values.loadIfPlain(copy, state)) {
-            DeferredOrders unchecked = new DeferredOrders(false, type.callbacks.hasOnLoad());
-            StateUpgrades.loadWithProbesOnly(
-                    "a look at saved states does not do. Call a method of " + ref
-                            + " first, which saves its new fields.",
-                    () -> catalog.loading(copy, () -> unchecked.collect(() -> values.load(copy, state))));
-        }
-        identity.setLoader(Thread.currentThread());
-        return copy;
     }
 }

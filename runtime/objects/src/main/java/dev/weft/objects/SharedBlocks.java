@@ -3,6 +3,7 @@ package dev.weft.objects;
 import dev.weft.model.Ref;
 import dev.weft.objects.barrier.LateStores;
 import dev.weft.objects.shared.Deletion;
+import dev.weft.objects.shared.ScratchCopy;
 import dev.weft.spi.SharedClasses;
 import dev.weft.thread.api.ConstructorFailure;
 import dev.weft.thread.api.Threads;
@@ -28,7 +29,7 @@ public final class SharedBlocks {
 
     /** As {@link #enter}, for a caller that must tell a constructor's exception from that of the wait. */
     static void take(Threads threads, Ref ref) {
-        Scans.refuse("locks", ref);
+        ScratchCopy.refuse("locks", ref);
         threads.enter(ref);
         if (LockWatch.any()) {
             LockWatch.lockingShared(LateStores.nameOf(ref));

@@ -3,12 +3,11 @@ package dev.weft.objects;
 import dev.weft.RefusedError;
 import dev.weft.ThreadFailedError;
 import dev.weft.model.Ref;
-import dev.weft.objects.shared.Identity;
-import dev.weft.objects.shared.Operation;
+import dev.weft.objects.shared.ScratchCopy;
+import dev.weft.objects.shared.ScratchCopy.Purpose;
 import dev.weft.thread.api.StateUpgrader;
 import dev.weft.values.ValueCodec;
 import dev.weft.values.Values;
-import dev.weft.values.codec.DeferredOrders;
 import dev.weft.values.codec.KeyUse;
 import dev.weft.values.format.Tag;
 import dev.weft.values.graph.IdleBody;
@@ -17,26 +16,11 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Saves an earlier release's state anew, by way of a scratch copy. That runs no constructor and no hook, and neither loads nor makes
+ * Saves an earlier release's state anew, by way of a {@link ScratchCopy}. That runs no constructor and no hook, and neither loads nor makes
  * any object: its keys are only {@linkplain KeyUse#PROBE probed}. A collection whose keys do not all answer is saved without their
  * hashes, or with its order unchecked, so its next load asks them.
  */
 final class StateUpgrades implements StateUpgrader {
-    private static final ScopedValue<Attempt> ATTEMPT = ScopedValue.newInstance();
-
-    private static final class Attempt {
-        /** Kept, since a load goes on after an initialiser has thrown. */
-        @Nullable
-        RefusedError refusedCall;
-
-        /** Ends the sentence that refuses a call. */
-        final String causeAndFix;
-
-        Attempt(String causeAndFix) {
-            this.causeAndFix = causeAndFix;
-        }
-    }
-
     private final ClassLoader loader;
     private final Catalog catalog;
     private final Values values;
@@ -52,32 +36,6 @@ final class StateUpgrades implements StateUpgrader {
         this.values = values;
         this.digest = digest;
         this.storedNames = storedNames;
-    }
-
-    /** Comes before each call on a shared object. */
-    static void calling(Operation operation) {
-        if (ATTEMPT.isBound()) {
-            Attempt attempt = ATTEMPT.get();
-            if (KeyUse.current() == KeyUse.NONE) {
-                attempt.refusedCall =
-                        new RefusedError("loading it calls " + operation + ", which " + attempt.causeAndFix);
-                throw attempt.refusedCall;
-            }
-        }
-    }
-
-    /** Runs the load of another scratch copy under the same rules. */
-    static void loadWithProbesOnly(String causeAndFix, Runnable load) {
-        Attempt attempt = new Attempt(causeAndFix);
-        ScopedValue.where(ATTEMPT, attempt).run(load);
-        if (attempt.refusedCall != null) {
-            throw attempt.refusedCall;
-        }
-    }
-
-    /** Whether this thread is saving a state anew, or loading under the same rules. */
-    static boolean isUnderWay() {
-        return ATTEMPT.isBound();
     }
 
     @Override
@@ -97,51 +55,43 @@ final class StateUpgrades implements StateUpgrader {
 
     @Override
     public byte[] upgrade(Ref ref, byte[] state, boolean mayDropFields) {
-        Attempt attempt = new Attempt(
-                "a migration does not do. Call a method that changes the object, which saves it in the new format.");
         try {
-            byte[] upgraded = ScopedValue.where(ATTEMPT, attempt).call(() -> resave(ref, state, mayDropFields));
-            if (attempt.refusedCall == null) {
-                return upgraded;
-            }
-        } catch (ThreadFailedError e) {
+            return mayDropFields ? resave(values, ref, state) : resaveKeepingFields(ref, state);
+        } catch (ThreadFailedError | RefusedError e) {
             throw e;
-        } catch (RuntimeException | Error e) {
-            if (attempt.refusedCall == null) {
-                throw e instanceof RefusedError refusal ? refusal : new RefusedError("loading or saving it threw " + e);
-            }
+        } catch (Throwable e) {
+            throw new RefusedError("loading or saving it threw " + e);
         }
-        throw attempt.refusedCall;
     }
 
     /** With the wrong version of the application, dropping fields would delete them in every object before anybody noticed. */
-    private byte[] resave(Ref ref, byte[] state, boolean mayDropFields) {
-        if (mayDropFields) {
-            return save(values, load(values, ref, state));
+    private byte[] resaveKeepingFields(Ref ref, byte[] state) {
+        try (ScratchCopy copy = blank(ref)) {
+            try {
+                EvolvedCodec.keepingFields(() -> load(keeping(), copy, state));
+            } catch (RefusedError e) {
+                try (ScratchCopy other = blank(ref)) {
+                    load(values, other, state); // throws too, unless a dropped field is all that is wrong
+                }
+                throw new RefusedError(e.getMessage() + " If that is meant, run `weft migrate --accept-app`.");
+            }
+            return catalog.save(copy, keeping());
         }
-        Object[] copy = new Object[1];
-        try {
-            EvolvedCodec.keepingFields(() -> copy[0] = load(keeping(), ref, state));
-        } catch (RefusedError e) {
-            var _ = load(values, ref, state); // throws too, unless a dropped field is all that is wrong
-            throw new RefusedError(e.getMessage() + " If that is meant, run `weft migrate --accept-app`.");
-        }
-        return save(keeping(), copy[0]);
     }
 
-    private Object load(Values codec, Ref ref, byte[] state) {
-        Identity identity = new Identity(catalog.typeOf(ref), ref);
-        Object copy = identity.type.blank(identity);
-        identity.bind(copy);
-        identity.markScratch();
-        DeferredOrders unchecked = new DeferredOrders(false, identity.type.callbacks.hasOnLoad());
-        IdleBody.during(copy, () -> catalog.loading(copy, () -> unchecked.collect(() -> codec.load(copy, state))));
-        return copy;
+    private byte[] resave(Values codec, Ref ref, byte[] state) {
+        try (ScratchCopy copy = blank(ref)) {
+            load(codec, copy, state);
+            return catalog.save(copy, codec);
+        }
     }
 
-    /** A save calls only to check keys. */
-    private byte[] save(Values codec, Object copy) {
-        return KeyUse.SEARCH.during(() -> catalog.filling(copy, () -> codec.save(copy)));
+    private ScratchCopy blank(Ref ref) {
+        return ScratchCopy.blank(catalog.typeOf(ref), ref, Purpose.MIGRATION);
+    }
+
+    private void load(Values codec, ScratchCopy copy, byte[] state) {
+        IdleBody.during(copy.body(), () -> catalog.load(copy, codec, state));
     }
 
     private Values keeping() {

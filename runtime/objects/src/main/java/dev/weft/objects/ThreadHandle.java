@@ -2,6 +2,7 @@ package dev.weft.objects;
 
 import dev.weft.LogicalThread;
 import dev.weft.model.ThreadId;
+import dev.weft.objects.shared.ScratchCopy;
 import dev.weft.thread.jvm.ClassInits;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.Outcome;
@@ -35,11 +36,13 @@ public final class ThreadHandle<V> implements LogicalThread<V> {
 
     @Override
     public void interrupt() {
+        ScratchCopy.refuse("interrupts the thread", id);
         space.threads.interrupt(id);
     }
 
     @Override
     public void cancel() {
+        ScratchCopy.refuse("cancels the thread", id);
         space.threads.cancel(id);
     }
 
@@ -65,6 +68,7 @@ public final class ThreadHandle<V> implements LogicalThread<V> {
     @SuppressWarnings({"unchecked", "NullAway"}) // a task may return null
     private V join(long nanos) throws InterruptedException, ExecutionException, TimeoutException {
         ClassInits.requireNone();
+        ScratchCopy.refuse("joins the thread", id);
         Outcome outcome = await(nanos);
         byte[] reply = outcome.encoded();
         Throwable thrown = reply != null && Messages.isThrown(reply) ? space.messages.thrown(reply) : outcome.thrown();

@@ -7,6 +7,7 @@ import dev.weft.model.ThreadId;
 import dev.weft.objects.barrier.Stores;
 import dev.weft.objects.shared.Identity;
 import dev.weft.objects.shared.Operation;
+import dev.weft.objects.shared.ScratchCopy;
 import dev.weft.objects.shared.SharedType;
 import dev.weft.spi.Callbacks;
 import dev.weft.spi.SharedClasses;
@@ -44,9 +45,9 @@ final class TimerCalls {
 
     /** See {@link dev.weft.spi.Backend#ownerOf}. */
     TimerOwner ownerOf(Timers timers) {
-        Object copy = Scans.currentCopy();
+        ScratchCopy copy = ScratchCopy.current();
         if (copy != null) {
-            return new OwnerOfCopy(copy, timers);
+            return new OwnerOfCopy(copy.body(), timers);
         }
         Frame frame = threads.frame();
         if (frame == null || !frame.hasBody()) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.weft.LogicalThread;
 import dev.weft.OnLoad;
 import dev.weft.OnTimer;
+import dev.weft.PerProcess;
 import dev.weft.RefusedError;
 import dev.weft.Shared;
 import dev.weft.Timers;
@@ -20,9 +21,14 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -88,6 +94,48 @@ class ScanTest {
         synchronized int label(int next) {
             number = next;
             return number;
+        }
+    }
+
+    /** Its hook gives it to a static, as the manual advises. */
+    @Shared
+    static class Dock {
+        @PerProcess
+        static final Map<String, Dock> LOADED = new ConcurrentHashMap<>();
+
+        private int bookings;
+
+        @OnLoad
+        void register() {
+            LOADED.put(Weft.keyOf(this), this);
+        }
+
+        synchronized int book() {
+            notifyAll();
+            return Thread.holdsLock(this) ? ++bookings : -1;
+        }
+
+        int bookThroughTheStatic() throws Exception {
+            String key = Weft.keyOf(this);
+            return Weft.start(() -> LOADED.get(key).book()).join();
+        }
+    }
+
+    /** Only its real body is in the static. */
+    @Shared
+    static class Crane {
+        @PerProcess
+        static final AtomicReference<Crane> LIVE = new AtomicReference<>();
+
+        private int lifts;
+
+        /** It keeps the body in the heap. */
+        private transient Object motor;
+
+        synchronized int lift() {
+            motor = motor == null ? new Object() : motor;
+            LIVE.set(this);
+            return ++lifts;
         }
     }
 
@@ -161,6 +209,77 @@ class ScanTest {
         assertThat(Weft.exists(Order.class, prefix + "unmade")).isFalse();
         assertThatThrownBy(() -> scan(order -> 1 / (order.total() - 1))).isInstanceOf(ArithmeticException.class);
         assertThatThrownBy(() -> Weft.atomically(() -> scan(Order::total))).isInstanceOf(RefusedError.class);
+    }
+
+    @Test
+    void aCopyThatIsLeftInAStaticLeadsToTheRealObject() throws Exception {
+        Dock dock = Weft.get(Dock.class, prefix);
+        dock.book();
+        assertThat(Weft.scan(Dock.class, _ -> true, Weft::keyOf)).contains(prefix);
+        assertThat(dock.bookThroughTheStatic()).isEqualTo(2);
+        assertThat(dock.book()).isEqualTo(3);
+    }
+
+    @Test
+    void aCopyHasAMonitorOfItsOwn() {
+        String key = prefix;
+        Weft.get(Dock.class, key).book();
+        assertThat(Weft.scan(Dock.class, dock -> Weft.keyOf(dock).equals(key), Dock::book))
+                .containsExactly(2);
+        assertThat(Weft.get(Dock.class, key).book()).isEqualTo(2);
+    }
+
+    @Test
+    void itsCodeMayNotUseARealBodyFromAStatic() {
+        Crane crane = Weft.get(Crane.class, prefix);
+        crane.lift();
+        assertThatThrownBy(() -> Weft.scan(
+                                Crane.class, _ -> true, _ -> Crane.LIVE.get().lift())
+                        .toList())
+                .hasMessageContaining("only a copy");
+        assertThat(crane.lift()).isEqualTo(2);
+    }
+
+    @Test
+    void itsTasksMayUseTheCopyAndNoOtherObject() {
+        order("a").add(1);
+        Order other = order("unmade");
+        assertThat(scan(order ->
+                        CompletableFuture.supplyAsync(() -> order.add(10)).join()))
+                .containsExactly(11);
+        assertThat(scan(order -> IntStream.range(0, 1_000)
+                        .parallel()
+                        .map(_ -> order.add(1))
+                        .max()
+                        .orElseThrow()))
+                .containsExactly(1_001);
+        assertThatThrownBy(() ->
+                        scan(_ -> CompletableFuture.supplyAsync(() -> CompletableFuture.supplyAsync(() -> other.add(1))
+                                        .join())
+                                .join()))
+                .hasMessageContaining("only a copy");
+        assertThat(order("a").total()).isEqualTo(1);
+        assertThat(Weft.exists(Order.class, prefix + "unmade")).isFalse();
+    }
+
+    @Test
+    void itsCodeMayNotSignalAThread() throws Exception {
+        order("a").add(1);
+        CountDownLatch scanned = new CountDownLatch(1);
+        LogicalThread<Boolean> waiter = Weft.start(() -> scanned.await(1, TimeUnit.MINUTES));
+        for (boolean cancels : new boolean[] {true, false}) {
+            assertThatThrownBy(() -> scan(_ -> {
+                        if (cancels) {
+                            waiter.cancel();
+                        } else {
+                            waiter.interrupt();
+                        }
+                        return 0;
+                    }))
+                    .hasMessageContaining("only a copy");
+        }
+        scanned.countDown();
+        assertThat(waiter.join(EVENTUALLY)).isTrue();
     }
 
     /** Each result fills a good part of a page, so the scan stands in the middle of many shards when they move. */

@@ -4,6 +4,7 @@ import dev.weft.model.Ref;
 import dev.weft.objects.SharedBlocks;
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Identity;
+import dev.weft.objects.shared.ScratchCopy;
 import dev.weft.objects.shared.SharedObject;
 import dev.weft.objects.task.TaskSignals;
 import dev.weft.thread.api.Threads;
@@ -22,6 +23,15 @@ public final class MonitorHooks {
     /** What the JVM locks in place of a shared object. */
     private record Hold(Threads threads, Ref ref) implements SavedLocals.WeaversOwn {}
 
+    /** The same, for a scratch copy. */
+    private record HoldOfCopy(ScratchCopy copy) {
+        @SuppressWarnings("LockNotBeforeTry") // the woven block has the handler
+        static HoldOfCopy take(ScratchCopy copy) {
+            copy.monitor.lock();
+            return new HoldOfCopy(copy);
+        }
+    }
+
     private MonitorHooks() {}
 
     /** Returns what the JVM is to lock. */
@@ -37,8 +47,9 @@ public final class MonitorHooks {
             LockHooks.countPlainMonitors(1);
             return lock;
         }
-        if (identity.isScratch()) {
-            return lock; // no other thread has it
+        ScratchCopy copy = identity.scratchHere();
+        if (copy != null) {
+            return HoldOfCopy.take(copy);
         }
         return enterShared(identity);
     }
@@ -58,7 +69,7 @@ public final class MonitorHooks {
 
     /** Before the JVM unlocks, unless an exception is under way. */
     public static void releasing(Object locked) {
-        if (!(locked instanceof Hold)) {
+        if (!(locked instanceof Hold || locked instanceof HoldOfCopy)) {
             ThreadSegments.entering(null);
             unlocking(locked);
         }
@@ -67,7 +78,9 @@ public final class MonitorHooks {
     public static void exited(Object locked) {
         if (locked instanceof Hold hold) {
             exitShared(hold);
-        } else if (Identity.of(locked) == null) {
+        } else if (locked instanceof HoldOfCopy hold) {
+            hold.copy.monitor.unlock();
+        } else {
             LockHooks.countPlainMonitors(-1);
         }
     }

@@ -6,6 +6,7 @@ import dev.weft.objects.ObjectSpace;
 import dev.weft.objects.shared.Constructions;
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Identity;
+import dev.weft.objects.shared.ScratchCopy;
 import dev.weft.objects.shared.SharedObject;
 import dev.weft.objects.task.Tasks;
 import dev.weft.spi.SharedClasses;
@@ -73,6 +74,7 @@ public final class Substitutes {
         } else if (nanos < 0 || nanos > 999_999) {
             throw new IllegalArgumentException("nanosecond timeout value out of range");
         } else {
+            ScratchCopy.refuse("waits on", identity.ref); // no call can come to notify a copy
             long total = TimeUnit.MILLISECONDS.toNanos(millis) + nanos;
             // A wait of over a century has no limit, and no deadline that could overflow.
             ObjectSpace.currentDispatch().await(identity.ref, total < 0 || total > Long.MAX_VALUE / 2 ? 0 : total);
@@ -100,7 +102,7 @@ public final class Substitutes {
         if (identity == null) {
             monitor.notify();
         } else {
-            threads().signal(identity.ref, false);
+            signal(identity, false);
         }
     }
 
@@ -109,13 +111,26 @@ public final class Substitutes {
         if (identity == null) {
             monitor.notifyAll();
         } else {
-            threads().signal(identity.ref, true);
+            signal(identity, true);
+        }
+    }
+
+    private static void signal(Identity monitor, boolean all) {
+        ScratchCopy copy = monitor.scratchHere();
+        if (copy == null) {
+            threads().signal(monitor.ref, all);
+        } else if (!copy.monitor.isHeldByCurrentThread()) {
+            throw new IllegalMonitorStateException("current thread is not owner");
         }
     }
 
     public static boolean holdsLock(Object monitor) {
         Identity identity = Identity.of(monitor);
-        return identity == null ? Thread.holdsLock(monitor) : threads().holds(identity.ref);
+        if (identity == null) {
+            return Thread.holdsLock(monitor);
+        }
+        ScratchCopy copy = identity.scratchHere();
+        return copy == null ? threads().holds(identity.ref) : copy.monitor.isHeldByCurrentThread();
     }
 
     private static Threads threads() {

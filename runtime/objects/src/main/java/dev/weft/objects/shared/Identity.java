@@ -62,8 +62,8 @@ public final class Identity {
     /** Null unless a method that still runs in it has deleted its object. */
     private @Nullable Deletion deletion;
 
-    /** Whether the body is a copy that one thread has read to look at, and never the live one. */
-    private boolean isScratch;
+    /** Null unless the body has been read only to be looked at, and so is never the live one. */
+    private @Nullable ScratchCopy scratch;
 
     /** What its load has left to its first ordinary call; null for nothing. */
     public volatile @Nullable DeferredOrders deferredOrders;
@@ -88,7 +88,7 @@ public final class Identity {
 
     private int lookups;
 
-    /** The thread that is loading this body, if it may run its methods meanwhile. It does so as on a plain object. In a scratch copy, so does every thread. */
+    /** The thread that is loading this body, if it may run its methods meanwhile. It does so as on a plain object. */
     private @Nullable Thread loader;
 
     /** The state that the body was last written as or read from, and its objects in that. For the object's saver. */
@@ -192,12 +192,14 @@ public final class Identity {
         this.deletion = deletion;
     }
 
-    public boolean isScratch() {
-        return isScratch;
+    /** Null unless this is a scratch copy that the calling code may use as a plain object. */
+    public @Nullable ScratchCopy scratchHere() {
+        return scratch != null && scratch.isPlainHere() ? scratch : null;
     }
 
-    public void markScratch() {
-        isScratch = true;
+    void markScratch(ScratchCopy copy) {
+        scratch = copy;
+        dropped = true;
     }
 
     public boolean hasAddedFields() {
@@ -290,7 +292,7 @@ public final class Identity {
     }
 
     private @Nullable Frame findFrame() {
-        if (loader != null && (loader == Thread.currentThread() || isScratch)) {
+        if (loader == Thread.currentThread() || scratchHere() != null) {
             return FieldMarks.PLAIN;
         }
         Frame frame = body == null ? null : CurrentThreads.frame();

@@ -4,6 +4,7 @@ import dev.weft.RefusedError;
 import dev.weft.objects.barrier.SemaphorePermits;
 import dev.weft.objects.shared.Deletion;
 import dev.weft.objects.shared.Identity;
+import dev.weft.objects.shared.ScratchCopy;
 import dev.weft.thread.api.Threads;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FrameFailure;
@@ -25,6 +26,7 @@ public final class BodyFrames {
         if (!mayBeLive) {
             return null;
         }
+        ScratchCopy.refuse("uses", target.ref);
         Frame visit = threads.visit(target.ref, Objects.requireNonNull(target.body()));
         if (visit == null) {
             target.markDropped();

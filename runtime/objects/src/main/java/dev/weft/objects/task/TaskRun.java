@@ -5,6 +5,7 @@ import dev.weft.objects.barrier.Parts;
 import dev.weft.objects.shared.Constructions;
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Identity;
+import dev.weft.objects.shared.ScratchCopy;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FrameTasks;
 import dev.weft.thread.state.Standing;
@@ -52,6 +53,7 @@ final class TaskRun {
 
     private Ties outerTies = Ties.NONE;
     private @Nullable StreamStep step;
+    private @Nullable ScratchCopy outerScratch;
     private @Nullable Standing standing;
 
     /** The last frame that its code has left. */
@@ -109,6 +111,11 @@ final class TaskRun {
         lowest.top = run;
         run.standing = next.stand();
         run.endOfGuard = next.guardKeptCopies();
+        run.outerScratch = ScratchCopy.current();
+        boolean isThreadsOwn = next.lineage == null;
+        if (!isThreadsOwn) {
+            var _ = ScratchCopy.switchTo(null); // a stranger's task may enter its object
+        }
         Frame around = CurrentThreads.frame();
         // A function may have been kept from an earlier call, so the JDK's piece or the thread's own frame knows
         // better.
@@ -117,6 +124,9 @@ final class TaskRun {
         }
         if (around != null || next.borrowed != 0) {
             run.enterAtOnce(around);
+        }
+        if (!isThreadsOwn) {
+            var _ = ScratchCopy.switchTo(next.scratch);
         }
         return run;
     }
@@ -188,6 +198,8 @@ final class TaskRun {
             Standing.end(standing);
             standing = null;
             lowest.top = outer;
+            var _ = ScratchCopy.switchTo(outerScratch);
+            outerScratch = null;
             StreamStep.end(step);
             step = null;
             if (endOfGuard != null) {

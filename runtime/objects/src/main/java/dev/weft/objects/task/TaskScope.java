@@ -4,6 +4,7 @@ import dev.weft.objects.barrier.KeptCopies;
 import dev.weft.objects.barrier.Parts;
 import dev.weft.objects.shared.Constructions;
 import dev.weft.objects.shared.Identity;
+import dev.weft.objects.shared.ScratchCopy;
 import dev.weft.thread.api.Threads;
 import dev.weft.thread.jvm.ClassInits;
 import dev.weft.thread.state.Frame;
@@ -56,6 +57,10 @@ final class TaskScope {
     /** Whether it is a function of a stream. */
     boolean isStep;
 
+    /** Null unless the task is a scratch copy's own code. */
+    @Nullable
+    ScratchCopy scratch;
+
     /** The copies that a kept callback has handed the task, which may no more change them than that callback. */
     private List<Object> keptCopies = List.of();
 
@@ -103,6 +108,17 @@ final class TaskScope {
         return new TaskScope(owner, ties, borrowed, claims, null, null);
     }
 
+    /** Null unless a scratch copy's own code gives the task out. What a class starts for itself serves everybody. */
+    static @Nullable TaskScope maybeOfScratch() {
+        ScratchCopy copy = ScratchCopy.current();
+        if (copy == null || ClassInits.isRunning(Thread.currentThread())) {
+            return null;
+        }
+        TaskScope scope = new TaskScope(null, Ties.NONE, 0);
+        scope.scratch = copy;
+        return scope;
+    }
+
     private static boolean anyIsClaimed(List<Object> objects) {
         for (Object object : objects) {
             if (Parts.isClaimed(object)) {
@@ -114,6 +130,10 @@ final class TaskScope {
 
     /** For a function of a stream, which counts as the calling thread's own code. Null unless the stream may be parallel. */
     static @Nullable TaskScope ofStep(Threads threads) {
+        TaskScope ofScratch = maybeOfScratch();
+        if (ofScratch != null) {
+            return ofScratch.asStep(Lineage.here());
+        }
         Frame frame = threads.frame();
         if (frame != null ? !(frame.tasks().hasForked() && frame.hasBody()) : !TaskRun.current().forked) {
             return null;
@@ -176,6 +196,7 @@ final class TaskScope {
         scope.waiters = waiters;
         scope.endsUnheard = endsUnheard;
         scope.isStep = isStep;
+        scope.scratch = scratch;
         return scope;
     }
 

@@ -144,6 +144,10 @@ public final class Tasks {
                 && isMakingAWorker(runner)) {
             scope = scope.outsideHolds();
         }
+        TaskScope ofScratch = TaskScope.maybeOfScratch();
+        if (ofScratch != null && !(way == Way.THREAD && isMakingAWorker(runner))) {
+            scope = ofScratch;
+        }
         boolean mayWrap = type.isInterface()
                 && (runner == null
                         || runner instanceof CompletableFuture

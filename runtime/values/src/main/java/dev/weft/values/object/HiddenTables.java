@@ -2,6 +2,7 @@ package dev.weft.values.object;
 
 import dev.weft.RefusedError;
 import dev.weft.values.bytecode.KeyCalls;
+import dev.weft.values.codec.KeyUse;
 import dev.weft.values.reflect.Classes;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -140,7 +141,7 @@ public final class HiddenTables {
 
     private static @Nullable Integer maybeAnswer(IntSupplier question) {
         try {
-            return question.getAsInt();
+            return KeyUse.PROBE.during(question::getAsInt);
         } catch (RuntimeException | RefusedError | StackOverflowError _) {
             return null;
         }

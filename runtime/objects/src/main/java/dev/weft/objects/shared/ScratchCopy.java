@@ -1,0 +1,136 @@
+package dev.weft.objects.shared;
+
+import dev.weft.RefusedError;
+import dev.weft.model.Ref;
+import dev.weft.thread.jvm.ThreadLocals;
+import dev.weft.values.codec.KeyUse;
+import java.util.Objects;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A body that has been read only to be looked at. One rule holds for all such copies, whatever they are for:
+ *
+ * <ul>
+ *   <li>The copy's <em>own code</em> is what {@link #run} runs, and every task that stems from that, however late. To it the copy is a plain object.
+ *   <li>That code may not reach the cluster: each way there begins with {@link #refuse}. Only a reader's questions to its keys pass, as probes, which
+ *       saved states answer.
+ *   <li>To all other code the copy is a handle, from the start. So one that is left in a static or with a listener leads to the real object.
+ * </ul>
+ */
+public final class ScratchCopy implements AutoCloseable {
+    /** What a copy is for, with the words of its refusals. */
+    public enum Purpose {
+        SCAN("The scan", " Have the view return what is needed, and use other objects in the stream."),
+        LOOK("A look at the saved state", " Call one of its methods first, which saves its new fields."),
+        CHECK("The check", ""),
+        MIGRATION("The migration", " Call a method that changes the object, which saves it in the new format."),
+        KEY("A question to the saved state", "");
+
+        private final String subject;
+        private final String advice;
+
+        Purpose(String subject, String advice) {
+            this.subject = subject;
+            this.advice = advice;
+        }
+    }
+
+    private static final ThreadLocal<@Nullable ScratchCopy> CURRENT = new ThreadLocal<>();
+
+    /** It spares every call a look at {@link #CURRENT} until this process has made a copy. */
+    private static volatile boolean any;
+
+    public final Identity identity;
+    public final Purpose purpose;
+
+    /** The copy's own monitor. */
+    public final ReentrantLock monitor = new ReentrantLock();
+
+    /** The thread that has made the copy may use it also between runs. Null once the look is over. */
+    private @Nullable Thread maker = Thread.currentThread();
+
+    private volatile @Nullable RefusedError refusal;
+
+    /** One that has no body yet. */
+    public ScratchCopy(SharedType type, Ref ref, Purpose purpose) {
+        this.identity = new Identity(type, ref);
+        this.purpose = purpose;
+        identity.markScratch(this);
+    }
+
+    public static ScratchCopy blank(SharedType type, Ref ref, Purpose purpose) {
+        ScratchCopy copy = new ScratchCopy(type, ref, purpose);
+        copy.identity.bind(type.blank(copy.identity));
+        return copy;
+    }
+
+    public Object body() {
+        return Objects.requireNonNull(identity.body());
+    }
+
+    /** The copy whose own code is calling, if any. */
+    public static @Nullable ScratchCopy current() {
+        return any && ThreadLocals.areInUse() ? CURRENT.get() : null;
+    }
+
+    /** From now on the calling thread runs that copy's own code, or with null no copy's. Returns what to go back to. */
+    public static @Nullable ScratchCopy switchTo(@Nullable ScratchCopy next) {
+        ScratchCopy before = current();
+        if (next != before) {
+            any = true;
+            CURRENT.set(next);
+        }
+        return before;
+    }
+
+    /** Runs the code as the copy's own. */
+    public <T extends @Nullable Object, X extends Throwable> T run(ScopedValue.CallableOp<T, X> code) throws X {
+        ScratchCopy outer = switchTo(this);
+        try {
+            return code.call();
+        } finally {
+            var _ = switchTo(outer);
+        }
+    }
+
+    boolean isPlainHere() {
+        return maker == Thread.currentThread() || current() == this;
+    }
+
+    /** Comes before each call on a shared object. */
+    public static void calling(Operation operation) {
+        if (current() != null && KeyUse.current() == KeyUse.NONE) {
+            refuse("calls", operation);
+        }
+    }
+
+    /** Comes before each other step that would reach a shared object or a logical thread. */
+    public static void refuse(String verb, Object target) {
+        ScratchCopy copy = current();
+        if (copy != null) {
+            RefusedError error = new RefusedError(copy.purpose.subject + " of " + copy.identity.ref + " runs code that "
+                    + verb + " " + target + ", but it sees only a copy of that one object." + copy.purpose.advice);
+            copy.refusal = error;
+            throw error;
+        }
+    }
+
+    /** The last refusal of its own code, which that may have caught. */
+    public @Nullable RefusedError refusal() {
+        return refusal;
+    }
+
+    /** A load goes on after an initialiser has caught a refusal, but the copy is then not what a node would load. */
+    public void requireNoRefusal() {
+        RefusedError error = refusal;
+        if (error != null) {
+            throw error;
+        }
+    }
+
+    @Override
+    public void close() {
+        maker = null;
+    }
+}

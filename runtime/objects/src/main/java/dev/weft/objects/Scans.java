@@ -3,6 +3,8 @@ package dev.weft.objects;
 import dev.weft.RefusedError;
 import dev.weft.ThreadFailedError;
 import dev.weft.model.Ref;
+import dev.weft.objects.barrier.Parts;
+import dev.weft.objects.shared.Identity;
 import dev.weft.objects.shared.ScratchCopy;
 import dev.weft.objects.shared.ScratchCopy.Purpose;
 import dev.weft.objects.shared.SharedType;
@@ -20,6 +22,7 @@ import java.util.Spliterators;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
@@ -93,16 +96,30 @@ final class Scans {
                 catalog.load(scratch, values, state);
                 Object copy = scratch.body();
                 return scratch.<byte @Nullable [], RuntimeException>run(() -> {
-                    type.callbacks.onLoad(copy);
-                    return filter.test(copy)
-                            ? messages.returned(view.apply(copy), "the result of a scan's view")
-                            : null;
+                    try {
+                        type.callbacks.onLoad(copy);
+                        return filter.test(copy)
+                                ? messages.returned(view.apply(copy), "the result of a scan's view")
+                                : null;
+                    } finally {
+                        freezeParts(scratch.identity);
+                    }
                 });
             } catch (Throwable thrown) {
                 threads.poll(); // throws if it is the thread that has failed
                 return messages.threw(thrown);
             }
         };
+    }
+
+    /** A hook may have put a part of the copy where the real object's was, as in a static. A change to that would be lost. */
+    private static void freezeParts(Identity copy) {
+        if (copy.type.callbacks.hasOnLoad()) {
+            Ref ref = copy.ref;
+            Supplier<RefusedError> refusal = () -> new RefusedError("This is a part of a scan's copy of " + ref
+                    + ", so the change would not be saved. Have the load hook give statics the shared object itself.");
+            Parts.partsNow(copy).forEach(part -> Parts.freezeCopy(part, refusal));
+        }
     }
 
     /** One object that cannot be shown must not keep the others from an export. */

@@ -121,6 +121,26 @@ class ScanTest {
         }
     }
 
+    /** Its hook gives a part to a static, and its own method changes that there. */
+    @Shared
+    static class Yard {
+        @PerProcess
+        static final AtomicReference<List<String>> TRUCKS = new AtomicReference<>();
+
+        private final List<String> trucks = new ArrayList<>();
+
+        @OnLoad
+        void publish() {
+            TRUCKS.set(trucks);
+        }
+
+        synchronized int parkAfterAScan() {
+            var _ = Weft.scan(Yard.class, _ -> true, Weft::keyOf).toList();
+            TRUCKS.get().add("truck");
+            return trucks.size();
+        }
+    }
+
     /** Only its real body is in the static. */
     @Shared
     static class Crane {
@@ -132,7 +152,7 @@ class ScanTest {
         /** It keeps the body in the heap. */
         private transient Object motor;
 
-        synchronized int lift() {
+        int lift() {
             motor = motor == null ? new Object() : motor;
             LIVE.set(this);
             return ++lifts;
@@ -221,6 +241,11 @@ class ScanTest {
     }
 
     @Test
+    void aChangeToAPartThatACopyHasLeftInAStaticIsRefused() {
+        assertThatThrownBy(Weft.get(Yard.class, prefix)::parkAfterAScan).hasMessageContaining("a scan's copy");
+    }
+
+    @Test
     void aCopyHasAMonitorOfItsOwn() {
         String key = prefix;
         Weft.get(Dock.class, key).book();
@@ -234,7 +259,11 @@ class ScanTest {
         Crane crane = Weft.get(Crane.class, prefix);
         crane.lift();
         assertThatThrownBy(() -> Weft.scan(
-                                Crane.class, _ -> true, _ -> Crane.LIVE.get().lift())
+                                Crane.class,
+                                _ -> true,
+                                _ -> CompletableFuture.supplyAsync(
+                                                () -> Crane.LIVE.get().lift())
+                                        .join())
                         .toList())
                 .hasMessageContaining("only a copy");
         assertThat(crane.lift()).isEqualTo(2);

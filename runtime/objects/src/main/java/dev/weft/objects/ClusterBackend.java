@@ -13,7 +13,7 @@ import dev.weft.objects.task.Tasks;
 import dev.weft.spi.Backend;
 import dev.weft.spi.Signals;
 import dev.weft.spi.TimerOwner;
-import dev.weft.thread.api.ConstructorFailure;
+import dev.weft.thread.api.MakingFailure;
 import dev.weft.thread.api.Threads;
 import dev.weft.thread.jvm.ClassInits;
 import dev.weft.thread.state.Outcome;
@@ -118,7 +118,7 @@ final class ClusterBackend implements Backend {
         int scope = signals.begin(Signals.Kind.TRY_LOCK, limit, segment.monitorName(ref));
         try {
             SharedBlocks.take(threads, ref);
-        } catch (ConstructorFailure e) {
+        } catch (MakingFailure e) {
             throw SharedBlocks.rethrow(e);
         } catch (CancellationException _) {
             if (Thread.interrupted()) {

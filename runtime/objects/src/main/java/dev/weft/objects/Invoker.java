@@ -252,7 +252,7 @@ final class Invoker implements Invoking {
             Frame frame, Throwable thrown, Operation operation, BorrowedValues borrowed) {
         try {
             return messages.maybeThrew(ClassInits.refusalBehind(thrown), operation, borrowed);
-        } catch (RuntimeException | Error e) {
+        } catch (Throwable e) {
             frame.refuseResult();
             throw e;
         }
@@ -265,7 +265,7 @@ final class Invoker implements Invoking {
             return borrowed == null
                     ? messages.returned(result, operation.resultName)
                     : messages.returned(result, operation, borrowed);
-        } catch (RuntimeException | Error e) {
+        } catch (Throwable e) {
             frame.refuseResult();
             throw e;
         }

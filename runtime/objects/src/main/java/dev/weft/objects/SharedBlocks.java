@@ -5,7 +5,7 @@ import dev.weft.objects.barrier.LateStores;
 import dev.weft.objects.shared.Deletion;
 import dev.weft.objects.shared.ScratchCopy;
 import dev.weft.spi.SharedClasses;
-import dev.weft.thread.api.ConstructorFailure;
+import dev.weft.thread.api.MakingFailure;
 import dev.weft.thread.api.Threads;
 import dev.weft.thread.state.Frame;
 import dev.weft.values.lending.LockWatch;
@@ -14,20 +14,20 @@ import dev.weft.values.lending.LockWatch;
 public final class SharedBlocks {
     private SharedBlocks() {}
 
-    /** Throws what the constructor does, checked or not, if this is the object's first use. */
+    /** If the object must first be loaded or constructed, this throws what that does, checked or not. */
     public static void enter(Threads threads, Ref ref) {
         try {
             take(threads, ref);
-        } catch (ConstructorFailure e) {
+        } catch (MakingFailure e) {
             throw rethrow(e);
         }
     }
 
-    static RuntimeException rethrow(ConstructorFailure failure) {
+    static RuntimeException rethrow(MakingFailure failure) {
         throw SharedClasses.rethrow(ObjectSpace.currentMessages().thrown(failure.reply));
     }
 
-    /** As {@link #enter}, for a caller that must tell a constructor's exception from that of the wait. */
+    /** As {@link #enter}, for a caller that must tell such an exception from that of the wait. */
     static void take(Threads threads, Ref ref) {
         ScratchCopy.refuse("locks", ref);
         threads.enter(ref);

@@ -184,7 +184,7 @@ public final class Contexts implements ThreadContext {
     private <T> @Nullable T aside(Supplier<@Nullable T> step) {
         try {
             return threads.aside(step);
-        } catch (RuntimeException | Error e) {
+        } catch (Throwable e) {
             if (!warnedOfFailure.getAndSet(true)) {
                 LOG.warn("The application's telemetry failed, so traces may have gaps. This is logged once.", e);
             }

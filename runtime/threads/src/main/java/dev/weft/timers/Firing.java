@@ -37,7 +37,7 @@ final class Firing {
     void run(TimerHost.Visit visit) {
         try {
             fire(visit);
-        } catch (RuntimeException | Error e) {
+        } catch (Throwable e) {
             hasFailed = true;
             LOG.warn("The timers of {} could not fire, and will be tried again: {}", text(object), text(e));
         }

@@ -138,7 +138,7 @@ final class TaskRun {
             } else if (around != null && (!member.mayUse(around) || isForAnotherCallThan(around))) {
                 enter(Constructions.identityIn(around));
             }
-        } catch (RuntimeException | Error e) {
+        } catch (Throwable e) {
             end(true);
             throw e;
         }

@@ -15,7 +15,7 @@ public interface Locking {
         INTERRUPTED
     }
 
-    /** Takes the object's monitor, wherever it lives. Enters and exits nest. It may throw {@link ConstructorFailure}. */
+    /** Takes the object's monitor, wherever it lives. Enters and exits nest. It may throw {@link MakingFailure}. */
     void enter(Ref ref);
 
     /** Leaves the monitor; the outermost exit saves. Throws if the state cannot be saved, with the monitor left. */

@@ -3,6 +3,7 @@ package dev.weft.thread.call;
 import dev.weft.RefusedError;
 import dev.weft.thread.api.Application;
 import dev.weft.thread.base.LocalMember;
+import dev.weft.thread.jvm.OutOfMemory;
 import dev.weft.thread.migration.Migration;
 import dev.weft.thread.save.Saves;
 import dev.weft.thread.state.Frame;
@@ -18,12 +19,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Gives an object its body, loaded or constructed, on the thread that has become its maker. */
 public final class BodyMaker {
-    /** Carries what a constructor threw, checked or not. */
+    /**
+     * The one way in which making a body fails. It carries what was thrown, checked or not, so that the runtime cannot
+     * take that for a refusal or a cancellation of its own.
+     */
     static final class Thrown extends RuntimeException {
         private static final long serialVersionUID = 1;
 
         Thrown(Throwable cause) {
-            super("the constructor threw " + cause, cause);
+            super("the object could not be loaded or constructed", cause);
         }
     }
 
@@ -48,6 +52,11 @@ public final class BodyMaker {
         Object body = null;
         try {
             body = resident.making() == Making.CONSTRUCTING ? construct(segment, resident) : reload(segment, resident);
+        } catch (Thrown e) {
+            throw e;
+        } catch (Throwable e) {
+            OutOfMemory.inRuntime(e);
+            throw new Thrown(e);
         } finally {
             try (var _ = local.loop.lock()) {
                 if (body == null || segment.death() != null) {
@@ -191,6 +200,8 @@ public final class BodyMaker {
             if (app.lifecycle().loaded(body)) {
                 calling(segment); // its hook counts as a call, so the body stays in the heap for a while
             }
+        } catch (Throwable e) {
+            throw new Thrown(e);
         } finally {
             if (resident.holder() == segment && segment.death() == null) {
                 saves.release(segment, resident);

@@ -222,7 +222,7 @@ public final class Entries {
         Entry entry = new Entry(segment, resident, true, false, false);
         try {
             pass(entry);
-        } catch (RuntimeException | Error e) {
+        } catch (Throwable e) {
             if (entry.holds()) {
                 monitors.exit(segment, resident);
             }
@@ -249,7 +249,7 @@ public final class Entries {
                     unlocked.holding(entry.segment, entry.resident);
                     entry.stage = Stage.FRAME;
                 }
-            } catch (RuntimeException | Error e) {
+            } catch (Throwable e) {
                 try (var _ = entry.segment.loop().lock()) {
                     bodyWaits.end(entry.segment);
                 }

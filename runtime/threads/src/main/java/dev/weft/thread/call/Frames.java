@@ -56,7 +56,7 @@ public final class Frames {
         }
         try {
             loans.awaitStamp(segment, frame.resident);
-        } catch (RuntimeException | Error e) {
+        } catch (Throwable e) {
             unlocked.resumed(segment);
             throw e;
         }

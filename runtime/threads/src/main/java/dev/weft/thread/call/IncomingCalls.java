@@ -119,7 +119,7 @@ public final class IncomingCalls {
                     return true;
                 }
                 call.reply = reply;
-            } catch (RuntimeException | Error e) {
+            } catch (Throwable e) {
                 call.thrown = e;
             }
         }
@@ -140,7 +140,7 @@ public final class IncomingCalls {
             if (!call.isHere()) {
                 call.reply = Reply.moved(call.owner, call.isEchoed() ? call.payload : Reply.EMPTY);
             }
-        } catch (RuntimeException | Error e) {
+        } catch (Throwable e) {
             call.thrown = e;
         }
     }

@@ -68,7 +68,7 @@ public final class Invocations {
                 frame.allowUnwinding(call);
             }
             return true;
-        } catch (RuntimeException | Error e) {
+        } catch (Throwable e) {
             call.thrown = e;
             return false;
         }
@@ -93,7 +93,7 @@ public final class Invocations {
         try {
             try {
                 release(call);
-            } catch (RuntimeException | Error e) {
+            } catch (Throwable e) {
                 call.thrown = e;
             }
             Throwable thrown = call.thrown;

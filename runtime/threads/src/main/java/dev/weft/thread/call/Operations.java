@@ -117,7 +117,7 @@ public final class Operations {
         boolean isPart;
         try {
             isPart = kept.enter(segment, resident);
-        } catch (RuntimeException | Error e) {
+        } catch (Throwable e) {
             frames.finish(route);
             throw e;
         }

@@ -4,7 +4,7 @@ import dev.weft.RefusedError;
 import dev.weft.ThreadFailedError;
 import dev.weft.loop.Loop;
 import dev.weft.model.Ref;
-import dev.weft.thread.api.ConstructorFailure;
+import dev.weft.thread.api.MakingFailure;
 import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.metrics.Meters;
@@ -82,7 +82,7 @@ public final class SynchronizedBlocks {
     private void take(ThreadSegment segment, Op op, Ref ref) {
         Reply reply = calls.perform(segment, op, ref, Reply.EMPTY);
         if (reply.kind() == Reply.Kind.UNMADE) {
-            throw new ConstructorFailure(reply.payload());
+            throw new MakingFailure(reply.payload());
         }
     }
 

@@ -69,7 +69,7 @@ public final class TaskFrames {
     private Frame beginKept(ThreadSegment segment, ResidentObject resident) {
         try {
             return entries.begin(segment, resident);
-        } catch (RuntimeException | Error e) {
+        } catch (Throwable e) {
             kept.leave(segment, resident);
             throw e;
         }

@@ -77,7 +77,7 @@ public final class Visits {
                 if (!(hasWork || awaitWork(segment)) || !work(segment)) {
                     return;
                 }
-            } catch (RuntimeException | Error e) {
+            } catch (Throwable e) {
                 if (!passDown(segment, e)) {
                     return;
                 }
@@ -115,7 +115,7 @@ public final class Visits {
                 return true;
             }
             call.reply = reply;
-        } catch (RuntimeException | Error e) {
+        } catch (Throwable e) {
             call.thrown = e;
         }
         return !(call instanceof IncomingCalls.Incoming fromElsewhere) || incoming.finish(fromElsewhere);
@@ -154,12 +154,14 @@ public final class Visits {
             unwound.thrown = thrown;
             return true;
         }
-        if (!(thrown instanceof ThreadFailedError)) {
-            throw JdkAccess.unchecked(thrown);
-        }
         try (var _ = segment.loop().lock()) {
+            // No reply will leave, so the caller would wait for ever if the thread lived on.
+            segment.kill("its call could not be answered: " + thrown.getClass().getName());
             segment.clearIncomingCall();
             segment.detachThread();
+        }
+        if (!(thrown instanceof ThreadFailedError)) {
+            throw JdkAccess.unchecked(thrown);
         }
         return false;
     }

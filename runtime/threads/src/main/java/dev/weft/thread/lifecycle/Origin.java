@@ -319,7 +319,7 @@ public final class Origin {
     private static Reply encode(Function<Outcome, byte[]> encode, Lifetime lifetime) {
         try {
             return Reply.done(encode.apply(lifetime));
-        } catch (RuntimeException | Error e) {
+        } catch (Throwable e) {
             return Reply.of(Reply.Kind.REFUSED, "the result of thread " + lifetime.thread() + " cannot be sent: " + e);
         }
     }

@@ -27,7 +27,7 @@ public record Reply(Kind kind, byte[] payload) implements Writable {
         FAILED,
         /** The payload is the message of a {@code CancellationException}. */
         CANCELLED,
-        /** The constructor threw in an operation that is no call. The payload is the reply that a call would have had. */
+        /** The load or the constructor threw in an operation that is no call. The payload is the reply that a call would have had. */
         UNMADE
     }
 

@@ -157,7 +157,7 @@ public final class Restorer {
                 Snapshots.thaw(resident);
                 saver.pause(Limits.MILLI);
             }
-        } catch (RuntimeException | Error e) {
+        } catch (Throwable e) {
             try (var _ = local.loop.lock()) {
                 residents.discard(resident, "the saved state of " + resident.ref + " could not be put back: " + e);
             }

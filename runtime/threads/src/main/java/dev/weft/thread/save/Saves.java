@@ -302,7 +302,7 @@ public final class Saves {
     private static byte[] encode(ThreadSegment segment, ResidentObject resident, Kind kind) {
         try {
             return kind.encode(segment, resident);
-        } catch (RuntimeException | Error e) {
+        } catch (Throwable e) {
             brokenOff(segment, resident, kind, e);
             throw e;
         }
@@ -329,7 +329,7 @@ public final class Saves {
             return Arrays.equals(state, resident.state()) && Arrays.equals(after, last.after())
                     ? null
                     : new Intent(last.decision(), after);
-        } catch (RuntimeException | Error e) {
+        } catch (Throwable e) {
             brokenOff(saver, resident, kind, e);
             throw e;
         }

@@ -102,7 +102,7 @@ public final class KeptMonitors {
         if (prepares) {
             try {
                 intents.prepare(segment, resident, hold);
-            } catch (RuntimeException | Error e) {
+            } catch (Throwable e) {
                 transaction.doom("The transaction is undone, because " + resident.ref + " could not be saved: "
                         + e.getMessage());
                 throw e;

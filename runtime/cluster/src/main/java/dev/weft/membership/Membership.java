@@ -65,6 +65,11 @@ public interface Membership {
     /** A time of the loop's clock, as a <em>cluster time</em> that other members can read. It errs early. */
     long toClusterTime(long nanos);
 
+    /** As {@link #toClusterTime}, but this errs late. */
+    default long toLatestClusterTime(long nanos) {
+        return 0;
+    }
+
     /** How long after {@code nowNanos} the cluster time comes, at the least. Not positive if this member cannot tell. */
     long nanosUntil(long clusterTime, long nowNanos);
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weft.link.Links;
 import dev.weft.loop.CarrierLoop;
 import dev.weft.loop.Loop;
+import dev.weft.membership.Levels;
 import dev.weft.membership.Membership;
 import dev.weft.membership.Restoration;
 import dev.weft.membership.View;
@@ -183,8 +184,9 @@ final class LoneNode implements AutoCloseable {
             case "horizon" -> Horizon.NONE;
             case "isExpulsionNoticed" -> false;
             case "renewalOverdueNanos" -> -500 * Limits.MILLI; // it has just renewed
+            case "level" -> Levels.SECOND;
             case "agreedMillis" -> arguments[0];
-            case "toClusterTime" -> FOR_EVER;
+            case "toClusterTime", "toLatestClusterTime" -> FOR_EVER;
             case "nanosUntil" -> arguments[0].equals(FOR_EVER) ? TimeUnit.HOURS.toNanos(1) : 0L;
             case "nanosSince" -> arguments[0].equals(THREE_SECONDS_AGO) ? TimeUnit.SECONDS.toNanos(3) : 0L;
             case "report" -> reports.add((Long) arguments[0]);

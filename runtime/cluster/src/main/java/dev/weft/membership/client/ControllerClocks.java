@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a member knows of the controllers' clocks. Each grant carries a reading, which was taken between the send of the
  * request and the arrival of the grant. So two members can pass a deadline without ever having spoken to each other.
- * Both conversions err early.
+ * Each conversion errs to one known side.
  */
 final class ControllerClocks {
     /** A controller that has been silent for this long may be unknown to new members. */
@@ -36,6 +36,10 @@ final class ControllerClocks {
 
         long toClusterTime(long nanos) {
             return ClusterTime.plusMillis(reached, Math.floorDiv(Timing.atLeast(nanos - reachedAt), Timing.MILLI));
+        }
+
+        long toLatestClusterTime(long nanos) {
+            return ClusterTime.plusMillis(unpassed, Math.ceilDiv(-Timing.atLeast(unpassedAt - nanos), Timing.MILLI));
         }
 
         long toNanos(long time) {
@@ -84,6 +88,10 @@ final class ControllerClocks {
 
     long toClusterTime(long nanos) {
         return chosen == null ? ClusterTime.UNKNOWN : chosen.toClusterTime(nanos);
+    }
+
+    long toLatestClusterTime(long nanos) {
+        return chosen == null ? ClusterTime.UNKNOWN : chosen.toLatestClusterTime(nanos);
     }
 
     /** 0 for a time on a clock that this member has not read. */

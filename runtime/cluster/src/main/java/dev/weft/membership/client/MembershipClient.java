@@ -245,6 +245,11 @@ public final class MembershipClient implements Membership {
     }
 
     @Override
+    public long toLatestClusterTime(long nanos) {
+        return held == null ? ClusterTime.UNKNOWN : held.clocks.toLatestClusterTime(nanos - origin);
+    }
+
+    @Override
     public long nanosUntil(long clusterTime, long nowNanos) {
         return held == null ? 0 : held.clocks.nanosUntil(clusterTime, nowNanos - origin);
     }

@@ -2,6 +2,8 @@ package dev.weft.thread.state;
 
 import dev.weft.loop.HiddenInterrupts;
 import dev.weft.loop.Loop;
+import dev.weft.membership.Levels;
+import dev.weft.membership.Membership;
 import dev.weft.model.ThreadId;
 import dev.weft.spi.Signals;
 import dev.weft.thread.message.Baggage;
@@ -18,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * and has no deadline or child. It travels with the head, and only the head's member keeps a timer. Guarded by the loop lock.
  */
 public final class SegmentSignals extends Signals {
-    /** Cluster times make a journey seem longer than it was. So this much of it is not counted, lest a deadline come early. */
-    private static final long CLOCK_ERROR_NANOS = 100_000_000;
+    /** A member of the first level dates a head's departure too early, by an eleventh of the age of its clock's reading. */
+    private static final long FIRST_LEVEL_ERROR_NANOS = 250_000_000;
 
     // The head's bytes have, in turn: the time that is left until the base, or 0 for none; the cluster time at which
     // it left; whether an entry may have to end before that base; and what pack() gave.
@@ -79,7 +81,7 @@ public final class SegmentSignals extends Signals {
         refreshAt(NEVER);
         if (packed.length > 0) {
             Bytes.setI64(packed, LEFT, baseNanos == NEVER ? 0 : Math.max(1, baseNanos - nowNanos));
-            Bytes.setI64(packed, SENT, segment.local.membership.toClusterTime(nowNanos));
+            Bytes.setI64(packed, SENT, segment.local.membership.toLatestClusterTime(nowNanos));
         }
         return packed;
     }
@@ -116,9 +118,8 @@ public final class SegmentSignals extends Signals {
         nowNanos = segment.loop().nanoTime();
         if (unopened == null || !Arrays.equals(unopened, URGENT, unopened.length, packed, URGENT, packed.length)) {
             open();
-            long journey = -segment.local.membership.nanosUntil(Bytes.i64(packed, SENT), nowNanos);
             long left = Bytes.i64(packed, LEFT);
-            baseNanos = left == 0 ? NEVER : nowNanos + left - Math.max(0, journey - CLOCK_ERROR_NANOS);
+            baseNanos = left == 0 ? NEVER : nowNanos + left - journeySince(Bytes.i64(packed, SENT));
             unopened = packed;
             if (!isNew || packed[URGENT] != 0) {
                 refresh();
@@ -126,6 +127,13 @@ public final class SegmentSignals extends Signals {
             }
         }
         refreshAt(baseNanos);
+    }
+
+    /** Only the time that has certainly passed counts, so that no deadline comes early. */
+    private long journeySince(long sent) {
+        Membership membership = segment.local.membership;
+        long sendersError = membership.level() < Levels.SECOND ? FIRST_LEVEL_ERROR_NANOS : 0;
+        return Math.max(0, membership.nanosSince(sent, nowNanos) - sendersError);
     }
 
     private void open() {

@@ -245,7 +245,10 @@ public final class Transformer implements ClassFileTransformer {
             return null;
         }
         byte[] bytes = Hierarchy.classFile(loader, name);
-        return used == null ? bytes : used.checked(name, bytes);
+        return used == null
+                ? bytes
+                : used.checked(
+                        name, bytes, loader != SYSTEM && isInsideCachedJar(String.valueOf(loader.getResource(file))));
     }
 
     private boolean isWoven(String name) {

@@ -15,6 +15,8 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.jar.JarOutputStream;
+import java.util.jar.Manifest;
 import java.util.stream.Stream;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
@@ -134,5 +136,29 @@ class WovenCacheTest {
         Files.setPosixFilePermissions(Files.createDirectory(folder()), PosixFilePermissions.fromString("rwxrwxrwx"));
         assertThat(WovenCache.maybeOpen(folder(), List.of(classes), new ClassPath(List.of(classes))))
                 .isNull();
+    }
+
+    @Test
+    void aClassFromAnUnknownPlaceTurnsTheCacheOff() throws Exception {
+        compile("class Base { int n; }");
+        ClassPath classPath = new ClassPath(List.of(classes));
+        WovenCache first = WovenCache.maybeOpen(folder(), List.of(classes), classPath);
+        first.checked("Elsewhere", new byte[] {1});
+        first.put("result", new byte[] {2});
+        assertThat(WovenCache.maybeOpen(folder(), List.of(classes), classPath).get("result"))
+                .isNull();
+    }
+
+    @Test
+    void aManifestsPathsBeginAtTheRealJar() throws Exception {
+        compile("class Base { int n; }");
+        Path release = Files.createDirectories(home.resolve("release/lib")).getParent();
+        Files.move(classes.resolve("Base.class"), release.resolve("lib/Base.class"));
+        Manifest manifest = new Manifest();
+        manifest.getMainAttributes().putValue("Manifest-Version", "1.0");
+        manifest.getMainAttributes().putValue("Class-Path", "lib/");
+        new JarOutputStream(Files.newOutputStream(release.resolve("app.jar")), manifest).close();
+        Path link = Files.createSymbolicLink(home.resolve("app.jar"), release.resolve("app.jar"));
+        assertThat(new ClassPath(List.of(link)).names()).containsExactly("Base");
     }
 }

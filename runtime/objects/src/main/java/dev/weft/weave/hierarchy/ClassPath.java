@@ -116,10 +116,17 @@ public final class ClassPath {
         String more = manifest == null ? null : manifest.getMainAttributes().getValue("Class-Path");
         if (more != null && !more.isBlank()) {
             for (String entry : more.strip().split("\\s+", -1)) {
-                URI uri = path.toUri().resolve(entry);
-                // As in the JDK, a manifest may name jars that are not there.
-                if ("file".equals(uri.getScheme()) && Files.exists(Path.of(uri))) {
-                    add(Path.of(uri).normalize());
+                // The JDK follows a link on the class path itself, but not one that a manifest names. So both places
+                // are tried.
+                for (Path base : Files.isSymbolicLink(path)
+                        ? List.of(path.toRealPath(), path)
+                        : List.of(path, path.toRealPath())) {
+                    URI uri = base.toUri().resolve(entry);
+                    // As in the JDK, a manifest may name jars that are not there.
+                    if ("file".equals(uri.getScheme()) && Files.exists(Path.of(uri))) {
+                        add(Path.of(uri).normalize());
+                        break;
+                    }
                 }
             }
         }

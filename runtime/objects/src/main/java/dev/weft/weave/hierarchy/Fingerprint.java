@@ -77,7 +77,7 @@ final class Fingerprint {
     }
 
     /** Whether this class file, or null for none, is what a loader would have found at the start. */
-    boolean covers(String className, byte @Nullable [] bytes) {
+    boolean covers(String className, byte @Nullable [] bytes, boolean isNested) {
         String file = className + SUFFIX;
         ClassPath.Root root = classPath.rootOf(className);
         JarFile jar = root == null ? null : root.jar();
@@ -91,8 +91,9 @@ final class Fingerprint {
         if (checksum != null) {
             return checksum.equals(WovenCache.checksum(bytes));
         }
-        // It is new, or in a nested jar.
-        return folders.stream().noneMatch(folder -> Files.exists(folder.resolve(file)))
+        // Any other class is new, or comes from a place that is not among the inputs.
+        return isNested
+                && folders.stream().noneMatch(folder -> Files.exists(folder.resolve(file)))
                 && jarVersions.keySet().stream().allMatch(this::isUnchanged);
     }
 

@@ -147,7 +147,12 @@ public final class WovenCache {
      * the class path while this JVM runs.
      */
     public byte @Nullable [] checked(String name, byte @Nullable [] classFile) {
-        if (!isOutdated && !fingerprint.covers(name, classFile)) {
+        return checked(name, classFile, false);
+    }
+
+    /** @param isNested whether the class file is known to come from somewhere inside one of the inputs' jars */
+    public byte @Nullable [] checked(String name, byte @Nullable [] classFile, boolean isNested) {
+        if (!isOutdated && !fingerprint.covers(name, classFile, isNested)) {
             isOutdated = true;
         }
         return classFile;

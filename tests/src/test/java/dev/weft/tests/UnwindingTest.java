@@ -11,12 +11,15 @@ import dev.weft.LogicalThread;
 import dev.weft.Shared;
 import dev.weft.ThreadFailedError;
 import dev.weft.Weft;
+import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.tests.Indirections.Handled;
 import dev.weft.tests.Indirections.Plain;
 import dev.weft.tests.Indirections.Remote;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Faults;
 import dev.weft.tests.harness.OnCluster;
+import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.SavedLocals;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -304,6 +307,38 @@ class UnwindingTest {
         boolean getsTheStatusOfItsCallee(Hop far) {
             far.interruptItself();
             return wasRewound() && Thread.interrupted();
+        }
+
+        void hasAHelperThatCannotBeRewound(Hop far, Hop near) {
+            try {
+                hopsBack(far, near);
+            } catch (RuntimeException e) {
+                HANDLED.add(e.toString());
+            }
+        }
+
+        private static void hopsBack(Hop far, Hop near) {
+            far.callsToSpoil(near);
+        }
+
+        void callsToSpoil(Hop near) {
+            near.dropsTheInnermostLocalsBelow();
+        }
+
+        void dropsTheInnermostLocalsBelow() {
+            Frame unwound = Objects.requireNonNull(Objects.requireNonNull(CurrentThreads.frame()).outer);
+            List<SavedLocals> all = new ArrayList<>();
+            while (unwound.isUnwound()) {
+                all.add(unwound.takeLocals());
+            }
+            all.removeLast();
+            for (SavedLocals kept : all.reversed()) {
+                unwound.saveLocals(kept.site(), kept.number0(), kept.number1(), kept.object0(), kept.object1());
+            }
+        }
+
+        List<String> allHandled() {
+            return List.copyOf(HANDLED);
         }
 
         void interruptItself() {
@@ -609,5 +644,17 @@ class UnwindingTest {
         for (Hop hop : route) {
             assertThat(retrying(hop::log)).isEmpty();
         }
+    }
+
+    @Test
+    void anErrorOfTheRewindingFailsTheThreadAndReachesNoHandler() {
+        List<Box> boxes = Box.apart(2);
+        Hop hop = Hop.beside(boxes.getFirst());
+        Hop near = Hop.beside(boxes.getFirst());
+        Hop far = Hop.beside(boxes.getLast());
+        assertThatThrownBy(() -> hop.hasAHelperThatCannotBeRewound(far, near))
+                .isInstanceOf(ThreadFailedError.class)
+                .hasMessageContaining("could not be resumed");
+        assertThat(hop.allHandled()).noneMatch(line -> line.contains("NullPointerException"));
     }
 }

@@ -157,6 +157,7 @@ public final class Dispatch {
             frame.segment.kill("its call in " + frame.ref() + " could not be resumed: "
                     + thrown.getClass().getName());
         }
+        frame.skipRewinding();
         var _ = resume(frame);
         frame.segment.checkAlive();
     }

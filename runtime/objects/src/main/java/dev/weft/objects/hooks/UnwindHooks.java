@@ -25,6 +25,11 @@ public final class UnwindHooks {
         return Dispatch.resume(frame);
     }
 
+    /** After a helper that was called again has thrown. */
+    public static boolean isRewinding(Frame frame) {
+        return frame.isRewinding();
+    }
+
     /** After a call. If it is true, the call's result means nothing. */
     public static boolean isUnwinding(@Nullable Frame frame) {
         return frame != null && frame.isUnwinding();

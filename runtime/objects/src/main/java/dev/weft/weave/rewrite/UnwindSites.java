@@ -20,6 +20,8 @@ import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
 import java.lang.classfile.attribute.CodeAttribute;
 import java.lang.classfile.attribute.StackMapFrameInfo;
+import java.lang.classfile.attribute.StackMapFrameInfo.ObjectVerificationTypeInfo;
+import java.lang.classfile.attribute.StackMapFrameInfo.VerificationTypeInfo;
 import java.lang.classfile.attribute.StackMapTableAttribute;
 import java.lang.classfile.instruction.BranchInstruction;
 import java.lang.classfile.instruction.ConstantInstruction;
@@ -54,7 +56,7 @@ final class UnwindSites {
     private static final int MAX_CODE_BYTES = 7_500;
 
     // At most what a site adds.
-    private static final int BYTES_PER_SITE = 100;
+    private static final int BYTES_PER_SITE = 115;
     private static final int BYTES_PER_VALUE = 40;
 
     /**
@@ -64,6 +66,9 @@ final class UnwindSites {
      * @param test the branch that follows the call
      */
     private record Site(int number, int call, int test, boolean callsHelper, SavedValues values) {}
+
+    /** Where a site's second call begins, and where its handler does. */
+    private record Again(Label start, Label handler) {}
 
     private final Hierarchy hierarchy;
     private final ClassDesc owner;
@@ -164,10 +169,26 @@ final class UnwindSites {
                         .noneMatch(element -> element instanceof StoreInstruction store && store.slot() == 0);
         int results = call.typeSymbol().returnType().equals(ConstantDescs.CD_void) ? 0 : 1;
         return new SavedValues(
-                map.locals(),
+                certain(map.locals()),
                 slot -> slot != frameSlot && !(slot == 0 && hasThis) && LiveLocals.isLive(listing, test, slot),
-                map.stack().subList(0, map.stack().size() - results),
+                certain(map.stack().subList(0, map.stack().size() - results)),
                 recordSlot() + 1);
+    }
+
+    private List<VerificationTypeInfo> certain(List<VerificationTypeInfo> types) {
+        return types.stream()
+                .map(type -> type instanceof ObjectVerificationTypeInfo object
+                        ? ObjectVerificationTypeInfo.of(withoutInterface(object.classSymbol()))
+                        : type)
+                .toList();
+    }
+
+    /** The verifier lets any object pass for an interface. So a map that names one proves nothing, and no cast is needed. */
+    private ClassDesc withoutInterface(ClassDesc type) {
+        if (type.isArray()) {
+            return withoutInterface(type.componentType()).arrayType();
+        }
+        return !type.isPrimitive() && hierarchy.info(Names.of(type)).isInterface() ? ConstantDescs.CD_Object : type;
     }
 
     private int recordSlot() {
@@ -186,7 +207,8 @@ final class UnwindSites {
     }
 
     private void write(CodeBuilder code) {
-        List<Label> again = sites.stream().map(_ -> code.newLabel()).toList();
+        List<Again> again = sites.stream().map(site -> declareAgain(code, site)).toList();
+        Label escape = code.newLabel();
         int next = 0;
         for (int i = 0; i < listing.size(); i++) {
             CodeElement element = listing.elements.get(i);
@@ -200,13 +222,22 @@ final class UnwindSites {
                 code.with(element);
             }
             if (i == start) {
-                rewind(code, again);
+                rewind(code, again, escape);
             } else if (i == site.call) {
-                callAgain(code, site, again.get(next));
+                callAgain(code, site, again.get(next), escape);
             } else if (i == site.test) {
                 unwind(code, site, next++);
             }
         }
+    }
+
+    /** Comes before the method's own handlers are written, so that this one is tried first. */
+    private static Again declareAgain(CodeBuilder code, Site site) {
+        Again again = new Again(code.newLabel(), code.newLabel());
+        if (site.callsHelper) {
+            code.exceptionCatchAll(again.start, again.handler, again.handler);
+        }
+        return again;
     }
 
     private boolean isGuarded(Site site) {
@@ -227,7 +258,7 @@ final class UnwindSites {
                 || (listing.is(next, Opcode.DUP) && isHook(listing.next(next), "releasing"));
     }
 
-    private void rewind(CodeBuilder code, List<Label> again) {
+    private void rewind(CodeBuilder code, List<Again> again, Label escape) {
         Label begin = code.newLabel();
         List<SwitchCase> cases = IntStream.range(0, sites.size())
                 .mapToObj(site -> SwitchCase.of(site, code.newLabel()))
@@ -238,22 +269,28 @@ final class UnwindSites {
         code.tableswitch(cases.getFirst().target(), cases);
         for (int site = 0; site < sites.size(); site++) {
             sites.get(site).values.restore(code.labelBinding(cases.get(site).target()), frameSlot, recordSlot());
-            code.goto_(again.get(site));
+            code.goto_(again.get(site).start);
+        }
+        if (sites.stream().anyMatch(Site::callsHelper)) {
+            code.labelBinding(escape).athrow(); // none of the method's handlers covers this place
         }
         code.labelBinding(begin);
     }
 
     /** It lies right after the call, so that it has the same line and the same handlers. */
-    private void callAgain(CodeBuilder code, Site site, Label again) {
+    private void callAgain(CodeBuilder code, Site site, Again again, Label escape) {
         InvokeInstruction call = callOf(site);
         Label after = code.newLabel();
-        code.goto_(after).labelBinding(again);
+        code.goto_(after).labelBinding(again.start);
         if (site.callsHelper) {
             if (call.opcode() != Opcode.INVOKESTATIC) {
                 code.aload(0);
             }
             call.typeSymbol().parameterList().forEach(parameter -> loadBlank(code, parameter));
-            code.with(call);
+            code.with(call).goto_(after).labelBinding(again.handler);
+            // What is thrown before the frame is back at its call is the runtime's error, and not the application's.
+            Names.hook(code.aload(frameSlot), "isRewinding");
+            code.ifne(escape).athrow();
         } else {
             Names.hook(code.aload(frameSlot), "resumeCall");
             Boxing.unbox(code, call.typeSymbol().returnType());

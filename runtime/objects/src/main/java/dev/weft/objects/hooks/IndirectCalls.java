@@ -40,7 +40,11 @@ final class IndirectCalls {
     private record Member(Class<?> owner, @Nullable Object accessor, boolean writes) {}
 
     /** What a handle is made of. It keeps neither the handle nor its bound objects alive. */
-    private record Contents(List<Member> members, List<WeakReference<Object>> bound) {}
+    private record Contents(List<Member> members, List<WeakReference<Object>> bound) {
+        boolean setsAField() {
+            return members.stream().anyMatch(member -> member.writes && member.accessor != null);
+        }
+    }
 
     private IndirectCalls() {}
 
@@ -63,9 +67,13 @@ final class IndirectCalls {
         if (place >= 0) {
             return apply(contents, argument);
         }
-        Frame frame = contents.bound.isEmpty() ? null : CurrentThreads.frame();
+        // A bound object may lead to any part. And an adapter may run code that saves the frame before its setter
+        // stores.
+        boolean hidesChanges = !contents.bound.isEmpty()
+                || (!JdkClass.DIRECT_METHOD_HANDLE.includes(handle.getClass()) && contents.setsAField());
+        Frame frame = hidesChanges ? CurrentThreads.frame() : null;
         if (frame != null) {
-            frame.reach(Frame.ALL_FIELDS); // a bound object may lead to any part
+            frame.reach(Frame.ALL_FIELDS); // this mark outlasts a save
         }
         Object changed = null;
         for (WeakReference<Object> bound : contents.bound) {

@@ -71,6 +71,14 @@ public final class Substitutions {
                 .add(substitution);
     }
 
+    /** The types whose instance method of that name and type has a substitute. */
+    public static List<String> receiversOf(String name, MethodTypeDesc type) {
+        return BY_SIGNATURE.getOrDefault(name + type.descriptorString(), List.of()).stream()
+                .filter(candidate -> candidate.type().parameterCount() > type.parameterCount())
+                .map(Substitution::owner)
+                .toList();
+    }
+
     public static @Nullable Substitution find(
             Hierarchy hierarchy, Opcode opcode, String owner, String name, MethodTypeDesc type) {
         int operands = type.parameterCount() + (opcode == Opcode.INVOKESTATIC ? 0 : 1);

@@ -35,6 +35,8 @@ final class CallSites {
     static boolean isWoven(WovenClass in, Opcode opcode, String owner, String name, MethodTypeDesc type) {
         return in.purity.exposes(owner, name, type)
                 || Substitutions.find(in.hierarchy, opcode, owner, name, type) != null
+                || !SupertypeSites.hiddenOwners(in.hierarchy, opcode, owner, name, type)
+                        .isEmpty()
                 || blocks(owner, name)
                 || HandOvers.spawns(in.hierarchy, owner, name, type)
                 || HandOvers.takesTask(in.hierarchy, owner, name, type)
@@ -97,6 +99,10 @@ final class CallSites {
         }
         if (swaps && type.returnType().equals(ConstantDescs.CD_boolean)) {
             site.code.dup().aload(accessor).swap().aload(accessor + 1).swap();
+            site.hook("reflecting");
+        } else if (reflects && !reads && type.descriptorString().contains("Ljava/util/function/")) {
+            // The function may have saved the frame, which clears the mark, and the store came after that.
+            site.code.aload(accessor).aload(accessor + 1).iconst_1();
             site.hook("reflecting");
         }
     }

@@ -104,6 +104,11 @@ final class LambdaSites {
         for (int i = 0; i < captured.parameterCount(); i++) {
             type = type.changeParameterType(i, captured.parameterType(i));
         }
+        return bridgeTo(target, type);
+    }
+
+    /** Gives the class a static method of that type, which calls the target. */
+    DirectMethodHandleDesc bridgeTo(DirectMethodHandleDesc target, MethodTypeDesc type) {
         // Saved state may name a bridge, so its name must not depend on the rest of the class.
         String what = target.owner().descriptorString()
                 + target.methodName()
@@ -118,6 +123,10 @@ final class LambdaSites {
                 ? DirectMethodHandleDesc.Kind.INTERFACE_STATIC
                 : DirectMethodHandleDesc.Kind.STATIC;
         return MethodHandleDesc.ofMethod(kind, owner.desc, name, type);
+    }
+
+    int bridgeCount() {
+        return bridges.size();
     }
 
     /** The bridges as plain methods, still to be woven. */

@@ -126,6 +126,7 @@ final class MethodWeaver {
             if (ClassDefining.mayBegin(owner.hierarchy, listing.at(i))) {
                 site.hook("definingClasses");
             }
+            Label diverted = SupertypeSites.divert(site, i);
             signals.before(i);
             FieldSites.markFill(site, i);
             changes.before(i);
@@ -146,6 +147,9 @@ final class MethodWeaver {
             updates.after(i);
             guards.after(i);
             changes.after(i);
+            if (diverted != null) {
+                code.labelBinding(diverted);
+            }
             merges.after(i);
         }
         monitors.end();

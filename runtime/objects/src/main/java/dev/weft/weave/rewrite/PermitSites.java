@@ -10,7 +10,7 @@ import java.lang.constant.MethodTypeDesc;
 
 /** Weaves the calls that take and give back a semaphore's permits; see {@code objects.barrier.SemaphorePermits}. */
 final class PermitSites {
-    private static final String SEMAPHORE = "java/util/concurrent/Semaphore";
+    static final String SEMAPHORE = "java/util/concurrent/Semaphore";
 
     private PermitSites() {}
 

@@ -120,8 +120,14 @@ public final class Weaver {
     }
 
     private static void addMembers(WovenClass owner, ClassBuilder builder) {
-        for (MethodModel bridge : owner.lambdas.bridges()) {
-            MethodWeaver.weave(owner, builder, bridge, new Listing(bridge.code().orElseThrow()));
+        // Weaving one bridge may add another.
+        for (int woven = 0; woven < owner.lambdas.bridgeCount(); ) {
+            List<MethodModel> bridges = owner.lambdas.bridges();
+            for (MethodModel bridge : bridges.subList(woven, bridges.size())) {
+                MethodWeaver.weave(
+                        owner, builder, bridge, new Listing(bridge.code().orElseThrow()));
+            }
+            woven = bridges.size();
         }
         if (owner.shareable && !owner.info.isInterface()) {
             builder.withMethodBody(

@@ -150,7 +150,7 @@ public final class WovenCache {
         return checked(name, classFile, false);
     }
 
-    /** @param isNested whether the class file is known to come from somewhere inside one of the inputs' jars */
+    /** The same. A nested class file is one that is known to come from somewhere inside a jar among the inputs. */
     public byte @Nullable [] checked(String name, byte @Nullable [] classFile, boolean isNested) {
         if (!isOutdated && !fingerprint.covers(name, classFile, isNested)) {
             isOutdated = true;

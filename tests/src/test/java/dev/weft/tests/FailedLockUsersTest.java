@@ -11,6 +11,7 @@ import dev.weft.Shared;
 import dev.weft.ThreadFailedError;
 import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
+import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -571,20 +572,20 @@ class FailedLockUsersTest {
         assertThatThrownBy(() -> holder.join(EVENTUALLY)).hasCauseInstanceOf(RefusedError.class);
     }
 
-    /** This pins a limit; see "Permits that a running call hands on" in {@code docs/limits.md}. */
     @Test
-    void aFailoverFreesAPermitThatARunningCallHasHandedOn() throws Exception {
+    @KnownBug(value = "permit-too-many", failsWith = "the free permits.*but was: 3")
+    void aFailoverDoesNotDoubleAPermitThatARunningCallHasHandedOn() throws Exception {
         Hall hall = fresh(Hall.class);
         Box receiver = Box.fresh();
         LogicalThread<Boolean> giver = Weft.start(() -> hall.visit(Passage.BY_SUPER, receiver));
         receiver.awaitCount(1);
         failOver(hall, giver);
         hall.leave();
-        assertThat(hall.free().getFirst()).isEqualTo(3);
+        assertThat(hall.free().getFirst()).as("the free permits").isEqualTo(2);
     }
 
     @Test
-    void butNotOneThatItsCallHasReturnedWith() throws Exception {
+    void norOneThatItsCallHasReturnedWith() throws Exception {
         Hall hall = fresh(Hall.class);
         hall.reserve();
         assertThatThrownBy(hall::reload).isInstanceOf(RefusedError.class);

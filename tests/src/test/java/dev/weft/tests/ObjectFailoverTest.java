@@ -3,6 +3,7 @@ package dev.weft.tests;
 import static dev.weft.tests.harness.Promises.EVENTUALLY;
 import static dev.weft.tests.harness.Promises.FAILURE_LIMIT;
 import static dev.weft.tests.harness.Promises.retrying;
+import static dev.weft.tests.harness.Watch.endsWithin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -14,6 +15,7 @@ import dev.weft.Shared;
 import dev.weft.Weft;
 import dev.weft.tests.FailedCallsWritesTest.Stop;
 import dev.weft.tests.harness.Box;
+import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -31,6 +33,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.AbstractQueuedSynchronizer;
+import java.util.concurrent.locks.StampedLock;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
@@ -101,14 +104,20 @@ class ObjectFailoverTest {
         }
 
         void awaitCall() throws Exception {
-            String key = name;
             Box node = Box.fresh();
-            until(() -> node.call(() -> DOORS.containsKey(key) && DOORS.get(key).hasQueuedThreads()));
+            until(() -> node.call(this::isInUseHere));
+        }
+
+        boolean isInUseHere() {
+            return DOORS.containsKey(name) && DOORS.get(name).hasQueuedThreads();
         }
 
         void open() throws Exception {
-            String key = name;
-            Box.fresh().call(() -> DOORS.get(key).releaseShared(1));
+            Box.fresh().call(this::openHere);
+        }
+
+        boolean openHere() {
+            return DOORS.get(name).releaseShared(1);
         }
 
         /** Returns once the work has left its object. */
@@ -657,17 +666,18 @@ class ObjectFailoverTest {
         assertThat(refresher.isBusy()).isFalse();
     }
 
-    /** A dead thread's exit releases nothing, so a handler further out still writes as the holder. */
+    /** The handler takes back what its call did before the hold. What it derives from the hold must go with that. */
     @Test
-    void aFinallyAroundAFailedHoldIsUndoneWithIt() throws Exception {
+    @KnownBug(value = "handler-outside-the-block", failsWith = "the calls that count as running")
+    void aFinallyAroundAFailedHoldStillCountsDown() throws Exception {
         Lane lane = fresh(Lane.class);
         Stop stop = new Stop();
         Victim victim = stop.start(() -> lane.countAndHold(stop));
         victim.kill();
         victim.awaitFailure();
         lane.set();
-        assertThat(lane.active()).as("as at the last save").isOne();
         assertThat(lane.jobs()).as("the job is in one list only").containsExactly(3, 0);
+        assertThat(lane.active()).as("the calls that count as running").isZero();
     }
 
     /** recheck7/01 */
@@ -737,6 +747,8 @@ class ObjectFailoverTest {
     static class Counter {
         private final transient Map<String, Integer> cache = new ConcurrentHashMap<>();
         private final List<Object> items = new ArrayList<>();
+        private final Semaphore permit = new Semaphore(1);
+        private final StampedLock stamps = new StampedLock();
         private final Tag tag = new Tag();
 
         synchronized void spoil() {
@@ -777,6 +789,23 @@ class ObjectFailoverTest {
                 }
             }
             return tag.text() + library.fetch();
+        }
+
+        <T> T exclusively(boolean byStamp, Box.Code<T> work) throws Exception {
+            if (byStamp) {
+                long stamp = stamps.writeLock();
+                try {
+                    return work.run();
+                } finally {
+                    stamps.unlockWrite(stamp);
+                }
+            }
+            permit.acquire();
+            try {
+                return work.run();
+            } finally {
+                permit.release();
+            }
         }
 
         synchronized String show() {
@@ -822,5 +851,31 @@ class ObjectFailoverTest {
             libraries.get(guard).open();
             assertThat(callers.get(guard).join(EVENTUALLY)).isEqualTo("[] {}");
         }
+    }
+
+    private static void assertAStuckThreadStaysTheOnlyHolder(boolean byStamp) throws Exception {
+        Counter counter = fresh(Counter.class);
+        Library library = new Library();
+        library.failInside(() -> counter.exclusively(byStamp, library::fetch));
+        assertThatThrownBy(counter::spoil).isInstanceOf(RefusedError.class);
+        LogicalThread<Boolean> second =
+                Weft.start(() -> retrying(() -> counter.exclusively(byStamp, library::isInUseHere)));
+        endsWithin(FAILURE_LIMIT.multipliedBy(2), second);
+        library.letOut();
+        assertThat(second.join(EVENTUALLY))
+                .as("whether the first holder was still at work")
+                .isFalse();
+    }
+
+    @Test
+    @KnownBug(value = "stuck-with-a-permit", failsWith = "whether the first holder was still at work")
+    void aStuckThreadKeepsItsPermitThroughAFailover() throws Exception {
+        assertAStuckThreadStaysTheOnlyHolder(false);
+    }
+
+    @Test
+    @KnownBug(value = "stuck-with-a-permit", failsWith = "whether the first holder was still at work")
+    void aStuckThreadKeepsItsStampThroughAFailover() throws Exception {
+        assertAStuckThreadStaysTheOnlyHolder(true);
     }
 }

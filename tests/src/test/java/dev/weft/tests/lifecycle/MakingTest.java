@@ -629,15 +629,17 @@ class MakingTest {
         Weft.get(Ticket.class, "ticket").isReady();
     }
 
-    /** This pins a limit; see "A constructor whose thread fails" in {@code docs/limits.md}. */
     @Test
-    void aConstructorWhoseThreadFailsRunsAgainAndRepeatsItsCalls() throws Exception {
+    @KnownBug(value = "constructor-runs-twice", failsWith = "the calls that its constructor has made.*but was: 2L")
+    void aConstructorWhoseThreadFailsDoesNotRepeatItsCalls() throws Exception {
         Ticket ticket = Weft.get(Ticket.class, "ticket");
         Faults.spawn("buyer", MakingTest.class, "useTicket");
         gate(ticket).awaitCount(1);
         Faults.killClient("buyer");
         assertThat(retrying(ticket::isReady)).isTrue();
-        assertThat(gate(ticket).count()).isEqualTo(2);
+        assertThat(gate(ticket).count())
+                .as("the calls that its constructor has made")
+                .isEqualTo(1);
     }
 
     @Shared

@@ -1,0 +1,77 @@
+package dev.weft.thread;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weft.spi.Signals;
+import dev.weft.thread.message.Reply;
+import dev.weft.thread.state.Outcome;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Assumptions;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** What a signal does to a call that waits for a lost node's shard. */
+@Timeout(60)
+class SignalInFailoverTest {
+    /** Two of these are over before the call would fail for want of an owner. */
+    private static final Duration A_WHILE = Duration.ofMillis(500);
+
+    private final LoneNode node = new LoneNode();
+
+    @BeforeEach
+    void loseThePrimary() {
+        node.handOver();
+        node.recovering = true;
+        node.evictPeer();
+    }
+
+    @AfterEach
+    void close() {
+        node.close();
+    }
+
+    @Test
+    void aCancelEndsTheCall() {
+        Outcome call = call(() -> {});
+        for (AtomicBoolean waits = new AtomicBoolean(); !waits.get(); node.awaitTicks(1)) {
+            node.underLock(wiring -> waits.set(
+                    Objects.requireNonNull(wiring.segments.get(call.thread())).isBlocked()));
+        }
+        node.threads.cancel(call.thread());
+        expectTheKnownBug(() -> assertIsCancelledWithin(A_WHILE, call));
+    }
+
+    @Test
+    void aDeadlineEndsTheCall() {
+        Outcome call = call(() -> node.threads.signals().begin(Signals.Kind.WITHIN, A_WHILE, 0));
+        expectTheKnownBug(() -> assertIsCancelledWithin(A_WHILE.multipliedBy(2), call));
+    }
+
+    private static void assertIsCancelledWithin(Duration limit, Outcome call) throws Exception {
+        call.await(limit.toNanos());
+        assertThat(call.thrown()).isInstanceOf(CancellationException.class);
+    }
+
+    private static void expectTheKnownBug(ThrowingCallable check) {
+        assertThatThrownBy(check).isInstanceOf(TimeoutException.class);
+        Assumptions.abort("the known bug signal-waits-for-a-failover shows");
+    }
+
+    private Outcome call(Runnable before) {
+        return node.threads.start(
+                null,
+                () -> {
+                    before.run();
+                    return node.threads.call(LoneNode.COUNTER, Reply.EMPTY);
+                },
+                _ -> Reply.EMPTY);
+    }
+}

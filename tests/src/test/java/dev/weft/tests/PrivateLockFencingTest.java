@@ -1,0 +1,239 @@
+package dev.weft.tests;
+
+import static dev.weft.tests.harness.Promises.EVENTUALLY;
+import static dev.weft.tests.harness.Promises.FAILURE_LIMIT;
+import static dev.weft.tests.harness.Promises.retrying;
+import static dev.weft.tests.harness.Watch.assertHeldUp;
+import static dev.weft.tests.harness.Watch.endsWithin;
+import static dev.weft.tests.harness.Watch.eventually;
+import static dev.weft.tests.harness.Watch.outcomeOf;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weft.LogicalThread;
+import dev.weft.RefusedError;
+import dev.weft.Shared;
+import dev.weft.ThreadFailedError;
+import dev.weft.Weft;
+import dev.weft.tests.ObjectFailoverTest.Library;
+import dev.weft.tests.harness.Box;
+import dev.weft.tests.harness.Faults;
+import dev.weft.tests.harness.KnownBug;
+import dev.weft.tests.harness.OnCluster;
+import java.time.Duration;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** After a crash, a private lock or a permit gets no new holder while the old one still works under it. */
+@OnCluster
+class PrivateLockFencingTest {
+    /** A lock that is freed too soon has its next holder well within this time. */
+    private static final Duration WATCHED = FAILURE_LIMIT.multipliedBy(3);
+
+    enum Guard {
+        REENTRANT_LOCK,
+        PLAIN_MONITOR
+    }
+
+    @Shared
+    static class Dock {
+        private final ReentrantLock lock = new ReentrantLock();
+        private final Object monitor = new Object();
+
+        String node() {
+            return Weft.nodeName();
+        }
+
+        void lock() {
+            lock.lock();
+        }
+
+        void unlock() {
+            lock.unlock();
+        }
+
+        <T> T under(Guard guard, Box.Code<T> work) throws Exception {
+            if (guard == Guard.PLAIN_MONITOR) {
+                synchronized (monitor) {
+                    return work.run();
+                }
+            }
+            lock.lock();
+            try {
+                return work.run();
+            } finally {
+                lock.unlock();
+            }
+        }
+    }
+
+    /** A dock's lock guards library code that runs in a crane, on another node. */
+    private record Yard(Guard guard, Dock dock, Box crane, Library library) {
+        /** Every client gets the same yard for the same arguments. */
+        static Yard of(String name, Guard guard) {
+            String key = name + " " + guard;
+            Dock dock = Weft.get(Dock.class, key);
+            Box crane = Stream.iterate(0, i -> i + 1)
+                    .map(i -> Weft.get(Box.class, key + i))
+                    .filter(box -> !box.node().equals(dock.node()))
+                    .findFirst()
+                    .orElseThrow();
+            return new Yard(guard, dock, crane, new Library(key));
+        }
+
+        String getStuck() throws Exception {
+            return dock.under(guard, () -> crane.call(library::fetch));
+        }
+
+        void assertOneHolderAfter(Runnable fault) throws Exception {
+            eventually(() -> crane.call(library::isInUseHere));
+            LogicalThread<Boolean> second =
+                    Weft.start(() -> retrying(() -> dock.under(guard, () -> crane.call(library::isInUseHere))));
+            assertHeldUp(second);
+            fault.run();
+            endsWithin(WATCHED, second);
+            retrying(() -> crane.call(library::openHere));
+            assertThat(second.join(EVENTUALLY))
+                    .as("whether the first holder was still at work")
+                    .isFalse();
+        }
+    }
+
+    static void holdAReentrantLock() throws Exception {
+        Yard.of("client", Guard.REENTRANT_LOCK).getStuck();
+    }
+
+    static void holdAPlainMonitor() throws Exception {
+        Yard.of("client", Guard.PLAIN_MONITOR).getStuck();
+    }
+
+    @Test
+    @KnownBug(value = "private-lock-two-holders", failsWith = "whether the first holder was still at work")
+    void aReentrantLockStaysWithAStuckHolderWhoseClientDies() throws Exception {
+        Faults.spawn("holder", PrivateLockFencingTest.class, "holdAReentrantLock");
+        Yard.of("client", Guard.REENTRANT_LOCK).assertOneHolderAfter(() -> Faults.killClient("holder"));
+    }
+
+    @Test
+    @Tag("long")
+    @KnownBug(value = "private-lock-two-holders", failsWith = "whether the first holder was still at work")
+    void aPlainMonitorStaysWithAStuckHolderWhoseClientDies() throws Exception {
+        Faults.spawn("holder", PrivateLockFencingTest.class, "holdAPlainMonitor");
+        Yard.of("client", Guard.PLAIN_MONITOR).assertOneHolderAfter(() -> Faults.killClient("holder"));
+    }
+
+    private static void killTheNodeOf(Guard guard) throws Exception {
+        Yard yard = Yard.of("node", guard);
+        String doomed = yard.dock().node();
+        Weft.start(yard::getStuck);
+        yard.assertOneHolderAfter(() -> Faults.kill(doomed));
+    }
+
+    @Test
+    @Tag("long")
+    @KnownBug(value = "private-lock-two-holders", failsWith = "whether the first holder was still at work")
+    void aReentrantLockStaysWithAStuckHolderThroughAFailover() throws Exception {
+        killTheNodeOf(Guard.REENTRANT_LOCK);
+    }
+
+    @Test
+    @Tag("long")
+    @KnownBug(value = "private-lock-two-holders", failsWith = "whether the first holder was still at work")
+    void aPlainMonitorStaysWithAStuckHolderThroughAFailover() throws Exception {
+        killTheNodeOf(Guard.PLAIN_MONITOR);
+    }
+
+    @Test
+    @Tag("long")
+    @KnownBug(value = "private-lock-two-holders", failsWith = "whether the first holder was still at work")
+    void aLockThatIsHeldBetweenCallsStaysWithAHolderThatIsCleaningUp() throws Exception {
+        Dock dock = Weft.get(Dock.class, "between calls");
+        String doomed = dock.node();
+        AtomicInteger steps = new AtomicInteger();
+        Thread first = Thread.ofPlatform().daemon().start(new FutureTask<>(() -> {
+            dock.lock();
+            try {
+                workAndCleanUp(steps);
+                return 0;
+            } finally {
+                dock.unlock();
+            }
+        }));
+        eventually(() -> steps.get() > 0);
+        LogicalThread<Integer> second = Weft.start(() -> retrying(() -> {
+            dock.lock();
+            try {
+                return steps.get();
+            } finally {
+                dock.unlock();
+            }
+        }));
+        assertHeldUp(second);
+        Faults.kill(doomed);
+        int seen = second.join(EVENTUALLY);
+        first.join();
+        assertThat(steps.get() > seen)
+                .as("whether the first holder was still at work")
+                .isFalse();
+    }
+
+    private static void workAndCleanUp(AtomicInteger steps) throws InterruptedException {
+        try {
+            steps.incrementAndGet();
+            Thread.sleep(EVENTUALLY);
+        } finally {
+            while (steps.incrementAndGet() < 80) {
+                Thread.sleep(100);
+            }
+        }
+    }
+
+    @Shared
+    static class Depot {
+        private final Semaphore cranes = new Semaphore(2);
+
+        String node() {
+            return Weft.nodeName();
+        }
+
+        /** Each job takes a permit along, which it gives back by {@link #jobEnded}. */
+        int dispatch(int jobs, Box begun) throws InterruptedException {
+            for (int i = 0; i < jobs; i++) {
+                cranes.acquire();
+                begun.add(1);
+            }
+            return jobs;
+        }
+
+        int jobEnded() {
+            cranes.release();
+            return free();
+        }
+
+        int free() {
+            return cranes.availablePermits();
+        }
+    }
+
+    @Test
+    @Tag("long")
+    @KnownBug(value = "permit-too-many", failsWith = "the free permits.*but was: 4")
+    void permitsThatADispatcherHasHandedOnStayTakenThroughAFailover() throws Exception {
+        Depot depot = Weft.get(Depot.class, "north");
+        Box begun = Box.fresh();
+        LogicalThread<Integer> dispatcher = Weft.start(() -> depot.dispatch(3, begun));
+        begun.awaitCount(2);
+        assertHeldUp(dispatcher);
+        Faults.kill(depot.node());
+        assertThat(outcomeOf(dispatcher)).isInstanceOf(ThreadFailedError.class);
+        retrying(depot::free);
+        for (int job = 0; job < 2; job++) {
+            assertThat(outcomeOf(Weft.start(depot::jobEnded))).isInstanceOfAny(Integer.class, RefusedError.class);
+        }
+        assertThat(depot.free()).as("the free permits").isEqualTo(2);
+    }
+}

@@ -1,0 +1,372 @@
+package dev.weft.tests.lifecycle;
+
+import static dev.weft.tests.harness.Promises.EVENTUALLY;
+import static dev.weft.tests.harness.Promises.FAILURE_LIMIT;
+import static dev.weft.tests.harness.Watch.assertHeldUp;
+import static dev.weft.tests.harness.Watch.endsWithin;
+import static dev.weft.tests.harness.Watch.eventually;
+import static dev.weft.tests.harness.Watch.outcomeOf;
+import static dev.weft.tests.lifecycle.MakingTest.gate;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weft.LogicalThread;
+import dev.weft.OnLoad;
+import dev.weft.OnTimer;
+import dev.weft.RefusedError;
+import dev.weft.Retry;
+import dev.weft.Shared;
+import dev.weft.Timers;
+import dev.weft.Weft;
+import dev.weft.tests.harness.Box;
+import dev.weft.tests.harness.Faults;
+import dev.weft.tests.harness.KnownBug;
+import dev.weft.tests.harness.OnCluster;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** What becomes of a constructor or a load that meets a signal, a transaction, a timer, a deletion or a crash. */
+@OnCluster(nodes = 1)
+class DisturbedLoadsTest {
+    private static <T> T fresh(Class<T> type) {
+        return Weft.get(type, UUID.randomUUID().toString());
+    }
+
+    /** Undoes the change. Its object has a transient field, so the next use loads it afresh. */
+    private static void unload(Runnable change) {
+        assertThatThrownBy(() -> Weft.atomically(() -> {
+                    change.run();
+                    throw new ArithmeticException();
+                }))
+                .isInstanceOf(ArithmeticException.class);
+    }
+
+    /** Its hook hands its takings in to a ledger. */
+    @Shared
+    static class Till {
+        int takings;
+        transient int uses;
+
+        @OnLoad
+        synchronized void handIn() {
+            int amount = takings;
+            if (amount > 0) {
+                gate(this).add(1);
+                takings = 0;
+                Weft.get(Box.class, "ledger").add(amount);
+            }
+        }
+
+        synchronized int take(int amount) {
+            uses++;
+            return takings += amount;
+        }
+    }
+
+    @Test
+    @KnownBug(value = "deadlock-cuts-a-hook", failsWith = "the money in the till and the ledger")
+    void aDeadlockOfTwoTransactionsSavesNoHalfOfAHook() throws Exception {
+        Box ledger = Weft.get(Box.class, "ledger");
+        Till till = fresh(Till.class);
+        ledger.add(0);
+        till.take(100);
+        unload(() -> till.take(1));
+        CountDownLatch hasLedger = new CountDownLatch(1);
+        CountDownLatch hookWaits = new CountDownLatch(1);
+        LogicalThread<Integer> older = Weft.start(() -> Weft.atomically(() -> {
+            ledger.count();
+            hasLedger.countDown();
+            hookWaits.await();
+            return till.take(0);
+        }));
+        hasLedger.await();
+        LogicalThread<Integer> younger = Weft.start(() -> Weft.atomically(() -> till.take(0)));
+        gate(till).awaitCount(1);
+        assertHeldUp(older);
+        hookWaits.countDown();
+        older.join(EVENTUALLY);
+        younger.join(EVENTUALLY);
+        assertThat(till.take(0) + ledger.count())
+                .as("the money in the till and the ledger")
+                .isEqualTo(100);
+    }
+
+    /** It stops if its thread is interrupted, as solvers do. */
+    static final class Solver {
+        static volatile boolean isSlow;
+        static volatile boolean hasBegun;
+
+        private Solver() {}
+
+        record Route(int length) {}
+
+        static Route solve(List<Integer> legs) {
+            while (isSlow && !legs.isEmpty()) {
+                hasBegun = true;
+                if (Thread.interrupted()) {
+                    throw new CancellationException();
+                }
+            }
+            return new Route(legs.stream().mapToInt(leg -> leg).sum());
+        }
+    }
+
+    @Shared
+    static class Tour {
+        private final List<Integer> legs = new ArrayList<>();
+        private transient Solver.Route route = Solver.solve(legs);
+
+        synchronized void add(int leg) {
+            legs.add(leg);
+            route = Solver.solve(legs);
+        }
+
+        synchronized int length() {
+            return route.length();
+        }
+    }
+
+    @Test
+    @KnownBug(value = "cancelled-load", failsWith = "the length that a later caller reads")
+    void aCancelDuringALoadLeavesNoWrongTransientField() throws Exception {
+        Tour tour = fresh(Tour.class);
+        Box node = Box.fresh();
+        Box bookings = Box.fresh();
+        tour.add(100);
+        unload(() -> tour.add(1));
+        node.call(() -> Solver.isSlow = true);
+        LogicalThread<Long> plan = Weft.start(() -> tour.length() + bookings.add(1));
+        eventually(() -> node.call(() -> Solver.hasBegun));
+        plan.cancel();
+        endsWithin(FAILURE_LIMIT, plan);
+        node.call(() -> Solver.isSlow = false);
+        outcomeOf(plan);
+        assertThat(tour.length()).as("the length that a later caller reads").isEqualTo(100);
+        assertThat(bookings.count()).isZero();
+    }
+
+    /** Its constructor has another object give it a number, and then waits before it sets its capacity. */
+    @Shared
+    static class Dock {
+        private final int capacity;
+        int number;
+
+        Dock() throws Exception {
+            Dock self = this;
+            Box.fresh().locked(() -> self.number(1));
+            gate(this).add(1);
+            gate(this).awaitCount(2);
+            capacity = 4;
+        }
+
+        synchronized int number(int given) {
+            number = given;
+            return number;
+        }
+
+        int capacity() {
+            return capacity;
+        }
+    }
+
+    static void useDock() {
+        Weft.get(Dock.class, "north").capacity();
+    }
+
+    @Test
+    @KnownBug(value = "half-made-object", failsWith = "the final field.*but was: 0")
+    void aFieldThatAFailedConstructorHadYetToSetIsNotServed() throws Exception {
+        Dock dock = Weft.get(Dock.class, "north");
+        Faults.spawn("first-user", DisturbedLoadsTest.class, "useDock");
+        gate(dock).awaitCount(1);
+        Faults.killClient("first-user");
+        LogicalThread<Integer> reader = Weft.start(Retry.DEFAULT, dock::capacity);
+        Object outcome = outcomeOf(reader);
+        if (outcome instanceof RefusedError || outcome instanceof IllegalStateException) {
+            assertThat((Throwable) outcome).hasMessageFindingMatch("capacity|construct");
+        } else {
+            assertThat(outcome).as("the final field").isEqualTo(4);
+        }
+    }
+
+    /** Its hook throws once, at its second load. */
+    @Shared
+    static class Auction {
+        private final Timers timers = new Timers();
+        private final List<String> steps = new ArrayList<>();
+        transient long loads;
+
+        @OnLoad
+        void count() {
+            loads = gate(this).add(1);
+            if (loads == 2) {
+                throw new IllegalStateException("try again");
+            }
+        }
+
+        synchronized void plan() {
+            timers.set("open", Duration.ofSeconds(3));
+            timers.set("close", Duration.ofMillis(3_300));
+        }
+
+        @OnTimer
+        synchronized void step(String name) {
+            steps.add(name);
+        }
+
+        synchronized List<String> steps() {
+            return List.copyOf(steps);
+        }
+    }
+
+    @Test
+    @KnownBug(value = "timers-out-of-order", failsWith = "the order of the firings")
+    void timersKeepTheirOrderAfterALoadThatThrew() throws Exception {
+        Auction auction = fresh(Auction.class);
+        unload(() -> fresh(Auction.class).step("warms the code"));
+        auction.plan();
+        unload(() -> auction.step("undone"));
+        gate(auction).awaitCount(3);
+        eventually(() -> auction.steps().size() == 2);
+        assertThat(auction.steps())
+                .containsOnly("open", "close")
+                .as("the order of the firings")
+                .startsWith("open");
+    }
+
+    @Shared
+    static class Login {
+        private boolean expired;
+        transient int uses;
+
+        @OnLoad
+        void sweep() {
+            if (expired) {
+                Weft.delete(Login.class, Weft.keyOf(this));
+            }
+        }
+
+        synchronized void expire() {
+            uses++;
+            expired = true;
+        }
+
+        synchronized String use() {
+            uses++;
+            return expired ? "expired" : "new";
+        }
+    }
+
+    @Test
+    @KnownBug(value = "hook-cannot-delete", failsWith = "the reason.*cannot be deleted while another thread")
+    void aHookDeletesItsObjectOrIsToldWhyNot() throws Exception {
+        Login login = fresh(Login.class);
+        login.expire();
+        unload(login::use);
+        Object outcome = outcomeOf(Weft.start(login::use));
+        if (outcome instanceof RefusedError refusal) {
+            assertThat(refusal.getMessage())
+                    .as("the reason")
+                    .doesNotContain("another thread")
+                    .containsPattern("hook|OnLoad");
+        } else {
+            assertThat(outcome).isEqualTo("new");
+        }
+    }
+
+    @Shared
+    static class Rates {
+        @OnLoad
+        synchronized void fetch() throws InterruptedException {
+            gate(this).add(1);
+            gate(this).awaitCount(2);
+        }
+
+        int use() {
+            return 1;
+        }
+    }
+
+    @Test
+    @KnownBug(value = "try-lock-behind-a-hook", failsWith = "whether tryLock has ended")
+    void tryLockKeepsItsLimitWhileTheHolderIsInTheHook() throws Exception {
+        Rates rates = fresh(Rates.class);
+        Weft.start(rates::use);
+        gate(rates).awaitCount(1);
+        LogicalThread<Boolean> trying = Weft.start(() -> Weft.tryLock(rates, Duration.ofMillis(200), () -> {}));
+        boolean hasEnded = endsWithin(Duration.ofMillis(1_500), trying);
+        gate(rates).add(1);
+        assertThat(hasEnded).as("whether tryLock has ended").isTrue();
+        assertThat(trying.join()).isFalse();
+    }
+
+    @Shared
+    static class Cart {
+        private int items;
+
+        Cart() {
+            clear();
+        }
+
+        final synchronized void clear() {
+            items = 0;
+        }
+
+        synchronized int add() {
+            return ++items;
+        }
+    }
+
+    /** Meets another thread at each of many new carts. */
+    private static void fillCarts(AtomicInteger arrivals, long endNanos, Consumer<Cart> use) {
+        for (int i = 0; i < 20_000; i++) {
+            Cart cart = Weft.get(Cart.class, "{shop}" + i);
+            arrivals.incrementAndGet();
+            long due = System.nanoTime();
+            while (arrivals.get() < 2 * i + 2 && due - endNanos < 0) {
+                due = System.nanoTime();
+            }
+            if (due - endNanos >= 0) {
+                return;
+            }
+            due += ThreadLocalRandom.current().nextInt(20_000);
+            while (System.nanoTime() - due < 0) {
+                Thread.onSpinWait();
+            }
+            use.accept(cart);
+        }
+    }
+
+    /** Returns the last cart that both threads came to. */
+    private static Cart raceForNewCarts() throws InterruptedException {
+        AtomicInteger arrivals = new AtomicInteger();
+        long end = System.nanoTime() + Duration.ofSeconds(25).toNanos();
+        Thread.ofPlatform().daemon().start(() -> fillCarts(arrivals, end, cart -> Weft.atomically(cart::add)));
+        Thread.ofPlatform().daemon().start(() -> fillCarts(arrivals, end, Cart::add));
+        for (int seen = -1; seen != arrivals.get(); Thread.sleep(3_000)) {
+            seen = arrivals.get();
+        }
+        return Weft.get(Cart.class, "{shop}" + (arrivals.get() / 2 - 1));
+    }
+
+    @Test
+    @Tag("long")
+    @KnownBug(value = "first-use-hangs", failsWith = "whether a later call has ended", racy = true)
+    void aTransactionAndAPlainCallCanMakeAnObjectAtOnce() throws Exception {
+        Cart last = Weft.get(Box.class, "{shop}").call(DisturbedLoadsTest::raceForNewCarts);
+        LogicalThread<Integer> later = Weft.start(last::add);
+        assertThat(endsWithin(Duration.ofSeconds(20), later))
+                .as("whether a later call has ended")
+                .isTrue();
+        assertThat(later.join()).isPositive();
+    }
+}

@@ -88,6 +88,9 @@ public final class ForgetfulThreads implements Threads {
         if (OTHER_VERSION.getAndSet(false)) {
             request[0]++;
         }
+        if (CurrentThreads.frame() != null) {
+            forgetReads();
+        }
         Frame frame = Objects.requireNonNull(begin(target, null));
         try {
             return application.invoking().invoke(frame, request);

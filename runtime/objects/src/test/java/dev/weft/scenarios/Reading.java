@@ -20,6 +20,7 @@ public final class Reading {
         FIELD_FROM_ANOTHER_CLASS,
         LAMBDA,
         REFLECTION,
+        LOOP_WITH_ANOTHERS_FIELD,
         KEPT_ARRAY,
         KEPT_MAP
     }
@@ -52,6 +53,7 @@ public final class Reading {
                 case FIELD_FROM_ANOTHER_CLASS -> Reader.count(this);
                 case LAMBDA -> ((IntSupplier) () -> count).getAsInt();
                 case REFLECTION -> Tally.class.getDeclaredField("count").getInt(this);
+                case LOOP_WITH_ANOTHERS_FIELD -> weighted(Weft.get(Tally.class, "another"));
                 case KEPT_ARRAY -> keptArray();
                 case KEPT_MAP -> keptMap();
             };
@@ -64,6 +66,14 @@ public final class Reading {
                 }
             }
             return count;
+        }
+
+        private int weighted(Tally... others) {
+            int sum = 0;
+            for (Tally other : others) {
+                sum += other.count * count;
+            }
+            return sum;
         }
 
         private int keptArray() {

@@ -140,10 +140,8 @@ interface CallingFacade extends Calling, Facade {
             segment.keepThread();
         }
         ResidentObject loading = segment == null ? null : segment.loadingHere();
-        if (loading != null && !loading.isExposed()) {
-            try (var _ = process().loop().lock()) {
-                loading.markExposed(); // an initialiser runs in no frame, and may give a part a way to the outside
-            }
+        if (segment != null && loading != null) {
+            CallParts.of(segment).causality().exposeLoad(segment, loading);
         }
         Frame frame = segment == null ? null : segment.frame();
         if (frame != null && !frame.isExposed()) {

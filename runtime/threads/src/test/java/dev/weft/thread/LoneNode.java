@@ -100,6 +100,7 @@ final class LoneNode implements AutoCloseable {
     volatile Supplier<Counter> constructor = Counter::new;
     volatile Viewer viewer = (_, state) -> state;
     volatile List<Ref> listed = List.of(COUNTER);
+    volatile Runnable whileLoading = () -> {};
     volatile boolean restoreFails;
     volatile boolean leased = true;
     volatile long leaseLeftNanos = Long.MAX_VALUE;
@@ -305,7 +306,10 @@ final class LoneNode implements AutoCloseable {
     private Application application() {
         Answers answers = (name, arguments) -> switch (name) {
             case "construct" -> constructor.get();
-            case "load" -> put(new Counter(), arguments[1]);
+            case "load" -> {
+                whileLoading.run();
+                yield put(new Counter(), arguments[1]);
+            }
             case "invoke" -> new byte[] {method.apply((Frame) arguments[0])};
             case "save" -> new byte[] {((Counter) arguments[0]).value};
             case "tentatively" -> ((Supplier<?>) arguments[2]).get();

@@ -31,6 +31,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Writes one method anew, handing each instruction to the part that knows it. */
@@ -99,6 +100,7 @@ final class MethodWeaver {
         BitSet polls = site.isNamed(Names.INITIALISER) ? new BitSet() : Polls.ordinary(listing);
         BitSet handlers = site.isNamed(Names.INITIALISER) ? new BitSet() : Polls.inHandlers(listing);
         Map<Integer, Integer> loops = Polls.tightLoops(listing);
+        loops.entrySet().removeIf(loop -> usesAnothersField(site, loop.getKey(), loop.getValue()));
         ChangeSites changes = new ChangeSites(site, loops);
         UpdateSites updates = new UpdateSites(site);
         HandlerSites guards = new HandlerSites(site);
@@ -207,5 +209,13 @@ final class MethodWeaver {
         return (opcode == Opcode.IF_ACMPEQ || opcode == Opcode.IF_ACMPNE)
                 && site.mayBeShared(index, 0)
                 && site.mayBeShared(index, 1);
+    }
+
+    /** Such a use is a call, and a call clears what has been noted ahead of a loop. */
+    private static boolean usesAnothersField(WovenMethod site, int from, int to) {
+        return IntStream.rangeClosed(from, to)
+                .anyMatch(i -> site.listing.at(i) instanceof FieldInstruction access
+                        && FieldSites.shareableField(site, i, access) != null
+                        && !site.operands.input(i, 0).isThis);
     }
 }

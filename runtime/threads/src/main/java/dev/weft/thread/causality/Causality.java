@@ -164,6 +164,18 @@ public final class Causality {
         frame.markExposed();
     }
 
+    /** The same, for code that a load runs, such as a {@code readObject}. It has no frame, and has seen the stored state. */
+    public void exposeLoad(ThreadSegment segment, ResidentObject loading) {
+        try (var _ = local.loop.lock()) {
+            loading.markExposed(); // the code may give a part a way to the outside
+            segment.setDeps(seenIn(segment, loading));
+            if (sets.isSaved(segment.deps())) {
+                return;
+            }
+        }
+        segment.await(() -> allSaved(segment));
+    }
+
     /**
      * Whether a dead thread's handler can see nothing that could still be lost. In an exposed frame nothing stands between
      * it and the outside, so it waits for the saves, for half of its grace at most.

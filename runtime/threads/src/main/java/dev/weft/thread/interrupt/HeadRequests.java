@@ -8,6 +8,8 @@ import dev.weft.thread.interrupt.InterruptMessages.HeadStatus;
 import dev.weft.thread.interrupt.InterruptMessages.ToHead;
 import dev.weft.thread.jvm.ThreadStatus;
 import dev.weft.thread.message.Messenger;
+import dev.weft.thread.records.RecordSet;
+import dev.weft.thread.records.RecordSets;
 import dev.weft.thread.state.Monitor;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
@@ -43,11 +45,13 @@ public final class HeadRequests {
     private final Loop loop;
     private final Messenger messenger;
     private final ThreadSegments segments;
+    private final RecordSets sets;
     private final Map<Long, Question> open = new HashMap<>();
     private final Map<ThreadSegment, Kept> kept = new HashMap<>();
     private long lastNumber;
 
-    HeadRequests(long self, Loop loop, Messenger messenger, ThreadSegments segments) {
+    HeadRequests(long self, Loop loop, Messenger messenger, ThreadSegments segments, RecordSets sets) {
+        this.sets = sets;
         this.self = self;
         this.loop = loop;
         this.messenger = messenger;
@@ -56,7 +60,7 @@ public final class HeadRequests {
 
     public CompletableFuture<ThreadStatus> ask(ThreadSegment segment) {
         if (segment.hasHead()) {
-            return CompletableFuture.completedFuture(statusOf(segment));
+            return statusOf(segment);
         }
         // The Java thread may not have woken yet to send its interrupt on.
         boolean interrupted = isInterrupted(segment);
@@ -111,14 +115,26 @@ public final class HeadRequests {
         if (request.isUnpark()) {
             segment.givePermit();
         } else {
-            ThreadStatus status = statusOf(segment);
-            HeadStatus answer = new HeadStatus(request.question(), status.state(), status.interrupted());
-            messenger.send(request.asker(), Lane.THREADS, answer);
+            var _ = statusOf(segment).thenAccept(status -> {
+                HeadStatus answer = new HeadStatus(request.question(), status.state(), status.interrupted());
+                messenger.send(request.asker(), Lane.THREADS, answer);
+            });
         }
     }
 
-    private static ThreadStatus statusOf(ThreadSegment segment) {
-        return new ThreadStatus(stateOf(segment), isInterrupted(segment));
+    /** A thread that is seen to wait is seen to have got past its releases. So until those are saved, it counts as running. */
+    private CompletableFuture<ThreadStatus> statusOf(ThreadSegment segment) {
+        ThreadStatus status = new ThreadStatus(stateOf(segment), isInterrupted(segment));
+        RecordSet released = segment.deps();
+        if (status.state() == Thread.State.RUNNABLE || sets.isSaved(released)) {
+            return CompletableFuture.completedFuture(status);
+        }
+        CompletableFuture<ThreadStatus> answer = new CompletableFuture<>();
+        Runnable tell = () -> answer.complete(
+                sets.isSaved(released) ? status : new ThreadStatus(Thread.State.RUNNABLE, status.interrupted()));
+        sets.save(released, tell);
+        loop.schedule(ANSWER_NANOS / 2, tell);
+        return answer;
     }
 
     private static boolean isInterrupted(ThreadSegment segment) {

@@ -98,7 +98,7 @@ public final class Interrupts {
         this.trackers = new Trackers(view);
         this.sender = new InterruptSender(loop, messenger, trackers);
         this.reports = new HeadReports(self, loop, messenger, trackers);
-        this.requests = new HeadRequests(self, loop, messenger, segments);
+        this.requests = new HeadRequests(self, loop, messenger, segments, sets);
     }
 
     public void register(Inbox inbox) {

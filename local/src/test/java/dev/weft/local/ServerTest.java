@@ -3,6 +3,7 @@ package dev.weft.local;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 
 class ServerTest {
@@ -26,5 +27,15 @@ class ServerTest {
         assertThatThrownBy(() -> Server.heapOption(10, GB))
                 .isInstanceOf(UserError.class)
                 .hasMessageContaining("at most 9");
+    }
+
+    @Test
+    void aNodesMemoryInsideAndOutsideItsHeapFitsItsMachine() {
+        // Without a limit of its own, the memory outside the heap may grow as large as the heap.
+        assertThat(Server.heapOption(1, GB))
+                .as(
+                        "if node-outgrows-its-machine is fixed, require that both fit, and take its line from the known issues")
+                .isEqualTo("-XX:MaxRAMPercentage=60.0");
+        Assumptions.abort("the known bug node-outgrows-its-machine shows");
     }
 }

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -178,5 +179,19 @@ class RestartTest {
         world.run(8_000);
         cluster.settle();
         assertThat(cluster.status().members()).hasSize(5);
+    }
+
+    @Test
+    void aLeaderThatNobodyCanDialGivesWay() {
+        FakeCluster cluster = new FakeCluster(1, 3, 1);
+        cluster.node("a", "ma");
+        cluster.settle();
+        cluster.leader().closePort();
+        Member joiner = cluster.node("b", "mb");
+        cluster.world.run(25_000);
+        assertThat(joiner.client.leased())
+                .as("if unreachable-leader is fixed, require the lease, and take its line from the known issues")
+                .isFalse();
+        Assumptions.abort("the known bug unreachable-leader shows");
     }
 }

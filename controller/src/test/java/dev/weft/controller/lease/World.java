@@ -145,6 +145,12 @@ final class World {
             });
         }
 
+        /** As behind a firewall that lets only its own connections through. */
+        void closePort() {
+            refuses = true;
+            ends.stream().filter(end -> end.wasAccepted).toList().forEach(End::close);
+        }
+
         void pause() {
             paused = true;
         }
@@ -217,6 +223,7 @@ final class World {
             Host target = listening.get(to);
             End near = new End(this, receiver);
             End far = new End(target, new Deaf());
+            far.wasAccepted = true;
             near.other = far;
             far.other = near;
             if (target.refuses) {
@@ -245,6 +252,7 @@ final class World {
         Network.Receiver receiver;
         End other;
         long opensAt;
+        boolean wasAccepted;
         boolean closed;
 
         End(Host host, Network.Receiver receiver) {

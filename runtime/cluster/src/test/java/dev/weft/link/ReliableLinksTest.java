@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 
 class ReliableLinksTest {
@@ -423,5 +424,20 @@ class ReliableLinksTest {
         List<Integer> received(long from, Lane lane) {
             return log.computeIfAbsent(from + " " + lane, _ -> new ArrayList<>());
         }
+    }
+
+    /** A console or a tool listens on a free port, which a firewall keeps later nodes from dialling. */
+    @Test
+    void aMemberConnectsToANodeThatJoinsAfterIt() {
+        a.membership.apply(2, Map.of(1L, BOTH.get(1L)));
+        a.links.connectAhead();
+        a.membership.apply(3, BOTH);
+        b.membership.apply(3, BOTH);
+        world.runMillis(2_000);
+        assertThat(world.openConnections())
+                .as(
+                        "if console-behind-a-firewall is fixed, require a connection, and take its line from the known issues")
+                .isZero();
+        Assumptions.abort("the known bug console-behind-a-firewall shows");
     }
 }

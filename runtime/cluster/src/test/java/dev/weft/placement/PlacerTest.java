@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -620,5 +621,36 @@ class PlacerTest {
         settle();
         assertCopies(3, 3);
         assertThat(spreadOf(Layout.Load::primaries)).isLessThanOrEqualTo(1);
+    }
+
+    @Test
+    void theLastMachineWithoutAZoneCanStillRestart() {
+        start(4, 4, 32);
+        zoneOf = machine -> machine < 3 ? "z" + machine : "";
+        IntStream.range(0, 3).forEach(this::join);
+        settle();
+        stopMachine(3);
+        assertThatThrownBy(() -> join(3))
+                .as(
+                        "if last-machine-without-a-zone is fixed, require that it joins, and take its line from the known issues")
+                .hasMessageContaining("has no zone");
+        Assumptions.abort("the known bug last-machine-without-a-zone shows");
+    }
+
+    @Test
+    void aNodeFromBeforeARestoreDoesNotBringBackItsVoters() {
+        start(3, 3, 1);
+        placer.goOnAbove(5_000);
+        settle();
+        IntStream.range(0, 3).forEach(this::stopMachine);
+        Out history = new Out();
+        new JoinHistory(0, List.of(new JoinHistory.Line(0, 9, 9, 3, 40, List.of("retired", "gone", "n0"))))
+                .write(history);
+        placer.joined(++epoch, "retired", new Location("m9", ""), "", history.toBytes());
+        placer.commit(++epoch);
+        assertThat(JoinHistory.Line.of(0, placer.layout()).voters())
+                .as("if two-histories is fixed, require the restored voters, and take its line from the known issues")
+                .contains("retired");
+        Assumptions.abort("the known bug two-histories shows");
     }
 }

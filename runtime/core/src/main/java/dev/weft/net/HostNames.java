@@ -14,7 +14,7 @@ public final class HostNames {
     /** Call this before the JVM's first lookup. What the user has set stays. */
     public static void cacheBriefly() {
         System.getProperties().putIfAbsent("sun.net.inetaddr.ttl", "1");
-        // While a name cannot be looked up, its last address serves for this many seconds.
+        // The application's own lookups keep the 30 s that they would have had, if the name server fails.
         System.getProperties().putIfAbsent("sun.net.inetaddr.stale.ttl", "30");
         // The JDK's own java.security has this value, which overrides any system property.
         if ("10".equals(Security.getProperty(FAILURES))) {

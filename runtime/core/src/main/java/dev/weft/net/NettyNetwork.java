@@ -13,6 +13,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.util.LinkedHashSet;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -40,7 +41,10 @@ public final class NettyNetwork implements Network {
 
     private final CarrierLoop loop;
     private final Credentials credentials;
-    private final Executor resolver = pool("weft-resolver", 4);
+    private final Resolver resolver = new Resolver(
+            host -> Optional.ofNullable(new InetSocketAddress(host, 0).getAddress()),
+            pool("weft-resolver", 4),
+            System::nanoTime);
     private final Executor certificates = pool("weft-tls", 2);
 
     /** Accepted connections still in their handshake, oldest first. Only in the loop's turn. */
@@ -95,7 +99,7 @@ public final class NettyNetwork implements Network {
         if (literal != null) {
             outgoing.later(() -> dial(connection, new InetSocketAddress(literal, address.port())));
         } else {
-            resolver.execute(() -> resolve(connection, address));
+            var _ = resolver.resolve(address.host()).thenAccept(found -> resolved(connection, address, found));
         }
         return connection;
     }
@@ -128,18 +132,13 @@ public final class NettyNetwork implements Network {
         }
     }
 
-    private void resolve(NettyConnection connection, Address address) {
+    private void resolved(NettyConnection connection, Address address, Optional<InetAddress> found) {
         if (connection.isClosed()) {
             return;
         }
-        InetSocketAddress remote = new InetSocketAddress(address.host(), address.port());
-        outgoing.post(() -> {
-            if (remote.isUnresolved()) {
-                connection.broke("the host name " + address.host() + " is unknown");
-            } else {
-                dial(connection, remote);
-            }
-        });
+        outgoing.post(() -> found.ifPresentOrElse(
+                host -> dial(connection, new InetSocketAddress(host, address.port())),
+                () -> connection.broke("the host name " + address.host() + " is unknown")));
     }
 
     private void dial(NettyConnection connection, InetSocketAddress remote) {

@@ -25,6 +25,10 @@ public final class ArgumentRoom {
     private final Duration patience;
     private final AtomicLong bytes = new AtomicLong();
     private final Queue<Thread> waiting = new ConcurrentLinkedQueue<>();
+
+    /** Those of the waiting that are awaited. They may have room while the first of all has none. */
+    private final Queue<Thread> awaited = new ConcurrentLinkedQueue<>();
+
     private volatile long givenBackNanos = System.nanoTime();
 
     ArgumentRoom(long bound, Duration patience) {
@@ -52,6 +56,9 @@ public final class ArgumentRoom {
         long askedNanos = System.nanoTime();
         boolean interrupted = false;
         waiting.add(thread);
+        if (isAwaited) {
+            awaited.add(thread);
+        }
         try {
             while (!tryTake(size, isAwaited)) {
                 long now = System.nanoTime();
@@ -67,7 +74,8 @@ public final class ArgumentRoom {
             }
         } finally {
             waiting.remove(thread);
-            LockSupport.unpark(waiting.peek());
+            awaited.remove(thread);
+            wakeTheFirst();
             if (interrupted) {
                 thread.interrupt();
             }
@@ -77,6 +85,11 @@ public final class ArgumentRoom {
     void giveBack(long size) {
         bytes.addAndGet(-size);
         givenBackNanos = System.nanoTime();
+        wakeTheFirst();
+    }
+
+    private void wakeTheFirst() {
         LockSupport.unpark(waiting.peek());
+        LockSupport.unpark(awaited.peek());
     }
 }

@@ -12,10 +12,7 @@ class ArgumentRoomTest {
     void waitersGoInOrderButOneThatTheOpenCallsMayAwaitGoesAhead() throws InterruptedException {
         ArgumentRoom room = new ArgumentRoom(100, Duration.ofMinutes(1));
         assertThat(room.tryTake(150, false)).isTrue();
-        Thread waiter = Thread.ofPlatform().start(() -> room.take(120, false, () -> {}));
-        while (waiter.getState() != Thread.State.TIMED_WAITING) {
-            Thread.sleep(1);
-        }
+        Thread waiter = startWaiting(room, false);
         assertThat(room.tryTake(60, true)).isTrue();
         assertThat(room.tryTake(1, true)).isFalse();
         room.giveBack(150);
@@ -35,5 +32,25 @@ class ArgumentRoomTest {
         assertThat(Thread.interrupted()).isTrue();
         room.giveBack(100);
         assertThat(room.tryTake(1, false)).isTrue();
+    }
+
+    @Test
+    void anAwaitedThreadWakesThoughOneAheadOfItHasNoRoom() throws InterruptedException {
+        ArgumentRoom room = new ArgumentRoom(100, Duration.ofMinutes(1));
+        assertThat(room.tryTake(250, false)).isTrue();
+        Thread first = startWaiting(room, false);
+        Thread holder = startWaiting(room, true);
+        room.giveBack(100);
+        assertThat(holder.join(Duration.ofSeconds(20))).isTrue();
+        room.giveBack(270);
+        first.join();
+    }
+
+    private static Thread startWaiting(ArgumentRoom room, boolean isAwaited) throws InterruptedException {
+        Thread waiter = Thread.ofPlatform().start(() -> room.take(120, isAwaited, () -> {}));
+        while (waiter.getState() != Thread.State.TIMED_WAITING) {
+            Thread.sleep(1);
+        }
+        return waiter;
     }
 }

@@ -5,12 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weft.local.ClusterSpec;
 import dev.weft.local.Lifetime;
 import dev.weft.local.LocalCluster;
+import dev.weft.local.os.Folders;
 import dev.weft.tests.harness.Command;
+import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.TestApps;
 import dev.weft.tests.harness.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -80,6 +85,39 @@ class FixturesTest {
             logs.append(Files.readString(dir.resolve("logs/node-" + number + ".log")));
         }
         assertThat(logs).containsPattern("Objects kept: [1-9]").containsPattern("were undone: [1-9]");
+    }
+
+    @Test
+    @Tag("long")
+    @KnownBug(value = "upgrade-without-a-machine", failsWith = "the laps after going on")
+    void alsoIfTheUpgradeGoesOnWithoutOneNode() throws Exception {
+        unpack("cluster-0.4.0-power-cut");
+        // A file in the place of its folder keeps the node from starting.
+        Path disk = dir.resolve("data/node-1");
+        Folders.delete(disk);
+        Files.createFile(disk);
+        assertThat(Command.weft("cluster", "up", "--dir", dir, "--nodes", 3, "--app", APP)
+                        .awaitExit())
+                .isOne();
+        try (LocalCluster local = LocalCluster.open(dir)) {
+            for (String name : List.of("controller-1", "controller-2", "controller-3", "node-2", "node-3")) {
+                local.start(name);
+            }
+            Command status = Command.weft("status", "--wait", 20, "--dir", dir);
+            status.awaitExit();
+            assertThat(status.output()).contains("accept-data-loss");
+            Command.weft("accept-data-loss", "--yes", "--dir", dir).awaitSuccess();
+            Files.delete(disk);
+            local.start("node-1");
+            local.awaitReady(Command.PATIENCE);
+            // Each runner's write followed that of the one before it.
+            assertThat(run(Runner.Print.class).lines())
+                    .hasSize(6)
+                    .allSatisfy(
+                            team -> assertThat(Stream.of(team.split(" ", -1)).map(Integer::valueOf))
+                                    .as("the laps after going on")
+                                    .isSortedAccordingTo(Comparator.reverseOrder()));
+        }
     }
 
     private void unpack(String name) throws InterruptedException {

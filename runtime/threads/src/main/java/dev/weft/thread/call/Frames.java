@@ -106,8 +106,8 @@ public final class Frames {
                     rollbacks.leftDirty(frame);
                 }
             }
-            // Others may read what a dead thread has written.
-            if (segment.death() == null ? !Causality.isIndependent(frame) : frame.touched() != 0) {
+            // A dead thread too: others may read what it has written, and its callers what it has read.
+            if (!Causality.isIndependent(frame)) {
                 Causality.exchangeDepsOnExit(segment, resident);
             }
             if (resident.laterChanges() != null) {

@@ -10,9 +10,17 @@ import java.lang.reflect.Modifier;
 import java.nio.file.Path;
 import java.time.Month;
 import java.time.Year;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
 import java.util.Collection;
 import java.util.Date;
+import java.util.HashSet;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.DoubleAccumulator;
+import java.util.concurrent.atomic.DoubleAdder;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import tools.jackson.core.JsonGenerator;
@@ -33,6 +41,10 @@ import tools.jackson.databind.type.MapType;
 final class JsonWriting extends ValueSerializerModifier {
     private static final long serialVersionUID = 1;
 
+    /** Jackson would write a date before 1582 by the Julian calendar. */
+    private static final DateTimeFormatter ISO_MILLIS =
+            new DateTimeFormatterBuilder().appendInstant(3).toFormatter(Locale.ROOT);
+
     @Override
     public ValueSerializer<?> modifySerializer(
             SerializationConfig config, BeanDescription.Supplier bean, ValueSerializer<?> usual) {
@@ -49,14 +61,21 @@ final class JsonWriting extends ValueSerializerModifier {
                 || (!isJdks && (Number.class.isAssignableFrom(type) || Map.Entry.class.isAssignableFrom(type)))) {
             return new Refusal();
         }
+        if (type == Date.class) {
+            return new AsText(date -> ISO_MILLIS.format(((Date) date).toInstant()));
+        }
+        if (type == DoubleAdder.class || type == DoubleAccumulator.class) {
+            return new AsDouble();
+        }
         if (type == Year.class || type == Month.class || type == File.class || Path.class.isAssignableFrom(type)) {
             return new AsText(Object::toString);
         }
         boolean byFields = usual instanceof BeanSerializerBase
                 || usual instanceof UnknownSerializer
                 || usual instanceof ToEmptyObjectSerializer;
-        boolean losesData =
-                byFields ? AppJson.hidesItsFields(type) || keepsDataInTransients(type) : addsFieldsToACollection(type);
+        boolean losesData = byFields
+                ? AppJson.hidesItsFields(type) || keepsDataInTransients(type) || repeatsAName(type)
+                : addsFieldsToAContainer(type);
         return losesData ? new Refusal() : usual;
     }
 
@@ -65,13 +84,21 @@ final class JsonWriting extends ValueSerializerModifier {
         return Reachable.savesTransients(type) && ownFields(type).anyMatch(JsonWriting::isTransient);
     }
 
+    /** Jackson writes only one field of each name. */
+    private static boolean repeatsAName(Class<?> type) {
+        Set<String> names = new HashSet<>();
+        return ownFields(type).anyMatch(field -> !isTransient(field) && !names.add(field.getName()));
+    }
+
     /** The JDK's class has the elements, so a subclass's fields hold something else, which Jackson leaves out. */
-    private static boolean addsFieldsToACollection(Class<?> type) {
+    private static boolean addsFieldsToAContainer(Class<?> type) {
         Class<?> base = type;
         while (!base.getModule().isNamed() && base.getSuperclass() != null) {
             base = base.getSuperclass();
         }
-        return (Collection.class.isAssignableFrom(base) || Map.class.isAssignableFrom(base))
+        return (Collection.class.isAssignableFrom(base)
+                        || Map.class.isAssignableFrom(base)
+                        || base == AtomicReference.class)
                 && !Modifier.isAbstract(base.getModifiers())
                 && !ownFields(type).allMatch(JsonWriting::isTransient);
     }
@@ -115,6 +142,14 @@ final class JsonWriting extends ValueSerializerModifier {
         @Override
         public void serialize(Object value, JsonGenerator out, SerializationContext context) {
             out.writeString(text.apply(value));
+        }
+    }
+
+    /** Jackson would write the number's text, and so NaN and the infinities without their quotes. */
+    private static final class AsDouble extends ValueSerializer<Number> {
+        @Override
+        public void serialize(Number value, JsonGenerator out, SerializationContext context) {
+            out.writeNumber(value.doubleValue());
         }
     }
 

@@ -38,7 +38,10 @@ final class MemoryMembers {
 
     /** Every member must have joined before any thread starts. */
     ThreadRuntime joinNode(int shard, Function<Threads, Application> application) {
-        return join(view.primary(shard), new MemoryShard(loop, shard), application);
+        MemoryShard store = new MemoryShard(loop, shard);
+        ThreadRuntime runtime = join(view.primary(shard), store, application);
+        store.open();
+        return runtime;
     }
 
     ThreadRuntime joinClient(Function<Threads, Application> application) {

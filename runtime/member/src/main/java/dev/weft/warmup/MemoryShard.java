@@ -106,6 +106,10 @@ final class MemoryShard implements Shards {
     @Override
     public void listen(Listener listener) {
         listeners.add(listener);
-        loop.execute(() -> listener.read(number, List.of()));
+    }
+
+    /** Begins the one term. The shard serves from its start, so this must come before the loop's lock is first released. */
+    void open() {
+        listeners.forEach(listener -> listener.read(number, List.of()));
     }
 }

@@ -94,6 +94,9 @@ public final class Main {
     /** The commands whose own process runs an application's logical threads. */
     private static final List<String> RUN_APPLICATIONS = List.of("node", "run", "console");
 
+    /** The commands whose output is only a log, so that its loss is no failure. */
+    private static final List<String> SERVERS = List.of("node", "controller", "machine", "console");
+
     @Option(
             names = {"-h", "--help"},
             usageHelp = true,
@@ -119,6 +122,9 @@ public final class Main {
         if (run != null && run.getExecutionResult() instanceof Program program) {
             // From here on the JVM behaves, and ends, as it would under `java MAIN`.
             program.run();
+        } else if (code == 0 && System.out.checkError() && !SERVERS.contains(args[0])) {
+            Console.say("the command has done its work, but could not write all of its standard output");
+            System.exit(1);
         } else {
             System.exit(code);
         }
@@ -148,17 +154,17 @@ public final class Main {
             SurveyCommand.warmUp();
         }
         (named.isEmpty() ? COMMANDS : named).forEach(weft::addSubcommand);
-        weft.registerConverter(String.class, Main::text);
         CommandLine run = weft.getSubcommands().get("run");
         if (run != null) {
-            // A program gets its arguments as it would from `java`.
-            run.setStopAtPositional(true).registerConverter(String.class, text -> text);
+            // All words after the main class are the program's, as they are for `java`.
+            run.setStopAtPositional(true);
         }
         return weft.setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setUsageHelpWidth(100)
                 .registerConverter(Address.class, Main::address)
                 .registerConverter(Path.class, Main::path)
+                .setExecutionStrategy(Main::executeUnlessGarbled)
                 .setParameterExceptionHandler(Main::explainUsage)
                 .setExecutionExceptionHandler(Main::explainFailure);
     }
@@ -173,11 +179,14 @@ public final class Main {
     }
 
     /** It would likewise look for an object of another key. In UTF-8, a key may really have that character. */
-    private static String text(String text) {
-        if (text.contains("\uFFFD") && !"UTF-8".equals(System.getProperty("native.encoding"))) {
-            throw undecoded(text);
+    private static int executeUnlessGarbled(CommandLine.ParseResult parsed) {
+        for (String word : parsed.originalArgs()) {
+            if (word.contains("\uFFFD") && !"UTF-8".equals(System.getProperty("native.encoding"))) {
+                throw new CommandLine.ParameterException(
+                        parsed.asCommandLineList().getLast(), undecoded(word).getMessage());
+            }
         }
-        return text;
+        return new CommandLine.RunLast().execute(parsed);
     }
 
     private static CommandLine.TypeConversionException undecoded(String text) {

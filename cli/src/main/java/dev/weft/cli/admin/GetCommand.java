@@ -9,6 +9,8 @@ import dev.weft.thread.ObjectViews;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.Callable;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -16,6 +18,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "get", description = "Shows one object's saved state. It takes no monitor, and makes no object.")
 public final class GetCommand implements Callable<Integer> {
+    private static final Pattern CONTROL = Pattern.compile("\\p{Cc}");
+
     @Parameters(paramLabel = "'CLASS[KEY]'", description = "Such as 'Shipment[S-17]'. The package may be left out.")
     String object = "";
 
@@ -39,10 +43,17 @@ public final class GetCommand implements Callable<Integer> {
             PrintStream out = new PrintStream(System.out, true, StandardCharsets.UTF_8);
             (json ? line.json() : indented(line.json()))
                     .lines()
-                    .map(Console::plain)
+                    .map(GetCommand::escapeControls)
                     .forEach(out::println);
             return line.hasState() ? 0 : 1;
         }
+    }
+
+    /** Gson leaves some control characters as they are. In a line of JSON they can only be inside a string. */
+    private static String escapeControls(String line) {
+        return CONTROL.matcher(line)
+                .replaceAll(found -> Matcher.quoteReplacement(
+                        "\\u%04x".formatted((int) found.group().charAt(0))));
     }
 
     private static String indented(String line) {

@@ -70,6 +70,16 @@ class ArgumentsTest {
     }
 
     @Test
+    void aProgramIsNotRunWithAnArgumentThatTheLocaleCannotSpell() throws InterruptedException {
+        ProcessBuilder run = Installation.current()
+                .command(Role.TOOL, List.of(), List.of("run", "--single", "--app=" + dir, "Main"));
+        run.command().addAll(0, List.of("sh", "-c", "LC_ALL=C \"$@\" \"$(printf 'M\\303\\274nster')\"", "sh"));
+        Command command = Command.start(run);
+        assertThat(command.awaitExit()).isEqualTo(2);
+        assertThat(command.output()).contains("set LC_ALL");
+    }
+
+    @Test
     void rekeyKeepsTheClusterAndChangesEverySecret() throws Exception {
         Path fresh = dir.resolve("fresh");
         Command.weft("init", "--dir", dir, "--controllers", "a,b,c", "--nodes", 3)

@@ -38,19 +38,27 @@ public final class Programs {
 
     /** Runs a main class in a JVM with Weft's agent, and returns what it has printed. */
     public static String runEmbedded(Path classes, String... mainAndArguments) throws InterruptedException {
-        List<String> command = new ArrayList<>(List.of(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Xmx512m",
-                "-javaagent:" + Installation.current().app("weft-agent"),
-                "-cp",
-                classPath(classes)));
-        command.addAll(List.of(mainAndArguments));
-        try (Command client = Command.start(new ProcessBuilder(command))) {
+        try (Command client = java(List.of(agent(), "-cp", classPath(classes)), mainAndArguments)) {
             return client.awaitSuccess();
         }
     }
 
-    private static String classPath(Path... entries) {
+    /** Starts the JDK's own launcher. */
+    public static Command java(List<String> options, String... arguments) {
+        List<String> command = new ArrayList<>(
+                List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString(), "-Xmx512m"));
+        command.addAll(options);
+        command.addAll(List.of(arguments));
+        return Command.start(new ProcessBuilder(command));
+    }
+
+    /** The option that gives a JVM Weft's agent. */
+    public static String agent() {
+        return "-javaagent:" + Installation.current().app("weft-agent");
+    }
+
+    /** Weft's API, and then the entries. */
+    public static String classPath(Path... entries) {
         return Stream.concat(Stream.of(TestCluster.locationOf(Weft.class)), Stream.of(entries))
                 .map(Path::toString)
                 .collect(Collectors.joining(File.pathSeparator));

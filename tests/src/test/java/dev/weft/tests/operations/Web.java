@@ -13,6 +13,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -69,6 +70,19 @@ record Web(Command process, String url, String token) implements AutoCloseable {
 
     Answer post(String path, String body) throws IOException, InterruptedException {
         return send(request(path).POST(HttpRequest.BodyPublishers.ofString(body)));
+    }
+
+    /** The body of a request for that call. */
+    static String callOf(Class<?> type, String key, String method, Object... arguments) {
+        return JsonMapper.shared()
+                .writeValueAsString(Map.of("class", type.getName(), "key", key, "method", method, "args", arguments));
+    }
+
+    /** Runs a call that is safe to repeat, and tries again while the cluster cannot serve it. */
+    Answer run(String body) throws Exception {
+        return Await.until(
+                () -> post("v1/run", body),
+                answer -> answer.status() != 503 && !answer.text().startsWith("{\"state\":\"failed\""));
     }
 
     Answer call(String idempotencyKey, int waitSeconds, String body) throws IOException, InterruptedException {

@@ -1,0 +1,172 @@
+package dev.weft.tests.embedded;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weft.local.ClusterSpec;
+import dev.weft.tests.harness.Command;
+import dev.weft.tests.harness.KnownBug;
+import dev.weft.tests.harness.Programs;
+import dev.weft.tests.harness.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.spi.ToolProvider;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A client whose classes the JDK's own loaders define sees what the nodes see, however it is started. */
+class PlainClientsTest {
+    private static final String DOCK = """
+            import dev.weft.*;
+
+            @Shared public class Dock {
+                public record Pallet() {}
+
+                public int booked;
+
+                public synchronized int saved() { return booked; }
+
+                public int hashOfPallet() { return Pallet.class.hashCode(); }
+
+                // The thread begins on the node, so it outlasts its client's session.
+                public LogicalThread<String> plan() {
+                    return Weft.start(() -> {
+                        while (saved() == 0) Thread.sleep(10);
+                        return "planned";
+                    });
+                }
+            }
+            """;
+
+    private static final String BOOK = """
+            import dev.weft.*;
+            import java.nio.file.Path;
+
+            public class Book {
+                public static void main(String[] args) {
+                    if (args.length == 0) return; // This is a training run.
+                    try (Session _ = Weft.connect(Path.of(args[0]))) {
+                        Dock dock = Weft.get(Dock.class, args[1]);
+                        for (int i = 0; i < 3; i++) {
+                            synchronized (dock) { dock.booked++; }
+                            System.out.println("booked one");
+                        }
+                        System.out.println("saved " + dock.saved());
+                    }
+                }
+            }
+            """;
+
+    private static final String HASH = """
+            import dev.weft.*;
+            import java.nio.file.Path;
+
+            public class Hash {
+                public static void main(String[] args) {
+                    try (Session _ = Weft.connect(Path.of(args[0]))) {
+                        int onNode = Weft.get(Dock.class, "hash").hashOfPallet();
+                        System.out.println("equal: " + (onNode == Dock.Pallet.class.hashCode()));
+                    }
+                }
+            }
+            """;
+
+    private static final String RECONNECT = """
+            import dev.weft.*;
+            import java.nio.file.Path;
+
+            public class Reconnect {
+                public static void main(String[] args) throws Exception {
+                    LogicalThread<String> plan;
+                    try (Session _ = Weft.connect(Path.of(args[0]))) {
+                        plan = Weft.get(Dock.class, "plan").plan();
+                    }
+                    try (Session _ = Weft.connect(Path.of(args[0]))) {
+                        var outcome = plan.toFuture().exceptionally(Throwable::toString);
+                        Dock dock = Weft.get(Dock.class, "plan");
+                        synchronized (dock) { dock.booked++; }
+                        System.out.println("outcome: " + outcome.get());
+                    }
+                }
+            }
+            """;
+
+    @TempDir
+    private static Path app;
+
+    @AutoClose
+    private static TestCluster cluster;
+
+    @TempDir
+    private Path dir;
+
+    @BeforeAll
+    static void start() throws Exception {
+        cluster =
+                TestCluster.start("PlainClientsTest", ClusterSpec.of(1, List.of(Programs.compile(app, "Dock", DOCK))));
+    }
+
+    @Test
+    @KnownBug(value = "source-file-client", failsWith = "the released bookings.*saved 0")
+    void aClientThatStartsFromItsSourceFileSavesItsWritesOrIsRefused() throws Exception {
+        Files.writeString(dir.resolve("Dock.java"), DOCK);
+        Path main = Files.writeString(dir.resolve("Book.java"), BOOK);
+        assertBooksOrIsRefused("source", List.of(Programs.agent(), "-cp", Programs.classPath(), main.toString()));
+    }
+
+    @Test
+    @KnownBug(value = "aot-cache-client", failsWith = "the released bookings.*saved 0")
+    void aClientWhoseClassesComeFromAnAotCacheSavesItsWritesOrIsRefused() throws Exception {
+        Path jar = dir.resolve("book.jar");
+        ToolProvider.findFirst("jar")
+                .orElseThrow()
+                .run(
+                        System.out,
+                        System.err,
+                        "cf",
+                        jar.toString(),
+                        "-C",
+                        compile("Book", BOOK).toString(),
+                        ".");
+        String classPath = Programs.classPath(jar);
+        Path cache = dir.resolve("book.aot");
+        // Beside an agent, the JVM declines a cache that was made without this module.
+        Programs.java(List.of("--add-modules=java.instrument", "-XX:AOTCacheOutput=" + cache, "-cp", classPath), "Book")
+                .awaitSuccess();
+        assertBooksOrIsRefused("cache", List.of(Programs.agent(), "-XX:AOTCache=" + cache, "-cp", classPath, "Book"));
+    }
+
+    @Test
+    @KnownBug(value = "class-hash-in-a-client", failsWith = "the class's hash codes.*equal: false")
+    void aClassHasTheHashCodeThatItHasOnTheNodes() throws Exception {
+        assertThat(run("Hash", HASH)).as("the class's hash codes").contains("equal: true");
+    }
+
+    @Test
+    @KnownBug(value = "earlier-sessions-thread", failsWith = "the kept handle.*outcome: [^\n]*ThreadFailedError")
+    void aThreadsHandleWorksInTheNextSession() throws Exception {
+        assertThat(run("Reconnect", RECONNECT)).as("the kept handle").contains("outcome: planned");
+    }
+
+    private static void assertBooksOrIsRefused(String key, List<String> launch) throws InterruptedException {
+        try (Command client = Programs.java(launch, cluster.dir().toString(), key)) {
+            if (client.awaitExit() == 0) {
+                assertThat(client.output()).as("the released bookings").contains("saved 3");
+            } else {
+                assertThat(client.output()).containsAnyOf("RefusedError", "AOT").doesNotContain("booked one");
+            }
+        }
+    }
+
+    private String run(String main, String source) throws Exception {
+        return Programs.runEmbedded(compile(main, source), main, cluster.dir().toString());
+    }
+
+    private Path compile(String main, String source) throws IOException {
+        Path classes = Programs.compile(dir.resolve("classes"), "Dock", DOCK);
+        return Programs.compile(classes, main, source, classes);
+    }
+}

@@ -1,0 +1,144 @@
+package dev.weft.tests.operations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.google.common.collect.Range;
+import dev.weft.Exposed;
+import dev.weft.Shared;
+import dev.weft.local.ClusterSpec;
+import dev.weft.tests.harness.KnownBug;
+import dev.weft.tests.harness.TestApps;
+import dev.weft.tests.harness.TestCluster;
+import java.nio.file.Path;
+import java.util.AbstractList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An argument or a result of a call over HTTP arrives whole, or is refused. The application has libraries of its own. */
+class HttpValuesTest {
+    @AutoClose
+    private static TestCluster cluster;
+
+    @AutoClose
+    private static Web web;
+
+    static class Found extends AbstractList<String> {
+        final List<String> items = List.of("S-1", "S-2");
+        int total = 4711;
+
+        @Override
+        public String get(int index) {
+            return items.get(index);
+        }
+
+        @Override
+        public int size() {
+            return items.size();
+        }
+    }
+
+    static class Price {
+        long cents;
+        final String currency = "EUR";
+    }
+
+    sealed interface Verdict {}
+
+    record Accepted(String order) implements Verdict {}
+
+    record Declined(String order) implements Verdict {}
+
+    static class User {
+        String name = "ada";
+
+        @JsonIgnore
+        String password = "hunter2";
+    }
+
+    @Shared
+    public static class Desk {
+        @Exposed
+        public List<String> find() {
+            return new Found();
+        }
+
+        @Exposed
+        public String charge(Price price) {
+            return price.cents + " " + price.currency;
+        }
+
+        @Exposed
+        public Verdict verdict(boolean accepted) {
+            return accepted ? new Accepted("17") : new Declined("17");
+        }
+
+        @Exposed
+        public Range<Integer> hours(boolean closed) {
+            return closed ? Range.closed(8, 10) : Range.open(8, 10);
+        }
+
+        @Exposed
+        public User user() {
+            return new User();
+        }
+    }
+
+    @BeforeAll
+    static void start() throws InterruptedException {
+        Path[] app = {
+            TestApps.of(HttpValuesTest.class),
+            TestCluster.locationOf(JsonIgnore.class),
+            TestCluster.locationOf(Range.class)
+        };
+        cluster = TestCluster.start("HttpValuesTest", ClusterSpec.of(1, List.of(app)));
+        web = Web.startWith(cluster, app);
+    }
+
+    @Test
+    @KnownBug(value = "http-result-lacks-fields", failsWith = "a list with a total.*\"result\":\\[\"S-1\",\"S-2\"\\]")
+    void aListOfTheApplicationsKeepsItsOtherFields() throws Exception {
+        assertThat(run("find").text()).as("a list with a total").containsAnyOf("4711", "resultError");
+    }
+
+    @Test
+    @KnownBug(value = "http-constant-field", failsWith = "what the method read.*500 EUR")
+    void aMethodReadsTheValueThatWasSentForAConstantField() throws Exception {
+        Web.Answer answer = run("charge", Map.of("cents", 500, "currency", "USD"));
+        if (answer.status() == 400) {
+            assertThat(answer.field("error")).contains("currency");
+        } else {
+            assertThat(answer.text()).as("what the method read").contains("500 USD");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"verdict", "hours"})
+    @KnownBug(value = "http-result-lacks-its-class", failsWith = "two results of different classes.*succeeded")
+    void resultsThatDifferOnlyInAClassAreToldApart(String method) throws Exception {
+        Web.Answer one = run(method, true);
+        if (!one.json().has("resultError")) {
+            assertThat(run(method, false))
+                    .as("two results of different classes")
+                    .isNotEqualTo(one);
+        }
+    }
+
+    @Test
+    @KnownBug(value = "http-sends-ignored-fields", failsWith = "a result with an ignored field.*\"password\":")
+    void aFieldThatIsMarkedJsonIgnoreIsNotSent() throws Exception {
+        assertThat(run("user").text())
+                .as("a result with an ignored field")
+                .containsAnyOf("ada", "resultError")
+                .doesNotContain("hunter2");
+    }
+
+    private static Web.Answer run(String method, Object... arguments) throws Exception {
+        return web.run(Web.callOf(Desk.class, "desk", method, arguments));
+    }
+}

@@ -22,10 +22,14 @@ task that had captured it. It would also fail a waiter that keeps a final list i
 - An entry that is still in its map seemed sound. A `TreeMap` fills a removed key's node with the next key, so a waiter read another key's value.
 - The walk of saved values followed the weaver's own local for the monitor into the whole runtime, and failed every waiter.
 
+**Open: `undone-round-trip`.** A hold can take an element from a concurrent queue and put it back where it was. No comparison shows that, yet the element has a new node.
+An unwound frame is failed by the empty node in its iterator. A task, or a frame that keeps its stack, loses its iterator's `remove`, as it would if the hold were released (`BesideAnUndoingTest.norDoesATask`).
+To replace every queue that an undone hold had reached would close this, and would refuse every task that holds one.
+
 **Tests.** `SeededUndoingTest`, and in `BesideAnUndoingTest`: `aConsumerThatFailsLeavesTheItemThatComesBack`, `aProducerThatFailsLeavesTheRoomThatComesBack`,
-`aConsumerOutlivesTheReplacementOfAPartThatItsQueueCannotHold`, `aConcurrentMapInAStaticNeverLacksASavedKeyAndShowsLaterWrites` and `anIteratorThatCameThroughItsOwnQueueLosesNoRemoval`.
+`aWaiterLosesNoWriteToAnElementThatTheHoldTookAndPutBack`, `aConsumerOutlivesTheReplacementOfAPartThatItsQueueCannotHold`, `aConcurrentMapInAStaticNeverLacksASavedKeyAndShowsLaterWrites` and `anIteratorThatCameThroughItsOwnQueueLosesNoRemoval`.
 
 **Cost.** An undoing walks the changed fields once more, and the values of each unwound frame. Neither was timed. Reading a field tests one mask fewer.
-A frame that keeps its stack and has a mutable local now fails if it has changed a map, a deque or a concurrent collection from which an undone hold has removed, even if it only called `add`. So it does for an undone key of a `TreeMap`.
+A frame that keeps its stack and has a mutable local now fails if it has changed a map, a deque or a concurrent collection from which an undone hold has removed, even if it only called `add`. So it does for an undone key of a `TreeMap`, and for an undone value of a plain map unless it has reached outside.
 If it is in a loop over a plain list or set, it gets `ConcurrentModificationException`, as after a release, where it got `ThreadFailedError`.
 A static that holds a replaced concurrent queue no longer sees later writes, and a task that holds one is refused.

@@ -12,10 +12,12 @@ import dev.weft.Shared;
 import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Faults;
+import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
@@ -299,6 +301,94 @@ class BesideAnUndoingTest {
     }
 
     @Shared
+    static class Desk {
+        private final Deque<String> jobs = new ConcurrentLinkedDeque<>(List.of("a", "b"));
+        private final Map<String, Integer> rates = new HashMap<>(Map.of("a", 1));
+        private boolean waits;
+
+        synchronized String removeAfterWait() throws InterruptedException {
+            Iterator<String> each = jobs.iterator();
+            String first = each.next();
+            for (waits = true; waits; ) {
+                wait();
+            }
+            each.remove();
+            return "removed " + first;
+        }
+
+        void removeByATask() {
+            String key = Weft.keyOf(this);
+            Iterator<String> each = jobs.iterator();
+            var _ = each.next();
+            Left.EVENTS.put(key + "removed", Left.event(key + "undone").thenRunAsync(() -> each.remove()));
+        }
+
+        synchronized int raiseAfterWait() throws InterruptedException {
+            Map.Entry<String, Integer> rate = rates.entrySet().iterator().next();
+            pause();
+            return rate.setValue(99);
+        }
+
+        /** It can be overridden, so its caller keeps its stack. */
+        synchronized void pause() throws InterruptedException {
+            for (waits = true; waits; ) {
+                wait();
+            }
+        }
+
+        synchronized boolean waits() {
+            return waits;
+        }
+
+        synchronized void wake() {
+            waits = false;
+            notifyAll();
+        }
+
+        synchronized void takeAndPutBack() {
+            jobs.addFirst(jobs.removeFirst());
+            rates.remove("a");
+            rates.put("a", 2);
+        }
+
+        synchronized String show() {
+            return jobs + " " + rates;
+        }
+    }
+
+    private static String afterARoundTrip(Desk desk, Callable<?> call) throws Exception {
+        LogicalThread<?> waiter = Weft.start(call);
+        until(desk::waits);
+        undone(desk::takeAndPutBack);
+        desk.wake();
+        return outcome(waiter) + " " + desk.show();
+    }
+
+    @Test
+    void aWaiterLosesNoWriteToAnElementThatTheHoldTookAndPutBack() throws Exception {
+        Desk one = fresh(Desk.class);
+        assertThat(afterARoundTrip(one, one::raiseAfterWait)).isIn("1 [a, b] {a=99}", "failed [a, b] {a=1}");
+        Desk other = fresh(Desk.class);
+        assertThat(afterARoundTrip(other, other::removeAfterWait)).isIn("removed a [b] {a=1}", "failed [a, b] {a=1}");
+    }
+
+    @Test
+    @KnownBug(value = "undone-round-trip", failsWith = "removed \\[a, b]")
+    void norDoesATask() throws Exception {
+        Desk desk = fresh(Desk.class);
+        String key = Weft.keyOf(desk);
+        desk.removeByATask();
+        undone(desk::takeAndPutBack);
+        String task = nodeOf(desk).call(() -> {
+            Left.event(key + "undone").complete(null);
+            return Left.event(key + "removed")
+                    .handle((_, thrown) -> thrown == null ? "removed" : Undone.nameOf(thrown))
+                    .join();
+        });
+        assertThat(task + " " + desk.show()).isIn("removed [b] {a=1}", "refused [a, b] {a=1}");
+    }
+
+    @Shared
     static class Shop {
         private final Object cacheLock = new Object();
         private final transient Set<String> cache = new HashSet<>();
@@ -425,12 +515,32 @@ class BesideAnUndoingTest {
 
     @Test
     void aSetFindsItsSharedKeyAfterAnUndoneRename() throws Exception {
+        Team team = fresh(Team.class);
+        Member member = Weft.get(Member.class, Weft.keyOf(team));
+        team.rename(member, "old");
         for (int i = 0; i < 20; i++) {
-            Team team = Weft.get(Team.class, freshKey());
-            Member member = Weft.get(Member.class, freshKey());
-            team.rename(member, "old");
             undone(() -> team.rename(member, "new"));
             assertThat(team.finds(member)).containsExactly(true, true);
         }
+    }
+
+    /** It is small, so it usually leaves the heap after its first call. */
+    @Shared
+    static class Club {
+        private final Set<Member> members = new HashSet<>(Set.of(Weft.get(Member.class, Weft.keyOf(this))));
+
+        synchronized boolean has(Member member) {
+            return members.contains(member);
+        }
+    }
+
+    @Test
+    @KnownBug(value = "undone-hash", failsWith = "finds its key", racy = true)
+    void soDoesOneThatWasLoadedDuringTheRename() throws Exception {
+        Club club = fresh(Club.class);
+        Member member = Weft.get(Member.class, Weft.keyOf(club));
+        assertThat(club.has(member)).isTrue();
+        undoneAfter(() -> member.rename("new"), () -> club.has(member));
+        assertThat(club.has(member)).as("finds its key").isTrue();
     }
 }

@@ -7,6 +7,7 @@ import dev.weft.thread.jvm.OutOfMemory;
 import dev.weft.thread.migration.Migration;
 import dev.weft.thread.save.Saves;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.KeptHold;
 import dev.weft.thread.state.ResidentBody.Making;
 import dev.weft.thread.state.ResidentEntrants;
 import dev.weft.thread.state.ResidentObject;
@@ -147,7 +148,10 @@ public final class BodyMaker {
         boolean isBusy;
         byte[] state;
         try (var _ = local.loop.lock()) {
-            isBusy = resident.making() == Making.LOADING || (resident.saver() != null && resident.saver() != segment);
+            // The undoing of another object of the transaction may be asking, and must not get an undone hash.
+            isBusy = KeptHold.isAborted(resident)
+                    || resident.making() == Making.LOADING
+                    || (resident.saver() != null && resident.saver() != segment);
             state = (resident.body() == null || isBusy) && resident.exists() ? resident.state() : null;
             segment.dependOn(resident.deps());
         }

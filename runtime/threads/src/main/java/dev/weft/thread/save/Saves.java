@@ -282,6 +282,8 @@ public final class Saves {
             Snapshots.thaw(resident);
             if (intent != null || !Arrays.equals(state, resident.state())) {
                 write(segment, resident, state, intent);
+            } else if (resident.kept() == null) {
+                resident.frames.countSave(); // a part may have passed through a field, and left it as it was
             }
             written = true;
             if (resident.kept() == null && Snapshots.isWhole(resident)) {

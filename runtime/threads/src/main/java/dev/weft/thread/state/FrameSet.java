@@ -56,7 +56,7 @@ public final class FrameSet {
         return anyPublished;
     }
 
-    /** How many states have been written. Each may have moved a part that a frame holds. */
+    /** How many saves have been made. Each may have moved a part that a frame holds. Only the saver writes it. */
     int saves;
 
     public void countSave() {

@@ -21,6 +21,7 @@ public final class KeptHold {
     boolean reloading;
 
     private boolean committed;
+    private boolean aborted;
 
     // The holder's private locks, and everybody's stamps, when its outermost operation began. Only the holder uses
     // these three.
@@ -91,6 +92,15 @@ public final class KeptHold {
 
     public boolean isCommitted() {
         return committed;
+    }
+
+    /** The transaction is known not to commit, though the object may still have its writes. */
+    public void markAborted() {
+        aborted = true;
+    }
+
+    public static boolean isAborted(ResidentObject resident) {
+        return resident.kept != null && resident.kept.aborted;
     }
 
     public void noteLocks(int locks, int stamps) {

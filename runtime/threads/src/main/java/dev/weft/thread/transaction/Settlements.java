@@ -96,6 +96,7 @@ public final class Settlements {
         KeptHold hold = Objects.requireNonNull(resident.kept());
         Intent intent = hold.intent();
         if (!commits) {
+            hold.markAborted();
             boolean wasMade = resident.state() == null && resident.body() != null;
             return intent == null
                     && resident.heldTouched() == 0

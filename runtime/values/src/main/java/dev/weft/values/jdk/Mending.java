@@ -36,6 +36,8 @@ public final class Mending {
     public enum Outcome {
         /** Each saved element is where it was. */
         EXACT,
+        /** It seems so, but a key that had another value may have been removed and put again, which has left its old entry behind. */
+        OVERWRITTEN,
         /** An element may have a new node, while an iterator or an entry has its old one. */
         MOVED,
         /** The collection is not as it was saved, and must be filled afresh. */
@@ -185,8 +187,9 @@ public final class Mending {
         for (int i = codec.offset(); i < parts.length; i += live instanceof Map ? 2 : 1) {
             missing.put(token.apply(parts[i]), i);
         }
+        boolean hadOtherValues = false;
         if (live instanceof Map<?, ?> map) {
-            mendMap((Map<@Nullable Object, @Nullable Object>) map, parts, missing);
+            hadOtherValues = mendMap((Map<@Nullable Object, @Nullable Object>) map, parts, missing);
         } else {
             var set = (Set<@Nullable Object>) live;
             set.removeIf(element -> missing.remove(token.apply(element)) == null);
@@ -202,25 +205,30 @@ public final class Mending {
             return Outcome.FAILED;
         }
         // A tree fills the node of a removed key with the next one.
-        boolean hasMovedKeys = live instanceof TreeMap && before != is.size();
-        return missing.isEmpty() && !hasMovedKeys ? Outcome.EXACT : Outcome.MOVED;
+        if (!missing.isEmpty() || (live instanceof TreeMap && before != is.size())) {
+            return Outcome.MOVED;
+        }
+        return hadOtherValues && !(live instanceof ConcurrentMap) ? Outcome.OVERWRITTEN : Outcome.EXACT;
     }
 
-    /** {@code missing} gives each saved key's index in the parts. Those that the map still has are taken out of it. */
-    private void mendMap(
+    /** {@code missing} gives each saved key's index in the parts. Those that the map still has are taken out of it. Returns whether any had another value. */
+    private boolean mendMap(
             Map<@Nullable Object, @Nullable Object> map, @Nullable Object[] parts, Map<Object, Integer> missing) {
+        boolean hadOtherValues = false;
         for (var entries = map.entrySet().iterator(); entries.hasNext(); ) {
             var entry = entries.next();
             Integer index = missing.remove(token.apply(entry.getKey()));
             if (index == null) {
                 entries.remove();
             } else if (!token.apply(entry.getValue()).equals(token.apply(parts[index + 1]))) {
+                hadOtherValues = true;
                 var _ = map instanceof ConcurrentMap
                         ? map.put(entry.getKey(), parts[index + 1])
                         : entry.setValue(parts[index + 1]);
             }
         }
         missing.values().forEach(index -> map.put(parts[index], parts[index + 1]));
+        return hadOtherValues;
     }
 
     private List<Object> liveTokens() {

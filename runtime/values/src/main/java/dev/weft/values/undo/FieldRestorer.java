@@ -65,6 +65,8 @@ final class FieldRestorer {
     /** The live collections in which an entry or an iterator may have lost its place, with no error to show it. */
     private final Set<Object> renewed = Collections.newSetFromMap(new IdentityHashMap<>());
 
+    private final Set<Object> overwritten = Collections.newSetFromMap(new IdentityHashMap<>());
+
     /** The live objects that the state was written from, by their numbers in it. Empty if they are not known. */
     private List<Object> originals = List.of();
 
@@ -93,7 +95,7 @@ final class FieldRestorer {
         }
         boolean searchedAll = pairUnchangedBelow(changed, keep);
         pairCollections();
-        noteFormerObjects(changed, keep);
+        noteFormerObjects(all, changed, keep);
         boolean unmarked =
                 last == null && all.stream().anyMatch(field -> !field.isIn(keep) && mayHoldALookalike(field));
         Object restored = codecs.ofBody(body.getClass()).scratch();
@@ -101,6 +103,7 @@ final class FieldRestorer {
         tables.putTable(body, state, withKept(table, changed, keep));
         long replaced = 0;
         long renewedFields = 0;
+        long overwrittenFields = 0;
         Set<Class<?>> staleClasses = new HashSet<>();
         Set<Class<?>> changedClasses = new HashSet<>();
         for (BodyField field : all) {
@@ -118,6 +121,7 @@ final class FieldRestorer {
                 replaced |= losesAPart(versions.getFirst(), versions.getLast()) ? field.bit : 0;
                 for (Object then : versions.getFirst().objects()) {
                     changedClasses.add(then.getClass());
+                    overwrittenFields |= overwritten.contains(partners.get(then)) ? field.bit : 0;
                     if (renewed.contains(partners.get(then))) {
                         renewedFields |= field.bit;
                         staleClasses.add(then.getClass());
@@ -128,6 +132,7 @@ final class FieldRestorer {
         return new Replaced(
                 replaced,
                 renewedFields,
+                overwrittenFields,
                 FieldTypes.mayHaveLedTo(staleClasses, all, body),
                 FieldTypes.mayHaveLedTo(changedClasses, all, body),
                 unmarked,
@@ -166,6 +171,10 @@ final class FieldRestorer {
         if (outcome != Mending.Outcome.EXACT || !isConcurrent) {
             stale.addShifted(collection);
         }
+        if (outcome == Mending.Outcome.OVERWRITTEN) {
+            overwritten.add(collection);
+            return true;
+        }
         // The other collections have no entries, and their iterators throw after any change.
         if (outcome != Mending.Outcome.EXACT
                 && (isConcurrent || collection instanceof Map || collection instanceof ArrayDeque)) {
@@ -177,12 +186,14 @@ final class FieldRestorer {
         return outcome != Mending.Outcome.FAILED;
     }
 
-    private void noteFormerObjects(Map<BodyField, List<EncodedValue>> changed, long keep) {
+    private void noteFormerObjects(List<BodyField> all, Map<BodyField, List<EncodedValue>> changed, long keep) {
+        all.stream()
+                .filter(field -> !field.isIn(keep) && field.slot.isReference())
+                .forEach(field -> stale.addFormer(field.slot.get(body)));
         changed.forEach((field, versions) -> {
             if (field.isIn(keep)) {
                 return;
             }
-            stale.addFormer(field.slot.get(body));
             for (Object then : unpaired(versions.getFirst())) {
                 Object original = maybeOriginal(then);
                 if (original == null) {

@@ -4,6 +4,7 @@ import dev.weft.values.object.Reachable;
 import dev.weft.values.reflect.Classes;
 import dev.weft.values.reflect.FieldSlot;
 import dev.weft.values.reflect.IdentityIndex;
+import java.lang.ref.Reference;
 import java.lang.reflect.Array;
 import java.util.AbstractMap;
 import java.util.ArrayDeque;
@@ -15,9 +16,11 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.Spliterator;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>an object that the state had at its last save or just before the undoing, and no longer has;
  *   <li>an iterator over a collection in which it may have lost its place;
- *   <li>an entry that belongs to no map any more, if a map was changed, or that may have been given another key.
+ *   <li>an entry that belongs to no map any more, if an undone field has a map, or that may have been given another key.
  * </ul>
  */
 final class StaleObjects {
@@ -46,7 +49,9 @@ final class StaleObjects {
     /** The classes of replaced objects whose originals are not known. */
     private final Set<Class<?>> unknown = new HashSet<>();
 
-    private boolean changedAMap;
+    // What the undone fields have. A hold may have taken an element out and put it back, which no comparison shows.
+    private boolean hasAMap;
+    private boolean hasAQueue;
 
     /** What the state has after the undoing. It is listed when it is first needed. */
     private @Nullable IdentityIndex current;
@@ -59,14 +64,15 @@ final class StaleObjects {
     /** Comes before the state is changed. Whatever the value leads to is stale, unless the state has it afterwards. */
     void addFormer(@Nullable Object value) {
         Reachable.walk(value, each -> {
-            changedAMap |= each instanceof Map;
+            hasAMap |= each instanceof Map;
+            hasAQueue |= each instanceof Queue;
             return !Tokens.isAtom(each) && former.numberOrAdd(each) < 0;
         });
     }
 
     void addUnknown(Class<?> type) {
         unknown.add(type);
-        changedAMap |= Map.class.isAssignableFrom(type);
+        hasAMap |= Map.class.isAssignableFrom(type);
     }
 
     /** The collection stays, but its iterators cannot go on. Those of a set belong to the map inside it. */
@@ -99,12 +105,12 @@ final class StaleObjects {
                     return true;
                 }
             } else if ((step.isBehindIterator ? seenBehindIterators : seen).numberOrAdd(value) < 0) {
-                if (++count > MOST_OBJECTS || hasLeft(value)) {
+                if (++count > MOST_OBJECTS || hasLeft(value) || (hasAQueue && isAtATakenElement(value))) {
                     return true;
                 }
                 if (value instanceof Map) {
                     maps.add(value);
-                } else if (changedAMap && isNode(value)) {
+                } else if (hasAMap && isNode(value)) {
                     entries.add(value);
                 }
                 follow(due, value, step.isBehindIterator || isIterator(value));
@@ -118,6 +124,25 @@ final class StaleObjects {
         return (former.find(value) >= 0 || unknown.contains(value.getClass()))
                 && !(value.getClass().isArray() && Array.getLength(value) == 0)
                 && tokens.countsByIdentity(value);
+    }
+
+    private static boolean isAtATakenElement(Object value) {
+        return isIterator(value)
+                && isOfAQueue(value)
+                && Stream.of(Reachable.linksOf(value)).anyMatch(link -> link != null && isEmptyNode(link));
+    }
+
+    /** A linked queue clears the node of an element that is taken, so that it leads only to other nodes. */
+    private static boolean isEmptyNode(Object value) {
+        return isOfAQueue(value)
+                && !(value instanceof Queue || value instanceof Reference)
+                && Stream.of(Reachable.linksOf(value))
+                        .allMatch(link -> link == null || link.getClass() == value.getClass());
+    }
+
+    private static boolean isOfAQueue(Object value) {
+        return Classes.isJdk(value.getClass())
+                && Queue.class.isAssignableFrom(value.getClass().getNestHost());
     }
 
     private static boolean anyIsOutside(List<Object> entries, List<Object> maps) {

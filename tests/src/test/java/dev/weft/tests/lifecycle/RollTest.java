@@ -46,7 +46,9 @@ class RollTest {
             assertThat(pids(cluster)).isEqualTo(before);
 
             // Shows operator/09: the accounts' initialiser would add to the box.
-            assertThat(weft(reaching, "check-app").awaitSuccess()).contains("The other 40, such as Account[");
+            Command unchecked = weft(reaching, "check-app");
+            assertThat(unchecked.awaitExit()).isOne();
+            assertThat(unchecked.output()).contains("because 40 of ", "could not be checked, such as Account[");
             assertThat(weft(first, "run", Untouched.class.getName()).awaitExit())
                     .isZero();
 

@@ -27,7 +27,7 @@ final class ContextCodec {
         }
         List<String> keys = new ArrayList<>(context.keySet());
         Map<String, Integer> sizes = new HashMap<>();
-        context.forEach((key, value) -> sizes.put(key, size(key) + (value == null ? 0 : size(value))));
+        context.forEach((key, value) -> sizes.put(key, size(withoutPrefix(key)) + (value == null ? 0 : size(value))));
         keys.sort(Comparator.comparing(sizes::get));
         Out out = new Out();
         int room = MAX_BYTES;
@@ -47,6 +47,11 @@ final class ContextCodec {
 
     static void writeRemoval(String key, Out out) {
         out.string(key).bool(false);
+    }
+
+    /** The carrier puts a prefix such as {@code mdc:} before the user's key, and the limit is on the user's text. */
+    private static String withoutPrefix(String key) {
+        return key.substring(key.indexOf(':') + 1);
     }
 
     /** Text that is far too long is not encoded just to be measured. */

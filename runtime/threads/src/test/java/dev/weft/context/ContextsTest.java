@@ -8,6 +8,7 @@ import dev.weft.thread.api.Threads;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -30,6 +31,15 @@ class ContextsTest {
         Map<String, String> over = Map.of("id", "AB", "large", filler);
         assertThat(ContextCodec.decode(ContextCodec.encode(over, leftOut::add))).isEqualTo(Map.of("id", "AB"));
         assertThat(leftOut).containsExactly("large");
+    }
+
+    @Test
+    void theCarriersPrefixesDoNotCountAgainstTheLimit() {
+        Map<String, String> context = new HashMap<>(Map.of("traceparent", "0".repeat(55)));
+        for (int i = 0; i < 190; i++) {
+            context.put("mdc:key-%06d".formatted(i), "v".repeat(30));
+        }
+        assertThat(ContextCodec.decode(ContextCodec.encode(context, _ -> {}))).isEqualTo(context);
     }
 
     @Test

@@ -1,5 +1,7 @@
 package dev.weft.console;
 
+import dev.weft.net.Descriptors;
+
 /**
  * Keeps all connections together within the {@link HttpLimits}. Room is made by closing the connection that has kept the
  * console waiting for longest, so nobody waits for a slow caller. A caller without a token never displaces one that has
@@ -21,7 +23,10 @@ final class Crowd {
 
     /** Whether there is room for a new connection. It counts until it is {@link #closed}, either way. */
     boolean opened() {
-        return ++connections <= limits.connections() || strangers.takeFromOldest();
+        connections++;
+        boolean fits = connections <= limits.connections()
+                && strangers.holders() < Descriptors.forHandshakes(limits.connections());
+        return fits || strangers.takeFromOldest();
     }
 
     void closed(HttpConnection connection) {

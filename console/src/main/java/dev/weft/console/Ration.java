@@ -24,6 +24,10 @@ final class Ration<T> {
         }
     }
 
+    int holders() {
+        return shares.size();
+    }
+
     /** False if nobody has a share. */
     boolean takeFromOldest() {
         if (shares.isEmpty()) {

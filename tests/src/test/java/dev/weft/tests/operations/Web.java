@@ -43,12 +43,20 @@ record Web(Command process, String url, String token) implements AutoCloseable {
         return start(cluster, List.of(app), List.of());
     }
 
-    private static Web start(TestCluster cluster, List<Path> app, List<String> jvmOptions, String... options)
+    static Web start(TestCluster cluster, List<Path> app, List<String> jvmOptions, String... options)
             throws InterruptedException {
+        return launch(cluster, command(cluster, app, jvmOptions, options));
+    }
+
+    static ProcessBuilder command(TestCluster cluster, List<Path> app, List<String> jvmOptions, String... options) {
         List<String> args = new ArrayList<>(List.of("console", "--dir=" + cluster.dir()));
         app.forEach(jar -> args.add("--app=" + jar));
         args.addAll(options.length == 0 ? List.of("--listen=127.0.0.1:0") : List.of(options));
-        Command process = Command.start(Installation.current().command(Role.CONSOLE, jvmOptions, args));
+        return Installation.current().command(Role.CONSOLE, jvmOptions, args);
+    }
+
+    static Web launch(TestCluster cluster, ProcessBuilder console) throws InterruptedException {
+        Command process = Command.start(console);
         String line = process.awaitLine("; open ");
         return new Web(
                 process,

@@ -17,6 +17,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** The methods of {@link dev.weft.Weft} that are the same on every backend, given its {@link Signals}. */
@@ -38,6 +39,7 @@ public final class Cancellation {
             if (!signals.wasUsed(scope, wrapsInterrupt(e))) {
                 throw e;
             }
+            signals.restoreUsedAfter(scope);
             TimeoutException timeout =
                     new TimeoutException("the limit of " + TimeUnit.MILLISECONDS.convert(limit) + " ms has passed");
             timeout.initCause(e);
@@ -102,12 +104,30 @@ public final class Cancellation {
 
     public static <V> CompletableFuture<V> toFuture(LogicalThread<V> thread) {
         CompletableFuture<V> future = new CompletableFuture<>() {
+            // Once this is set, the thread's end may be the cancel's doing, and does not complete the future.
+            private final AtomicBoolean isCancelling = new AtomicBoolean();
+
+            // The thread comes first, since completing runs the stages, and those may be slow or wait for it.
             @Override
             public boolean cancel(boolean mayInterruptIfRunning) {
-                if (completeExceptionally(new CancellationException())) {
-                    thread.cancel();
+                try {
+                    if (!isDone() && !isCancelling.getAndSet(true)) {
+                        thread.cancel();
+                    }
+                } finally {
+                    super.completeExceptionally(new CancellationException());
                 }
                 return isCancelled();
+            }
+
+            @Override
+            public boolean complete(V value) {
+                return !isCancelling.get() && super.complete(value);
+            }
+
+            @Override
+            public boolean completeExceptionally(Throwable thrown) {
+                return !isCancelling.get() && super.completeExceptionally(thrown);
             }
         };
         Thread.ofVirtual().name("weft-future").start(() -> {

@@ -178,7 +178,11 @@ final class PlainThreads {
         @Override
         public synchronized void interrupt() {
             wasInterrupted = true;
-            signals.interrupt();
+            if (thread.equals(Thread.currentThread())) {
+                signals.interruptSelf();
+            } else {
+                signals.interrupt();
+            }
             if (standIn != null) {
                 standIn.interrupt();
             }

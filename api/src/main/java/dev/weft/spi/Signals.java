@@ -3,8 +3,10 @@ package dev.weft.spi;
 import dev.weft.RefusedError;
 import java.nio.LongBuffer;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +37,9 @@ public abstract class Signals {
     /** While one signal waits behind another, the status is looked at this often. */
     private static final long LOOK_NANOS = 10_000_000;
 
+    /** The cancels that the calling thread has yet to send in {@link #sendInTurn}. It is unset outside that. */
+    private static final ThreadLocal<Queue<Runnable>> DUE_CANCELS = new ThreadLocal<>();
+
     private static final class Scope {
         final Kind kind;
         final long monitor;
@@ -52,6 +57,7 @@ public abstract class Signals {
         /** Whether one of those was an interrupt or a cancel. */
         boolean sawInterrupt;
 
+        /** Whether its limit has cancelled a child, and no signal has been used up since. An exception would be that signal's. */
         boolean hasCancelledChild;
 
         /** The number of the last use of its signal, or 0. */
@@ -207,6 +213,11 @@ public abstract class Signals {
         });
     }
 
+    /** The body's exception is to leave as this scope's timeout. It may stand for a later signal, which must not go with it. */
+    final void restoreUsedAfter(int index) {
+        var _ = locked(() -> scopes.get(index).use != 0 && restoreSince(scopes.get(index).use));
+    }
+
     final boolean hasPendingDeadline() {
         return update(() -> visible().stream().anyMatch(scope -> scope.pending));
     }
@@ -306,7 +317,26 @@ public abstract class Signals {
     /** The depths in the list never fall. */
     private void cancelChildren(int fromDepth) {
         while (!children.isEmpty() && children.getLast().depth >= fromDepth) {
-            cancelChild(children.removeLast());
+            Child child = children.removeLast();
+            sendInTurn(() -> cancelChild(child));
+        }
+    }
+
+    /** A child in this process cancels its own children at once. Those wait in a queue, since forks can nest deeper than a stack. */
+    private static void sendInTurn(Runnable cancel) {
+        Queue<Runnable> due = DUE_CANCELS.get();
+        if (due != null) {
+            due.add(cancel);
+            return;
+        }
+        due = new ArrayDeque<>();
+        DUE_CANCELS.set(due);
+        try {
+            for (Runnable next = cancel; next != null; next = due.poll()) {
+                next.run();
+            }
+        } finally {
+            DUE_CANCELS.remove();
         }
     }
 
@@ -401,9 +431,9 @@ public abstract class Signals {
         boolean isInterrupt = interrupted || isCancelVisible();
         if (isCancelVisible()) {
             cancelled = false;
-            cancelUse = ++uses;
+            cancelUse = countUse();
         } else if (interrupted || !useUpDeadline()) {
-            uses++;
+            var _ = countUse();
         }
         interrupted = false;
         for (Scope scope : scopes) {
@@ -412,12 +442,18 @@ public abstract class Signals {
         }
     }
 
+    /** Returns the number of this use of a signal. */
+    private long countUse() {
+        scopes.forEach(scope -> scope.hasCancelledChild = false);
+        return ++uses;
+    }
+
     /** The outermost goes first, so that no inner {@code within} takes its exception for its own. */
     private boolean useUpDeadline() {
         for (Scope scope : visible()) {
             if (scope.pending) {
                 scope.pending = false;
-                scope.use = ++uses;
+                scope.use = countUse();
                 return true;
             }
         }

@@ -143,7 +143,13 @@ final class OtherThreads {
     }
 
     void interrupt(ThreadId thread) {
-        byte[] unsaved = runtime.isAttached() ? unsavedOf(runtime.segment()) : Bytes.NONE;
+        ThreadSegment caller = runtime.isAttached() ? runtime.segment() : null;
+        if (caller != null && caller.id.equals(thread) && caller.signals() != null) {
+            caller.checkAlive();
+            SegmentSignals.of(caller).interruptSelf();
+            return;
+        }
+        byte[] unsaved = caller == null ? Bytes.NONE : unsavedOf(caller);
         awaitViewOf(thread);
         loop.hurry(Thread.currentThread()); // so that it does not queue behind a backlog once it has its answer
         awaitAnswer(

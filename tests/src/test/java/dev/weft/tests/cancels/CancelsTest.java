@@ -2,7 +2,10 @@ package dev.weft.tests.cancels;
 
 import static dev.weft.tests.harness.Promises.EVENTUALLY;
 import static dev.weft.tests.harness.Promises.FAILURE_LIMIT;
+import static dev.weft.tests.harness.Promises.retrying;
 import static dev.weft.tests.harness.Promises.since;
+import static dev.weft.tests.harness.Watch.assertHeldUp;
+import static dev.weft.tests.harness.Watch.outcomeOf;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +15,7 @@ import dev.weft.Retry;
 import dev.weft.Shared;
 import dev.weft.ThreadFailedError;
 import dev.weft.Weft;
+import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Faults;
 import dev.weft.tests.harness.OnCluster;
 import java.time.Duration;
@@ -434,6 +438,27 @@ class CancelsTest {
         parent.join(EVENTUALLY);
         assertRuns(child.get()); // its parent's end is no second cancel
         child.get().cancel();
+    }
+
+    private static long forkDown(int levels, Box bottom) throws Exception {
+        return levels == 0
+                ? bottom.add(1) + sleep()
+                : Weft.fork(() -> forkDown(levels - 1, bottom)).join();
+    }
+
+    @Test
+    void cancellingDeeplyNestedForksHarmsNobodyElse() throws Exception {
+        Box planner = Box.fresh();
+        Box gate = Box.beside(planner);
+        LogicalThread<Long> bystander = Weft.start(() -> gate.awaitCount(2));
+        LogicalThread<Long> plan = Weft.start(() -> planner.call(() -> forkDown(5_000, gate)));
+        gate.awaitCount(1);
+        assertHeldUp(plan);
+        plan.cancel();
+        Object outcome = outcomeOf(plan);
+        retrying(() -> gate.add(1));
+        assertThat(outcomeOf(bystander)).as("the bystander on the plan's node").isEqualTo(2L);
+        assertThat(outcome).isInstanceOf(Exception.class);
     }
 
     @Test

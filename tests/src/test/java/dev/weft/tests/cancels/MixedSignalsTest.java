@@ -189,7 +189,6 @@ class MixedSignalsTest {
     }
 
     @Test
-    @KnownBug(value = "inner-within-swallows-a-signal", failsWith = "bookings after the outer limit")
     void anInnerWithinThatHasCancelledAChildLeavesTheOuterDeadline() throws Exception {
         Box bookings = Box.fresh();
         LogicalThread<Long> plan = Weft.start(() -> Weft.within(LIMIT, () -> {
@@ -210,7 +209,6 @@ class MixedSignalsTest {
     }
 
     @Test
-    @KnownBug(value = "own-handle-restores-no-deadline", failsWith = "bookings after the limit")
     void aThreadThatInterruptsItselfByItsHandleRestoresItsDeadline() {
         Box bookings = Box.fresh();
         Throwable thrown = catchThrowable(() -> Weft.within(SHORT, () -> {
@@ -279,7 +277,6 @@ class MixedSignalsTest {
     }
 
     @Test
-    @KnownBug(value = "cancel-waits-for-stages", failsWith = "bookings of the cancelled plan")
     void aFuturesCancelDoesNotWaitForItsStages() throws Exception {
         Box dock = Box.fresh();
         CountDownLatch inStage = new CountDownLatch(1);

@@ -112,28 +112,6 @@ class SignalsInFaultsTest {
         return office.call(() -> OnThisNode.POOL.submit(task::run).get());
     }
 
-    private static long forkDown(int levels, Box bottom) throws Exception {
-        return levels == 0
-                ? bottom.add(1) + sleep()
-                : Weft.fork(() -> forkDown(levels - 1, bottom)).join();
-    }
-
-    @Test
-    @KnownBug(value = "deep-forks-end-a-node", failsWith = "the bystander on the plan's node.*ThreadFailedError")
-    void cancellingDeeplyNestedForksHarmsNobodyElse() throws Exception {
-        Box planner = Box.fresh();
-        Box gate = Box.beside(planner);
-        LogicalThread<Long> bystander = Weft.start(() -> gate.awaitCount(2));
-        LogicalThread<Long> plan = Weft.start(() -> planner.call(() -> forkDown(5_000, gate)));
-        gate.awaitCount(1);
-        assertHeldUp(plan);
-        plan.cancel();
-        Object outcome = outcomeOf(plan);
-        retrying(() -> gate.add(1));
-        assertThat(outcomeOf(bystander)).as("the bystander on the plan's node").isEqualTo(2L);
-        assertThat(outcome).isInstanceOf(Exception.class);
-    }
-
     /** Pauses a spawned client until it has been evicted. */
     private static void evict(String client) throws InterruptedException {
         Faults.pause(client);

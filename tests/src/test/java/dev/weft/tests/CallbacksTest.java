@@ -5,6 +5,7 @@ import static dev.weft.tests.harness.Promises.retrying;
 import static dev.weft.tests.harness.Promises.startMany;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.weft.LogicalThread;
 import dev.weft.RefusedError;
@@ -13,6 +14,7 @@ import dev.weft.ThreadFailedError;
 import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Faults;
+import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
 import java.net.Socket;
 import java.util.ArrayList;
@@ -295,18 +297,23 @@ class CallbacksTest {
         }
     }
 
-    /** In one process the count would be 11. */
+    /** The callback's 1 may be missing only if its call has failed. */
     @Test
-    void aSignalFromACallbackDoesNotPublishItsChange() throws Exception {
+    @KnownBug(value = "callback-signals-before-its-store", failsWith = "\\[the total].*expected: 11\\s+but was: 10")
+    void aThreadThatGoesAheadOnACallbacksSignalOverwritesNothing() throws Exception {
         Scene scene = Scene.create();
         int[] count = {0};
         LogicalThread<?> callback = startAdding(scene, count);
         scene.signals.awaitCount(1);
         int seen = count[0];
         scene.signals.add(1);
-        callback.join();
+        boolean hasReturned = catchThrowable(callback::join) == null;
         count[0] = seen + 10;
-        assertThat(count).containsExactly(10);
+        if (hasReturned) {
+            assertThat(count[0]).as("the total").isEqualTo(11);
+        } else {
+            assertThatThrownBy(callback::join).cause().isInstanceOfAny(RefusedError.class, IllegalStateException.class);
+        }
     }
 
     @Test

@@ -12,7 +12,9 @@ import dev.weft.ThreadFailedError;
 import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Faults;
+import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
+import dev.weft.tests.harness.Strangers;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayDeque;
@@ -40,7 +42,10 @@ import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 
-/** Changes without the monitor to what its holder is changing, which therefore save the holder's work up to there. */
+/**
+ * Changes without the monitor to what its holder is changing. They must stay, and a failed holder's must not. Each mark
+ * names the exact state that half a hold leaves, so the loss of a call's change still fails the build.
+ */
 @OnCluster
 class OverlapTest {
     /** What threads meet at on one node, without the runtime knowing. */
@@ -175,8 +180,8 @@ class OverlapTest {
         }
     }
 
-    /** The last two fields, as the holder leaves them. */
-    private static final String HELD = "{gone=1, held=1}[held]";
+    /** The last two fields, as they begin. */
+    private static final String UNTOUCHED = "{gone=1, kept=1}[]";
 
     private static Shelf fresh() {
         return Weft.get(Shelf.class, UUID.randomUUID().toString());
@@ -207,21 +212,30 @@ class OverlapTest {
         assertThatThrownBy(() -> holder.join(EVENTUALLY)).hasCauseInstanceOf(RefusedError.class);
     }
 
+    private static void undoAndJoin(LogicalThread<?> holder, Box pause, LogicalThread<?> stranger) throws Exception {
+        undo(holder, pause);
+        stranger.join(EVENTUALLY);
+    }
+
     @Test
+    @KnownBug(
+            value = "half-a-hold",
+            failsWith = "but was: \"\\Q[1, 1][old, held, free]{free=2, held=1}[free, held]\\E\"")
     void theyOutliveTheHolderAndTheNode() throws Exception {
         Shelf shelf = fresh();
         Box pause = away(shelf);
-        String expected = "[1, 1][old, held, free]{free=2, held=1}[free, held]";
         hold(shelf, pause, false);
-        shelf.change();
+        LogicalThread<?> stranger = Strangers.call(shelf::change);
 
         String holdersNode = pause.node();
         Faults.kill(holdersNode);
-        assertThat(retrying(shelf::show)).isEqualTo(expected);
+        stranger.join(EVENTUALLY);
+        String afterTheHolder = retrying(shelf::show);
         Faults.start(holdersNode);
         Faults.awaitReady();
         Faults.kill(retrying(shelf::node));
-        assertThat(retrying(shelf::show)).isEqualTo(expected);
+        assertThat(List.of(retrying(shelf::show))).as("after the node's crash").containsExactly(afterTheHolder);
+        assertThat(afterTheHolder).isEqualTo("[0, 1][old, free]{free=2, kept=1}[free]");
     }
 
     @Test
@@ -236,13 +250,13 @@ class OverlapTest {
     }
 
     @Test
+    @KnownBug(value = "half-a-hold", failsWith = "but was: \"\\Q[1, 0][first, old, held]{gone=1, held=1}[held]\\E\"")
     void aReorderingStays() throws Exception {
         Shelf shelf = fresh();
         Box pause = Box.fresh();
         LogicalThread<?> holder = hold(shelf, pause, true);
-        shelf.prepend();
-        undo(holder, pause);
-        assertThat(shelf.show()).isEqualTo("[1, 0][first, old, held]" + HELD);
+        undoAndJoin(holder, pause, Strangers.call(shelf::prepend));
+        assertThat(shelf.show()).isEqualTo("[0, 0][first, old]" + UNTOUCHED);
     }
 
     private interface Gated {
@@ -251,16 +265,23 @@ class OverlapTest {
 
     /** The call has the list in a local variable from before the holder came. */
     @Test
+    @KnownBug(
+            value = "half-a-hold",
+            failsWith = "but was: \"\\Q[1, 0][first, old, held]{gone=1, held=1}[held]"
+                    + " [1, 0][old, early, held, free]{gone=1, held=1}[held]"
+                    + " [1, 0][old, held, free]{gone=1, held=1}[held]\\E\"")
     void thoseOfACallThatWasThereFirstStay() throws Exception {
         Box other = Box.fresh();
         Map<String, Gated> calls = Map.of(
-                "[first, old, held]",
+                "[first, old]",
                 Shelf::prependAfterAPause,
-                "[old, held, free]",
+                "[old, free]",
                 (shelf, gate) -> shelf.addUnderAPrivateLock(other, gate),
-                "[old, early, held, free]",
+                "[old, early, free]",
                 Shelf::addAroundAPause);
-        for (var call : calls.entrySet()) {
+        List<String> states = new ArrayList<>();
+        List<String> expected = new ArrayList<>();
+        for (var call : new TreeMap<>(calls).entrySet()) {
             Shelf shelf = fresh();
             Box pause = Box.fresh();
             LogicalThread<?> writer = start(() -> {
@@ -270,10 +291,12 @@ class OverlapTest {
             shelf.await(call.getKey());
             LogicalThread<?> holder = hold(shelf, pause, true);
             shelf.open(call.getKey());
-            writer.join(EVENTUALLY);
-            undo(holder, pause);
-            assertThat(shelf.show()).isEqualTo("[1, 0]" + call.getKey() + HELD);
+            Strangers.giveTime(writer);
+            undoAndJoin(holder, pause, writer);
+            states.add(shelf.show());
+            expected.add("[0, 0]" + call.getKey() + UNTOUCHED);
         }
+        assertThat(String.join(" ", states)).isEqualTo(String.join(" ", expected));
     }
 
     @Test
@@ -292,6 +315,7 @@ class OverlapTest {
     }
 
     @Test
+    @KnownBug(value = "half-a-hold", failsWith = "but was: \"\\Q[1, 0][old, held, free]{gone=1, held=1}[held]\\E\"")
     void oneThroughALocalVariableAfterAnotherObjectsBlockStays() throws Exception {
         Shelf shelf = fresh();
         Box other = Box.fresh();
@@ -303,12 +327,15 @@ class OverlapTest {
         other.awaitCount(1);
         LogicalThread<?> holder = hold(shelf, pause, true);
         other.add(1);
-        writer.join();
-        undo(holder, pause);
-        assertThat(shelf.show()).isEqualTo("[1, 0][old, held, free]" + HELD);
+        Strangers.giveTime(writer);
+        undoAndJoin(holder, pause, writer);
+        assertThat(shelf.show()).isEqualTo("[0, 0][old, free]" + UNTOUCHED);
     }
 
     @Test
+    @KnownBug(
+            value = "half-a-hold",
+            failsWith = "but was: \"\\Q[1, 1][old, held, free, late]{free=2, held=1}[free, held]\\E\"")
     void oneThatAnotherCallMadeMeanwhileIsNotSavedTwice() throws Exception {
         Shelf shelf = fresh();
         Box pause = Box.fresh();
@@ -318,11 +345,14 @@ class OverlapTest {
             return null;
         });
         shelf.await("twice");
-        shelf.change();
-        shelf.open("twice");
-        writer.join();
-        undo(holder, pause);
-        assertThat(shelf.show()).isEqualTo("[1, 1][old, held, free, late]{free=2, held=1}[free, held]");
+        LogicalThread<?> changer = Strangers.call(() -> {
+            shelf.change();
+            shelf.open("twice");
+        });
+        Strangers.giveTime(writer);
+        undoAndJoin(holder, pause, changer);
+        writer.join(EVENTUALLY);
+        assertThat(shelf.show()).isEqualTo("[0, 1][old, free, late]{free=2, kept=1}[free]");
     }
 
     @Test
@@ -379,7 +409,10 @@ class OverlapTest {
     }
 
     @Test
-    void thoseBelowTheHoldersFieldSaveAllOfIt() throws Exception {
+    @KnownBug(
+            value = "half-a-hold",
+            failsWith = "but was: \"\\Qheld[free]{all=[held, free]}[second, held][[1], [1]]null\\E\"")
+    void thoseBelowTheHoldersFieldStay() throws Exception {
         Store store = Weft.get(Store.class, "store");
         Box pause = Box.fresh();
         LogicalThread<?> holder = start(() -> {
@@ -387,9 +420,8 @@ class OverlapTest {
             return null;
         });
         pause.awaitCount(1);
-        store.change();
-        undo(holder, pause);
-        assertThat(store.show()).isEqualTo("held[free]{all=[held, free]}[second, held][[1], [1]]null");
+        undoAndJoin(holder, pause, Strangers.call(store::change));
+        assertThat(store.show()).isEqualTo("old[free]{all=[free]}[second][[0], [1]]null");
     }
 
     @Shared
@@ -415,6 +447,7 @@ class OverlapTest {
     }
 
     @Test
+    @KnownBug(value = "half-a-hold", failsWith = "but was: \"\\Q[[1, 1], []]truenull\\E\"")
     void aPartThatTwoFieldsShareStaysOne() throws Exception {
         Book book = Weft.get(Book.class, "book");
         for (int changes = 0; changes < 2; changes++) {
@@ -424,11 +457,8 @@ class OverlapTest {
                 return null;
             });
             pause.awaitCount(1);
-            if (changes > 0) {
-                book.change();
-            }
-            undo(holder, pause);
-            assertThat(book.show()).isEqualTo((changes == 0 ? "[[0, 0]]" : "[[1, 1], []]") + "truenull");
+            undoAndJoin(holder, pause, Strangers.call(changes > 0 ? book::change : () -> {}));
+            assertThat(book.show()).isEqualTo((changes == 0 ? "[[0, 0]]" : "[[0, 1]]") + "truenull");
         }
     }
 
@@ -522,6 +552,7 @@ class OverlapTest {
     }
 
     @Test
+    @KnownBug(value = "half-a-hold", failsWith = "but was: \"\\Qtrue 1 true[a, held]{}null\\E\"")
     void thoseThatRepeatTheHoldersStay() throws Exception {
         Order order = Weft.get(Order.class, "order");
         Box pause = Box.fresh();
@@ -530,9 +561,8 @@ class OverlapTest {
             return null;
         });
         pause.awaitCount(1);
-        order.cancel();
-        undo(holder, pause);
-        assertThat(order.show()).isEqualTo("true 1 true[a, held]{}null");
+        undoAndJoin(holder, pause, Strangers.call(order::cancel));
+        assertThat(order.show()).isEqualTo("true 0 true[a]{}null");
     }
 
     static final class Flag {
@@ -590,6 +620,10 @@ class OverlapTest {
     }
 
     @Test
+    @KnownBug(
+            value = "half-a-hold",
+            failsWith =
+                    "but was: \"\\Q[[true, true, false, true], [7, 7], [held, x], [9, 7], [held, x], [held], [], {held=9, x=7}, true, null]\\E\"")
     void thoseThatRepeatTheHoldersInArraysAndListsStay() throws Exception {
         Board board = Weft.get(Board.class, "board");
         Box pause = Box.fresh();
@@ -598,11 +632,10 @@ class OverlapTest {
             return null;
         });
         pause.awaitCount(1);
-        board.write();
-        undo(holder, pause);
+        undoAndJoin(holder, pause, Strangers.call(board::write));
         assertThat(board.show())
                 .isEqualTo(
-                        "[[true, true, false, true], [7, 7], [held, x], [9, 7], [held, x], [held], [], {held=9, x=7}, true, null]");
+                        "[[true, true, false, false], [7, 7], [null, x], [0, 7], [a, x], [b], [], {x=7}, true, null]");
     }
 
     static final class Ring {
@@ -645,7 +678,10 @@ class OverlapTest {
     }
 
     @Test
-    void oneThatBuildsOnTheHoldersIsKeptWithIt() throws Exception {
+    @KnownBug(
+            value = "half-a-hold",
+            failsWith = "but was: \"\\Q{new=[held, free]} {new=[held, free]} [held, free, null]2null\\E\"")
+    void oneThatWouldBuildOnTheHoldersStays() throws Exception {
         Sorter sorter = Weft.get(Sorter.class, "sorter");
         Box pause = Box.fresh();
         LogicalThread<?> holder = start(() -> {
@@ -653,11 +689,12 @@ class OverlapTest {
             return null;
         });
         pause.awaitCount(1);
-        sorter.toConcurrent("free");
-        sorter.toPlain("free");
-        sorter.toRing("free");
-        undo(holder, pause);
-        assertThat(sorter.show()).isEqualTo("{new=[held, free]} {new=[held, free]} [held, free, null]2null");
+        undoAndJoin(holder, pause, Strangers.call(() -> {
+            sorter.toConcurrent("free");
+            sorter.toPlain("free");
+            sorter.toRing("free");
+        }));
+        assertThat(sorter.show()).isEqualTo("{new=[free]} {new=[free]} [free, null, null]1null");
     }
 
     @Shared
@@ -809,7 +846,8 @@ class OverlapTest {
     }
 
     @Test
-    void aPartThatTheHolderChangedAndACallMovedIsSavedWithBoth() throws Exception {
+    @KnownBug(value = "half-a-hold", failsWith = "but was: \"\\Q0 true true null\\E\"")
+    void aPartThatACallHasMovedLosesTheHoldersChange() throws Exception {
         Yard yard = Weft.get(Yard.class, "yard");
         Box pause = Box.fresh();
         LogicalThread<?> holder = start(() -> {
@@ -817,8 +855,7 @@ class OverlapTest {
             return null;
         });
         pause.awaitCount(1);
-        yard.move();
-        undo(holder, pause);
-        assertThat(yard.show()).isEqualTo("0 true true null");
+        undoAndJoin(holder, pause, Strangers.call(yard::move));
+        assertThat(yard.show()).isEqualTo("0 false false null");
     }
 }

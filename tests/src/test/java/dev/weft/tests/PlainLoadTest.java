@@ -8,6 +8,7 @@ import dev.weft.Shared;
 import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Faults;
+import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
 import java.time.Duration;
 import java.util.List;
@@ -128,10 +129,18 @@ class PlainLoadTest {
         scanManyParcels("cached-");
         assertThat(Faults.evictions()).isEqualTo(evictions);
 
-        // This pins a limit; see "Transient fields in a full heap" in docs/limits.md.
         Parcel first = Weft.get(Parcel.class, "cached-0");
-        assertThat(first.scan()).isOne();
+        first.scan();
         assertThat(first.savedScans()).isEqualTo(2);
+    }
+
+    @Test
+    @KnownBug(value = "transients-in-a-full-heap", failsWith = "\\[the first parcel's scans].*but was: 1\\b")
+    void aPartsTransientFieldOutlastsAFullHeap() {
+        scanManyParcels("counted-");
+        assertThat(Weft.get(Parcel.class, "counted-0").scan())
+                .as("the first parcel's scans")
+                .isEqualTo(2);
     }
 
     /** recheck8/01 */

@@ -12,7 +12,9 @@ import dev.weft.ThreadFailedError;
 import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Faults;
+import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
+import dev.weft.tests.harness.Strangers;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -353,14 +355,18 @@ class RacingWritesTest {
     }
 
     @Test
-    void anUpdateThatBuildsOnTheHoldersSavesBoth() throws Exception {
+    @KnownBug(value = "half-a-hold", failsWith = "but was: \"\\Qfree[free, bottom]\\E\"")
+    void noUpdateBuildsOnAFailedHolders() throws Exception {
         Box pause = Box.fresh();
         LogicalThread<?> holder = start(() -> desk().popAll(pause));
         pause.awaitCount(1);
-        desk().push("free");
-        desk().pushOnTheDeque();
+        LogicalThread<?> stranger = Strangers.call(() -> {
+            desk().push("free");
+            desk().pushOnTheDeque();
+        });
         undo(holder, pause);
-        assertThat(desk().stack() + desk().deque()).isEqualTo("free[free, bottom]");
+        stranger.join(EVENTUALLY);
+        assertThat(desk().stack() + desk().deque()).isEqualTo("savedfree[free, top, bottom]");
     }
 
     @Test

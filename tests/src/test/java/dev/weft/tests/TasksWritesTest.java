@@ -6,12 +6,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weft.LogicalThread;
 import dev.weft.RefusedError;
 import dev.weft.Shared;
 import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Faults;
+import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
+import dev.weft.tests.harness.Strangers;
 import dev.weft.tests.harness.Unwoven;
 import java.io.IOException;
 import java.io.InputStream;
@@ -515,27 +518,30 @@ class TasksWritesTest {
         assertThat(yard.show()).isEqualTo("[] [job]");
     }
 
-    /** A call that changes the holder's own field saves the object whole. */
+    /** A stranger's call changes the holder's own field. It may wait for the end of the hold. */
     @Test
-    void aCallThatChangesTheHoldersFieldSavesTheHoldSoFar() {
+    @KnownBug(value = "half-a-hold", failsWith = "but was: \"\\Q[half] [job, job]\\E\"")
+    void noPartOfAFailedHoldStays() throws Exception {
         Yard yard = fresh();
         CompletableFuture<Void> begun = new CompletableFuture<>();
-        Future<?> stranger = POOL.submit(() -> {
+        LogicalThread<?> stranger = Weft.start(() -> {
             begun.join();
             yard.book();
+            return null;
         });
         assertThatThrownBy(() -> {
                     synchronized (yard) {
                         yard.begin();
                         yard.book();
                         begun.complete(null);
-                        stranger.get();
+                        Strangers.giveTime(stranger);
                         yard.begin();
                         yard.spoil();
                     }
                 })
                 .hasMessageContaining("Yard.spoiler");
-        assertThat(yard.show()).isEqualTo("[half] [job, job]");
+        stranger.join(EVENTUALLY);
+        assertThat(yard.show()).isEqualTo("[] [job]");
     }
 
     @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.ImmutableMap;
 import dev.weft.local.ClusterSpec;
 import dev.weft.tests.harness.Command;
+import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.Programs;
 import dev.weft.tests.harness.TestCluster;
 import java.io.IOException;
@@ -150,10 +151,10 @@ class TwoVersionsTest {
         assertThat(olderClient).contains("price 120, label own");
     }
 
-    /** A limit: to know better, each print of a handle would have to be a call. */
     @Test
-    void anOlderClientPrintsAHandleWithoutTheOwnersToString() {
-        assertThat(olderClient).containsPattern("text App\\$Tariff@\\p{XDigit}+");
+    @KnownBug(value = "added-to-string", failsWith = "text App\\$Tariff@\\p{XDigit}+")
+    void anOlderClientReachesTheOwnersToString() {
+        assertThat(olderClient).contains("text a tariff");
     }
 
     /** Shows connect/06. */

@@ -15,6 +15,7 @@ import dev.weft.Shared;
 import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Faults;
+import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
 import dev.weft.tests.harness.Unwoven;
 import java.io.ObjectOutputStream;
@@ -374,14 +375,21 @@ class UnseenChangesTest {
 
     /** Outside the object's own calls nothing compares the state, so only the barrier can notice a change. */
     @Test
-    void aStrangersChangeWithNoWovenCodeIsNeitherRefusedNorSaved() throws Exception {
+    @KnownBug(value = "unseen-change-from-outside", failsWith = "\\[a change that was not refused]")
+    void aStrangersChangeIsRefusedOrSavedEvenWithNoWovenCode() throws Exception {
         Keeper keeper = keeping(Way.BLIND_CALL, 0);
-        String before = keeper.show();
         String node = keeper.node();
         keeper.lend();
-        Weft.get(Stranger.class, tag).change(Weft.keyOf(keeper), Way.BLIND_CALL);
-        Faults.kill(node);
-        assertThat(retrying(keeper::show)).isEqualTo(before).isNotEqualTo(Way.BLIND_CALL.changed());
+        Throwable thrown =
+                catchThrowable(() -> Weft.get(Stranger.class, tag).change(Weft.keyOf(keeper), Way.BLIND_CALL));
+        if (thrown == null) {
+            Faults.kill(node);
+            assertThat(retrying(keeper::show))
+                    .as("a change that was not refused")
+                    .isEqualTo(Way.BLIND_CALL.changed());
+        } else {
+            assertThat(thrown).isInstanceOf(RefusedError.class);
+        }
     }
 
     @Test

@@ -32,6 +32,7 @@ class DifferentialTest {
                     Rounds.class,
                     com.zaxxer.hikari.HikariDataSource.class,
                     org.h2.Driver.class,
+                    org.joda.time.DateTime.class,
                     org.slf4j.Logger.class,
                     com.google.common.collect.ImmutableSet.class,
                     io.vavr.control.Option.class,

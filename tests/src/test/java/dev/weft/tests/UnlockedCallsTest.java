@@ -1,0 +1,209 @@
+package dev.weft.tests;
+
+import static dev.weft.tests.harness.Promises.EVENTUALLY;
+import static dev.weft.tests.harness.Promises.retrying;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weft.LogicalThread;
+import dev.weft.Shared;
+import dev.weft.Weft;
+import dev.weft.tests.harness.Box;
+import dev.weft.tests.harness.Faults;
+import dev.weft.tests.harness.KnownBug;
+import dev.weft.tests.harness.OnCluster;
+import dev.weft.tests.harness.Strangers;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import org.junit.jupiter.api.Test;
+
+/** A call without the monitor must save all that it has told of, and none of another thread's hold. */
+@OnCluster
+class UnlockedCallsTest {
+    @Shared
+    static class Ledger {
+        private final Map<String, Integer> balances = new ConcurrentHashMap<>(Map.of("a", 100, "b", 100));
+
+        synchronized void move(Box approval) throws InterruptedException {
+            balances.merge("a", -30, Integer::sum);
+            approval.awaitCount(approval.add(1) + 1);
+            balances.merge("b", 30, Integer::sum);
+        }
+
+        void open(String account) {
+            balances.putIfAbsent(account, 0);
+        }
+
+        synchronized String show() {
+            return new TreeMap<>(balances).toString();
+        }
+    }
+
+    void move() throws InterruptedException {
+        Weft.get(Ledger.class, "ledger").move(Weft.get(Box.class, "approval"));
+    }
+
+    @Test
+    @KnownBug(value = "half-a-hold", failsWith = "but was: \"\\{a=70, b=100}\"")
+    void aCallThatChangesNothingSavesNoPartOfADeadClientsHold() throws Exception {
+        Ledger ledger = Weft.get(Ledger.class, "ledger");
+        Faults.spawn("mover", UnlockedCallsTest.class, "move");
+        Weft.get(Box.class, "approval").awaitCount(1);
+        LogicalThread<?> stranger = Strangers.call(() -> ledger.open("b"));
+        Faults.killClient("mover");
+        stranger.join(EVENTUALLY);
+        assertThat(retrying(ledger::show)).isEqualTo("{a=100, b=100}");
+    }
+
+    /** Its hash code is drawn at the first use, so the field is no cache. */
+    static final class Ticket {
+        private int hash;
+
+        @Override
+        public boolean equals(Object other) {
+            return other == this;
+        }
+
+        @Override
+        public int hashCode() {
+            if (hash == 0) {
+                hash = ThreadLocalRandom.current().nextInt();
+            }
+            return hash;
+        }
+    }
+
+    @Shared
+    static class Desk {
+        private final Ticket ticket = new Ticket();
+        private int visits;
+
+        int code() {
+            return ticket.hashCode();
+        }
+
+        synchronized int visit() {
+            return ++visits;
+        }
+    }
+
+    @Test
+    @KnownBug(value = "store-taken-for-a-cache", failsWith = "\\[the ticket's second code]")
+    void aHashCodeThatACallHasDrawnOutlastsAnUndoneTransaction() throws Exception {
+        Desk desk = Weft.get(Desk.class, "desk");
+        desk.visit();
+        Semaphore holds = new Semaphore(0);
+        Semaphore mayEnd = new Semaphore(0);
+        LogicalThread<?> holder = Weft.start(() -> Weft.atomically(() -> {
+            desk.visit();
+            holds.release();
+            mayEnd.acquire();
+            throw new ArithmeticException("no funds");
+        }));
+        holds.acquire();
+        LogicalThread<Integer> first = Weft.start(desk::code);
+        Strangers.giveTime(first);
+        mayEnd.release();
+        assertThatThrownBy(() -> holder.join(EVENTUALLY)).hasCauseInstanceOf(ArithmeticException.class);
+        int drawn = first.join(EVENTUALLY);
+        desk.visit(); // The monitor is free only once the undoing is over.
+        assertThat(desk.code()).as("the ticket's second code").isEqualTo(drawn);
+    }
+
+    enum Signal {
+        VOLATILE,
+        MAP,
+        FUTURE,
+        LATCH,
+        QUEUE,
+        LOCK
+    }
+
+    /** These belong to the solvers' process. */
+    private static final class Local {
+        static final CompletableFuture<Integer> FUTURE = new CompletableFuture<>();
+        static final CountDownLatch LATCH = new CountDownLatch(1);
+        static final Queue<Integer> QUEUE = new LinkedBlockingQueue<>();
+    }
+
+    @Shared
+    static class Solver {
+        private final Map<String, Integer> results = new ConcurrentHashMap<>();
+        private final Lock lock = new ReentrantLock();
+        private volatile boolean found;
+        private int best;
+
+        int solve(Signal signal) throws InterruptedException {
+            best = 42;
+            switch (signal) {
+                case VOLATILE -> found = true;
+                case MAP -> results.put("route", 42);
+                case FUTURE -> Local.FUTURE.complete(42);
+                case LATCH -> Local.LATCH.countDown();
+                case QUEUE -> Local.QUEUE.add(42);
+                case LOCK -> {
+                    lock.lock();
+                    try {
+                        found = true;
+                    } finally {
+                        lock.unlock();
+                    }
+                }
+            }
+            Thread.sleep(600_000);
+            return best;
+        }
+
+        int bestIfSignalled(Signal signal) {
+            boolean signalled = switch (signal) {
+                case MAP -> results.containsKey("route");
+                case FUTURE -> Local.FUTURE.isDone();
+                case LATCH -> Local.LATCH.getCount() == 0;
+                case QUEUE -> Local.QUEUE.poll() != null;
+                case VOLATILE, LOCK -> found;
+            };
+            return signalled ? best : 0;
+        }
+
+        int best() {
+            return best;
+        }
+    }
+
+    private static Solver solver(Signal signal) {
+        return Weft.get(Solver.class, "{solvers}" + signal);
+    }
+
+    /** A lock does keep the write, so the mark does not cover its loss. */
+    @Test
+    @KnownBug(
+            value = "call-signals-before-its-save",
+            failsWith = "signals whose write was lost.*but was: \\[((VOLATILE|MAP|FUTURE|LATCH|QUEUE)(, )?)+]")
+    void aWriteThatARunningCallHasSignalledOutlivesTheNode() throws Exception {
+        for (Signal signal : Signal.values()) {
+            Weft.start(() -> solver(signal).solve(signal));
+            while (solver(signal).bestIfSignalled(signal) != 42) {
+                Thread.sleep(20);
+            }
+        }
+        Faults.kill(Weft.get(Box.class, "{solvers}").node());
+        List<Signal> lost = new ArrayList<>();
+        for (Signal signal : Signal.values()) {
+            if (retrying(solver(signal)::best) != 42) {
+                lost.add(signal);
+            }
+        }
+        assertThat(lost).as("signals whose write was lost").isEmpty();
+    }
+}

@@ -13,3 +13,5 @@ Find `atomic/01`, by a model's test.
 **Cost.** Such a task waits. A transaction that needs its lock loses about 100 ms.
 
 **What failed.** At first the wait under a lock was shown to the probes for deadlocks. They failed the task before it could step aside, in a program that had worked.
+
+**Elsewhere.** An undoing failed a task that had not yet saved, and its `finally` block still counted a latch down, so its call returned. That call now fails: `aCallFailsIfAnUndoingTakesItsTasksWriteBack`.

@@ -138,6 +138,20 @@ class TaskOutcomesTest {
             }
         }
 
+        /** Only its failure ends the task, which has no reason to save before. */
+        void addByBusyTask() throws InterruptedException {
+            CountDownLatch done = new CountDownLatch(1);
+            var _ = POOL.submit(() -> {
+                try {
+                    entries.add("task");
+                    while (note == null) {}
+                } finally {
+                    done.countDown();
+                }
+            });
+            done.await();
+        }
+
         void addByFuture() throws Exception {
             POOL.submit(() -> entries.add(new ThreadLocal<>())).get();
         }
@@ -346,6 +360,23 @@ class TaskOutcomesTest {
         assertThat(outcome instanceof RefusedError && journal.show().contains("paid"))
                 .as("the entry of a refused call")
                 .isFalse();
+    }
+
+    @Test
+    void aCallFailsIfAnUndoingTakesItsTasksWriteBack() throws Exception {
+        Journal journal = fresh();
+        journal.add("first");
+        FutureTask<Void> call = new FutureTask<>(() -> {
+            journal.addByBusyTask();
+            return null;
+        });
+        transact(false, () -> {
+            journal.add("transaction");
+            POOL.execute(call);
+            awaitTasksEntry(journal);
+            return null;
+        });
+        assertFails(call, "the call", ThreadFailedError.class);
     }
 
     @Test

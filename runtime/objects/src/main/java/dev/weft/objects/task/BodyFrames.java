@@ -6,12 +6,14 @@ import dev.weft.objects.shared.Deletion;
 import dev.weft.objects.shared.Identity;
 import dev.weft.objects.shared.ScratchCopy;
 import dev.weft.thread.api.Threads;
+import dev.weft.thread.jvm.ThreadLocals;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FrameFailure;
 import dev.weft.thread.state.FrameReports;
 import dev.weft.thread.state.FrameTasks;
 import dev.weft.thread.state.StreamStep;
 import dev.weft.thread.state.TaskGroup;
+import dev.weft.thread.state.TaskWaiters;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -39,8 +41,17 @@ public final class BodyFrames {
         return visit;
     }
 
-    /** A failed call's step may not come into the object once that call or its body has gone, since nobody could judge its stores. */
+    /** A failed call's step may not come into the object once that call or its body has gone, nor its task once the body has, since nobody could judge its stores. */
     private static void refuseLateStep(Threads threads, Identity target, boolean mayBeLive) {
+        TaskWaiters waiters = mayBeLive || !ThreadLocals.areInUse() ? null : TaskRun.current().scope.waiters;
+        if (waiters != null
+                && target.body() != null
+                && waiters.call().ref().equals(target.ref)
+                && FrameFailure.isOutlivedByTasks(waiters.call())) {
+            throw new RefusedError(
+                    "This task belongs to a call of " + target.ref
+                            + " that has failed, and the object has since been loaded afresh, so the task may no longer use it. Make the call again.");
+        }
         Frame waiting = StreamStep.waiting();
         if (waiting == null || threads.frame() != null) {
             return;

@@ -56,6 +56,12 @@ final class TaskRun {
     private @Nullable ScratchCopy outerScratch;
     private @Nullable Standing standing;
 
+    /** Null unless what it was handed belongs to a body that has gone. */
+    @Nullable
+    HandedParts leftBehind;
+
+    private @Nullable Standing guarded;
+
     /** The last frame that its code has left. */
     private @Nullable Frame left;
 
@@ -122,7 +128,7 @@ final class TaskRun {
         if (next.stream == null || (around == null && StreamStep.waiting() == null)) {
             run.step = StreamStep.begin(next.stream);
         }
-        if (around != null || next.borrowed != 0) {
+        if (around != null || next.beginsInAFrame()) {
             run.enterAtOnce(around);
         }
         if (!isThreadsOwn) {
@@ -133,8 +139,11 @@ final class TaskRun {
 
     private void enterAtOnce(@Nullable Frame around) {
         try {
-            if (scope.borrowed != 0 && scope.owner != null && scope.owner.frame() == null) {
-                enter(scope.owner);
+            if (scope.beginsInAFrame() && scope.owner != null && scope.owner.frame() == null) {
+                if (!enter(scope.owner) && !scope.handed.isEmpty()) {
+                    leftBehind = new HandedParts(scope.owner.ref, scope.handed);
+                    guarded = Standing.guard(leftBehind::refuseUseOf);
+                }
             } else if (around != null && (!member.mayUse(around) || isForAnotherCallThan(around))) {
                 enter(Constructions.identityIn(around));
             }
@@ -195,6 +204,9 @@ final class TaskRun {
                 FrameTasks.failWaitersIfLost(left);
             }
             left = null;
+            leftBehind = null;
+            Standing.end(guarded);
+            guarded = null;
             Standing.end(standing);
             standing = null;
             lowest.top = outer;

@@ -51,6 +51,9 @@ final class TaskScope {
     @Nullable
     TaskWaiters waiters;
 
+    /** The owner's parts and locks that the task refers to. If there are any, it enters a frame at once. */
+    List<Object> handed = List.of();
+
     /** Whether no future takes the task's error, as for a thread's. */
     boolean endsUnheard;
 
@@ -105,7 +108,11 @@ final class TaskScope {
             // A task that is handed a part has a frame from start to end, so that comparing finds even unwoven changes.
             borrowed = anyIsClaimed(captured) ? borrowed : 0;
         }
-        return new TaskScope(owner, ties, borrowed, claims, null, null);
+        TaskScope scope = new TaskScope(owner, ties, borrowed, claims, null, null);
+        if (!captured.isEmpty() && frame.hasBody()) {
+            scope.handed = HandedParts.among(captured, owner, borrowed != 0);
+        }
+        return scope;
     }
 
     /** Null unless a scratch copy's own code gives the task out. What a class starts for itself serves everybody. */
@@ -196,6 +203,7 @@ final class TaskScope {
         scope.waiters = waiters;
         scope.endsUnheard = endsUnheard;
         scope.isStep = isStep;
+        scope.handed = handed;
         scope.scratch = scratch;
         return scope;
     }
@@ -220,6 +228,10 @@ final class TaskScope {
     @Nullable
     Runnable guardKeptCopies() {
         return keptCopies.isEmpty() ? null : KeptCopies.borrow(List.of(), keptCopies);
+    }
+
+    boolean beginsInAFrame() {
+        return borrowed != 0 || !handed.isEmpty();
     }
 
     boolean isOfTransaction() {

@@ -6,6 +6,7 @@ import dev.weft.objects.shared.Deletion;
 import dev.weft.objects.shared.Identity;
 import dev.weft.thread.api.Threads;
 import dev.weft.thread.jvm.FrameMemo;
+import dev.weft.thread.jvm.ThreadLocals;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FrameTasks;
 import dev.weft.thread.state.TaskGroup;
@@ -17,9 +18,6 @@ import java.io.Closeable;
 import java.io.StringWriter;
 import java.util.Formatter;
 import java.util.Set;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,7 +76,7 @@ public final class TaskSignals {
                 && frame.tasks().isVisiting()
                 && (Identity.of(via) != null || Parts.isClaimed(via))) {
             FrameTasks.publish(frame);
-            if (via instanceof CountDownLatch || via instanceof Semaphore || via instanceof BlockingQueue) {
+            if (HandedParts.canBeAwaited(via)) {
                 FrameTasks.wake(frame);
             }
             FrameTasks.failWaitersIfLost(frame);
@@ -127,6 +125,11 @@ public final class TaskSignals {
             CurrentThreads.tell(
                     CurrentThreads.POLL); // a dead thread has saved nothing, and the checkpoint does not say so
         } else {
+            HandedParts leftBehind =
+                    frame == null && any && ThreadLocals.areInUse() ? TaskRun.current().leftBehind : null;
+            if (leftBehind != null) {
+                leftBehind.refuseToWait();
+            }
             Parts.memoiseFrame();
         }
     }

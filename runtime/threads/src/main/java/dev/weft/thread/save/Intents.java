@@ -103,6 +103,6 @@ public final class Intents {
         Objects.requireNonNull(resident.kept()).markCommitted();
         resident.settleDeletion(true);
         saves.savedForGood(resident);
-        resident.holdSaved();
+        resident.holdCommitted();
     }
 }

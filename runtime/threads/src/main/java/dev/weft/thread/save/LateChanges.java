@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * Keeps a failed call from overwriting a write that followed from its error. Such a call runs on until it is out of
  * library code and of its handlers, and an error at one of its stores would cut those short. So if it changes a field that
  * another thread has changed since, the object is discarded. The store then goes into a body that is never saved again.
- * The steps of the call's parallel streams count as the call, even while their threads live. Where no barrier would see their
+ * The call's tasks and the steps of its parallel streams count as the call, even while their threads live. Where no barrier would see their
  * stores, they count as changing all parts that the call has got at.
  *
  * <p>Invariant: from when a caller may have its error until the frame has left, the frame's thread is armed in the
@@ -66,11 +66,17 @@ public final class LateChanges {
 
     /** Gives the step the failure of its call, if that has one. */
     void suspectWithItsCall(Frame step) {
-        Frame call = FrameTasks.callOf(step);
+        Frame call = FrameTasks.originOf(step);
         if (FrameFailure.mayHaveFailed(call) && !failures.containsKey(step)) {
             Failure failure = failures.get(call);
             FrameFailure.suspect(step);
-            watch(step, failure == null ? FORGOTTEN : failure.number);
+            watch(
+                    step,
+                    failure != null
+                            ? failure.number
+                            : FrameFailure.isOutlivedByTasks(call)
+                                    ? call.failure().number()
+                                    : FORGOTTEN);
         }
     }
 
@@ -91,11 +97,11 @@ public final class LateChanges {
     }
 
     private static List<Frame> stepsOf(Frame call) {
-        if (!call.tasks().hasForked()) {
+        if (!call.tasks().hasForked() && !call.tasks().gaveTasks()) {
             return List.of();
         }
         List<Frame> steps = call.resident.frames.all();
-        steps.removeIf(frame -> frame == call || FrameTasks.callOf(frame) != call || frame.isDead());
+        steps.removeIf(frame -> frame == call || FrameTasks.originOf(frame) != call || frame.isDead());
         return steps;
     }
 
@@ -169,12 +175,15 @@ public final class LateChanges {
         reads.forEach(read -> changing(read.getKey(), read.getValue())); // this may walk the state, so it has no lock
     }
 
-    /** What living threads may have changed since the call failed. A hold is undone, so its stores overwrite nothing. */
+    /** What living threads may have changed since the call failed. A dead thread's hold is undone, so its stores overwrite nothing. */
     private long changedSince(Frame dead) {
         ResidentObject resident = dead.resident;
         try (var _ = loop.lock()) {
             Failure failure = failures.get(dead);
-            if (failure == null || !dead.savesForItself() || resident.isDiscarded()) {
+            boolean willRelease = !dead.isDead()
+                    && resident.holder() == dead.segment
+                    && FrameTasks.originOf(dead).segment != dead.segment;
+            if (failure == null || !(dead.savesForItself() || willRelease) || resident.isDiscarded()) {
                 return 0;
             }
             if (failure.number == FORGOTTEN) {
@@ -186,7 +195,7 @@ public final class LateChanges {
             for (Frame frame = holder == null ? null : holder.frame(); frame != null; frame = frame.outer) {
                 others.add(frame);
             }
-            others.removeIf(other -> FrameTasks.callOf(other) == FrameTasks.callOf(dead));
+            others.removeIf(other -> FrameTasks.originOf(other) == FrameTasks.originOf(dead));
             for (Frame other : others) {
                 fields |= other.resident == resident && other.segment != dead.segment && !other.isDead()
                         ? other.mayHaveChanged()

@@ -193,6 +193,7 @@ public final class Restorer {
                                         & undone)
                                 != 0)
                 .toList();
+        losers.forEach(loser -> FrameTasks.lose(loser, "it was undone with those of another thread"));
         failAll(saver, losers);
         noteHalfUndone(saver, changes, losers, undone);
         if (failAll(saver, updaters)) {

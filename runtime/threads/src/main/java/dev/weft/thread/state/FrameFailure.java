@@ -30,6 +30,9 @@ public final class FrameFailure {
     /** A handler of the dead thread was skipped or broken off. Own thread only. */
     private boolean cutShort;
 
+    /** What to give {@link LaterChanges#since}. Under the lock. */
+    private long number;
+
     private FrameFailure() {}
 
     private static FrameFailure inflate(Frame frame) {
@@ -41,16 +44,27 @@ public final class FrameFailure {
         LaterChanges changes = Objects.requireNonNullElseGet(frame.resident.laterChanges, LaterChanges::new);
         frame.resident.laterChanges = changes;
         inflate(frame).suspected = true;
-        return changes.addFailure(!frame.isPaused() && frame.savesForItself());
+        inflate(frame).number = changes.addFailure(!frame.isPaused() && frame.savesForItself());
+        return frame.failure().number;
     }
 
     /** The suspected call has left its object, or has turned out to be alive. Under the lock. */
     public static void endSuspicion(Frame frame) {
         inflate(frame).leftDead = frame.isDead();
         inflate(frame).suspected = false;
-        if (Objects.requireNonNull(frame.resident.laterChanges).removeFailure()) {
+        if (!isOutlivedByTasks(frame)
+                && Objects.requireNonNull(frame.resident.laterChanges).removeFailure()) {
             frame.resident.laterChanges = null;
         }
+    }
+
+    /** Whether the call has failed and left, and tasks of its may yet run. Nothing says when the last has, so the object goes on noting changes. */
+    public static boolean isOutlivedByTasks(Frame call) {
+        return call.failure().leftDead && call.tasks().gaveTasks();
+    }
+
+    public long number() {
+        return number;
     }
 
     /** Woven code asks this after its stores, so it reads no more than one field of a healthy call. */
@@ -68,9 +82,9 @@ public final class FrameFailure {
         return leftDead;
     }
 
-    /** Whether the frame runs on though its caller may have the error: it is dead, or a step of a suspected call. */
+    /** Whether the frame runs on though its caller may have the error: it is dead, or a step or task of a suspected call. */
     public static boolean runsLate(Frame frame) {
-        return frame.isDead() || (isSuspected(frame) && FrameTasks.callOf(frame) != frame);
+        return frame.isDead() || (isSuspected(frame) && FrameTasks.originOf(frame) != frame);
     }
 
     /** Under the lock: the frame's thread has just died, and is armed in the write barrier. */
@@ -114,7 +128,7 @@ public final class FrameFailure {
         LaterChanges changes = laterChanges(frame);
         if (changes != null
                 && !frame.isDead()
-                && !(isSuspected(frame) && FrameTasks.callOf(frame).isDead())) {
+                && !(isSuspected(frame) && FrameTasks.originOf(frame).isDead())) {
             try (var _ = frame.segment.loop().lock()) {
                 changes.add(frame.mayHaveChanged());
             }

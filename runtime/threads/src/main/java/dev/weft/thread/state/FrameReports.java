@@ -110,9 +110,9 @@ public final class FrameReports {
         frame.written |= fields;
     }
 
-    /** The frame has just been tied to the call that it runs a step for, if there is one. */
+    /** The frame has just been tied to the call that it runs a step or a task for, if there is one. */
     public static void beganStep(Frame frame) {
-        if (FrameTasks.callOf(frame) != frame && FrameFailure.mayHaveFailed(FrameTasks.callOf(frame))) {
+        if (FrameTasks.originOf(frame) != frame && FrameFailure.mayHaveFailed(FrameTasks.originOf(frame))) {
             observer(frame).beganLate(frame);
         }
     }

@@ -33,6 +33,7 @@ public final class FrameTasks {
 
     private boolean visiting;
     private boolean hidden;
+    private volatile boolean gaveTasks;
     private volatile boolean published;
     private boolean takesSteps;
 
@@ -115,6 +116,21 @@ public final class FrameTasks {
     public static Frame callOf(Frame frame) {
         Frame waiting = frame.tasks().stream;
         return waiting == null ? frame : callOf(waiting);
+    }
+
+    /** The call in the same object from which the frame stems, as a step or as a task. Any other frame is its own. */
+    public static Frame originOf(Frame frame) {
+        Frame call = callOf(frame);
+        TaskWaiters waiters = call.tasks().waiters;
+        return waiters != null && waiters.call().resident == call.resident ? callOf(waiters.call()) : call;
+    }
+
+    static void markGiver(Frame frame) {
+        inflate(frame).gaveTasks = true;
+    }
+
+    public boolean gaveTasks() {
+        return gaveTasks;
     }
 
     public static void markVisiting(Frame frame) {

@@ -51,6 +51,12 @@ public abstract sealed class ResidentHold extends Monitor permits ResidentBody {
         forgetTakeBacks();
     }
 
+    /** The monitor may pass on only later. A call that saves meanwhile must take the live state, and not a value that the transaction has overwritten. */
+    public final void holdCommitted() {
+        holdSaved();
+        sharedHold = null;
+    }
+
     /** That thread begins to undo a hold, which is its own unless it constructs the object. */
     public final void beginUndoingHold(ThreadSegment undoer) {
         holdIsVoid = holder == undoer;

@@ -6,6 +6,7 @@ import dev.weft.thread.jvm.ThreadLocals;
 import dev.weft.thread.state.TaskGroup.Ties;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,9 @@ public final class Standing {
 
     /** The holder's frame, which woven code does not find meanwhile, so that it must ask to enter. */
     private @Nullable Frame hidden;
+
+    /** Comes before each use of an object, and may refuse it. */
+    private @Nullable Consumer<Ref> guard;
 
     private Standing(@Nullable Standing outer, Lineage lineage, List<Long> barred, boolean isBesideTransaction) {
         this.outer = outer;
@@ -98,6 +102,16 @@ public final class Standing {
                 : null;
     }
 
+    /** Adds a guard to the calling thread's standing. Returns what to give {@link #end}. */
+    public static Standing guard(Consumer<Ref> guard) {
+        Standing outer = current();
+        Standing standing = new Standing(outer, outer.lineage, outer.barred, outer.isBesideTransaction);
+        standing.guard = guard;
+        any = true;
+        CURRENT.set(standing);
+        return standing;
+    }
+
     public static void end(@Nullable Standing standing) {
         if (standing != null) {
             CURRENT.set(standing.outer);
@@ -135,6 +149,9 @@ public final class Standing {
             return;
         }
         refuseOutsideOwnTransaction();
+        if (standing.guard != null) {
+            standing.guard.accept(ref);
+        }
         ThreadSegment segment = ThreadSegments.of(Thread.currentThread());
         if (segment != null && standing.bars(segment, ref)) {
             throw new RefusedError(

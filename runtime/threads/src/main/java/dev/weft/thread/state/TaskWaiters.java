@@ -15,12 +15,15 @@ import org.jspecify.annotations.Nullable;
 public record TaskWaiters(Frame giver, Frame call) {
     /** For a task that the frame gives out, in the course of one that has those waiters. */
     public static @Nullable TaskWaiters of(@Nullable Frame giver, @Nullable TaskWaiters outer) {
-        return giver == null
-                ? outer
-                : new TaskWaiters(giver, outer != null && giver.tasks().isVisiting() ? outer.call : giver);
+        if (giver == null) {
+            return outer;
+        }
+        boolean isTask = outer != null && giver.tasks().isVisiting() && outer.call.resident == giver.resident;
+        FrameTasks.markGiver(FrameTasks.callOf(giver));
+        return new TaskWaiters(giver, outer != null && isTask ? outer.call : giver);
     }
 
-    /** Once both frames have left, any call that is parked in the object may be the one that waits. Takes the lock. */
+    /** Once both frames have left, any call that is parked in the object may be the one that waits. An undoer has an error of its own. Takes the lock. */
     void fail(Frame task, String why, Predicate<Frame> which) {
         try (var _ = task.segment.loop().lock()) {
             List<Frame> waiters = Stream.of(giver, call)
@@ -32,7 +35,7 @@ public record TaskWaiters(Frame giver, Frame call) {
                         .toList();
             }
             for (Frame waiter : waiters) {
-                if (waiter.segment != task.segment && which.test(waiter)) {
+                if (waiter.segment != task.segment && waiter.segment != task.resident.saver() && which.test(waiter)) {
                     waiter.segment.kill("a task that it may wait for has lost a write to " + task.ref() + ": " + why);
                 }
             }

@@ -195,9 +195,7 @@ final class Drain {
 
     private Optional<String> whatCanStillLeave(List<MemberInfo> stopping, boolean late) throws InterruptedException {
         Layout layout = admin.view(Tool.ANSWER_LIMIT).shards();
-        if (layout.nodes().stream().noneMatch(node -> node.sound() && !node.leaving())) {
-            throw new UserError("no other node is left to take over");
-        }
+        requireSuccessor(layout, List.of());
         // The planner starts every move that it can, so with none under way it has done all.
         int moving = layout.shards(
                         entry -> entry.serving() ? isFilling(layout, entry) : entry.outgoingPrimary() != Node.NONE)
@@ -211,6 +209,13 @@ final class Drain {
             }
         }
         return Optional.empty();
+    }
+
+    static void requireSuccessor(Layout layout, List<String> aboutToLeave) {
+        if (layout.nodes().stream()
+                .noneMatch(node -> node.sound() && !node.leaving() && !aboutToLeave.contains(node.name()))) {
+            throw new UserError("no other node is left to take over");
+        }
     }
 
     private static boolean isFilling(Layout layout, Entry entry) {

@@ -38,6 +38,10 @@ public final class DrainCommand implements Callable<Integer> {
         Duration limit = deadline.duration();
         ClusterConfig config = dir.config();
         if (forAStop) {
+            // The last machine must find this out before it joins, since the controllers may have lost their majority.
+            try (Admin admin = Admin.connect(config)) {
+                Drain.requireSuccessor(admin.view(Tool.ANSWER_LIMIT).shards(), nodes);
+            }
             empty(config, limit, drain -> drain.prepareStop(nodes));
             nodes.forEach(node -> System.out.println(node + " has no threads now, and can be stopped."));
             return 0;

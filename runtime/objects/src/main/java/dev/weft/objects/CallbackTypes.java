@@ -77,8 +77,16 @@ final class CallbackTypes {
     static boolean isCallback(Class<?> type) {
         return Classes.isLambdaOrInner(type)
                 && !type.isRecord()
+                && !isDataWithoutItsOuterObject(type)
                 && !Throwable.class.isAssignableFrom(type)
                 && isSharedCode(maybeHost(type));
+    }
+
+    /** The compiler leaves out an outer object that is never used. Unless others can call it, such a class is as a static one. */
+    private static boolean isDataWithoutItsOuterObject(Class<?> type) {
+        return type.isMemberClass()
+                && !isInnerListener(type)
+                && Fields.of(type).stream().noneMatch(CallbackTypes::isOuterObject);
     }
 
     /** The class whose code makes objects of the type. Kotlin names it only in the name of a class that it has inlined there. */

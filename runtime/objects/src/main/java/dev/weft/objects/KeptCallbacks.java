@@ -23,9 +23,14 @@ import java.util.function.Predicate;
 final class KeptCallbacks implements CapturedCopies {
     @Override
     public Collection<Object> copiesToList(Object callback, boolean isState) {
-        if (isState) {
-            return KeptCopies.savedWith(callback);
-        }
+        List<Object> copies = new ArrayList<>(isState ? KeptCopies.savedWith(callback) : copiesToSend(callback));
+        // An iterator is guarded only if it is listed twice. Values of 0.5.0 list each iterator once, a callback's own
+        // too.
+        copies.addAll(copies.stream().filter(Iterator.class::isInstance).toList());
+        return copies;
+    }
+
+    private List<Object> copiesToSend(Object callback) {
         boolean isInnerListener = CallbackTypes.isInnerListener(callback.getClass());
         List<Object> copies = new ArrayList<>(isInnerListener ? KeptCopies.heldBy(callback) : List.of());
         // These stand for originals only if they are parts of the sender.
@@ -79,8 +84,8 @@ final class KeptCallbacks implements CapturedCopies {
     }
 
     @Override
-    public void copied(Object callback, List<Object> roots, Predicate<Object> isCopy, Predicate<Object> isListed) {
-        KeptCopies.mark(callback, roots, isCopy, isListed);
+    public void copied(Object callback, List<Object> roots, Predicate<Object> isCopy, Predicate<Object> isListedTwice) {
+        KeptCopies.mark(callback, roots, isCopy, isListedTwice);
     }
 
     @Override

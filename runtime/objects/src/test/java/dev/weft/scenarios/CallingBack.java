@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.Shared;
 import dev.weft.Weft;
+import dev.weft.values.naming.AppLambdas;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -16,6 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 
 /** Lambdas and inner objects that another object runs, and the copies that they meet. */
@@ -295,5 +297,38 @@ public final class CallingBack {
     public static void aCopyThatCrossesToAnotherObjectIsThatObjects() {
         assertThat(run(Way.GIVES_A_PART_AWAY)).isEqualTo("Kestrel [new], new at the dock stamped");
         assertThat(run(Way.CHANGES_ANOTHERS_RESULT)).isEqualTo("Kestrel [new], new copy stamped");
+    }
+
+    interface Entity {
+        long getId();
+    }
+
+    /** An earlier release would lack the bridge, and so could not read the value. */
+    public static void aReferenceThatOnlySharesASubstitutesNameGetsNoBridge() {
+        ToLongFunction<Entity> id = Entity::getId;
+        assertThat(AppLambdas.targetName(id.getClass())).isEqualTo("getId");
+    }
+
+    @Shared
+    static class Shop {
+        @SuppressWarnings("ClassCanBeStatic")
+        class Order {
+            int cents = 100;
+        }
+
+        int quote(Shop clerk) {
+            Order order = new Order();
+            clerk.discount(order);
+            return order.cents;
+        }
+
+        void discount(Order order) {
+            order.cents -= 10;
+        }
+    }
+
+    public static void anInnerObjectThatIsOnlyDataIsCopied() {
+        assertThat(Weft.get(Shop.class, "shop").quote(Weft.get(Shop.class, "clerk")))
+                .isEqualTo(100);
     }
 }

@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * A discarded object lets no call in until its dead threads have left, so these waits must end then. A holder's waits for futures are here too, since they must run no stranger's code.
  */
 public final class WaitSubstitutes {
-    private static final Overrides OF_FUTURE = new Overrides("join", "isDone", "copy", "handle", "newIncompleteFuture");
+    private static final Overrides OF_FUTURE =
+            new Overrides("join", "get", "isDone", "copy", "handle", "newIncompleteFuture");
     private static final Overrides OF_SEMAPHORE =
             new Overrides("acquireUninterruptibly", "acquire", "tryAcquire", "isFair");
     private static final Overrides OF_LOCK = new Overrides(

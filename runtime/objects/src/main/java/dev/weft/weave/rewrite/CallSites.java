@@ -35,8 +35,7 @@ final class CallSites {
     static boolean isWoven(WovenClass in, Opcode opcode, String owner, String name, MethodTypeDesc type) {
         return in.purity.exposes(owner, name, type)
                 || Substitutions.find(in.hierarchy, opcode, owner, name, type) != null
-                || !SupertypeSites.hiddenOwners(in.hierarchy, opcode, owner, name, type)
-                        .isEmpty()
+                || SupertypeSites.mayLock(in.hierarchy, opcode, owner, name, type)
                 || blocks(owner, name)
                 || HandOvers.spawns(in.hierarchy, owner, name, type)
                 || HandOvers.takesTask(in.hierarchy, owner, name, type)

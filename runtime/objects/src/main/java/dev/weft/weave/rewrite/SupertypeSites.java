@@ -23,8 +23,17 @@ import org.jspecify.annotations.Nullable;
 final class SupertypeSites {
     private SupertypeSites() {}
 
+    /**
+     * Whether the receiver may be a lock or a semaphore. Only a reference to such a method gets a bridge, since a value names its
+     * bridge, and a process of 0.5.0 cannot read it then.
+     */
+    static boolean mayLock(Hierarchy hierarchy, Opcode opcode, String owner, String name, MethodTypeDesc type) {
+        return hiddenOwners(hierarchy, opcode, owner, name, type).stream()
+                .anyMatch(jdk -> jdk.startsWith("java/util/concurrent/locks/") || jdk.equals(PermitSites.SEMAPHORE));
+    }
+
     /** The JDK's types that the receiver may have besides the named one, and that would change how the call is woven. */
-    static List<String> hiddenOwners(
+    private static List<String> hiddenOwners(
             Hierarchy hierarchy, Opcode opcode, String owner, String name, MethodTypeDesc type) {
         // A future cannot inherit its get as a supplier's, since that throws no checked exception.
         if (opcode != Opcode.INVOKEINTERFACE || owner.equals("java/util/function/Supplier")) {

@@ -19,9 +19,14 @@ import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -351,7 +356,14 @@ final class GraphWriter implements WriteContext {
             return;
         }
         for (Collection<Object> copies : listsOfCopies) {
-            int[] numbers = numbering.numbersOf(copies);
+            // An object that is listed twice stays so, since that has a meaning of its own.
+            Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+            List<Object> repeated =
+                    copies.stream().filter(copy -> !seen.add(copy)).toList();
+            int[] numbers = Stream.of(copies, repeated)
+                    .filter(some -> !some.isEmpty())
+                    .flatMapToInt(some -> IntStream.of(numbering.numbersOf(some)))
+                    .toArray();
             out.varint(numbers.length);
             for (int number : numbers) {
                 out.varint(number);

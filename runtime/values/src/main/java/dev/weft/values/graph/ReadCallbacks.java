@@ -46,9 +46,12 @@ final class ReadCallbacks {
         numbers.or(withLists);
         List<Object> copied = new ArrayList<>();
         for (int number : numbers.stream().toArray()) {
-            IdentityIndex listed = withLists.get(number) ? readList(in, objects) : new IdentityIndex();
+            List<Object> list = withLists.get(number) ? readList(in, objects) : List.of();
+            IdentityIndex listed = new IdentityIndex();
+            IdentityIndex repeated = new IdentityIndex();
+            list.forEach(one -> (listed.find(one) < 0 ? listed : repeated).numberOrAdd(one));
             if (objects.get(number) instanceof OpaqueValue carried) {
-                carried.setCopies(List.copyOf(listed.items()));
+                carried.setCopies(list);
             }
             if (!callbacks.get(number) || spared.find(objects.get(number)) >= 0) {
                 continue;
@@ -66,7 +69,7 @@ final class ReadCallbacks {
                     one -> all.find(one) < 0
                             ? mayBeInsideACollection(one)
                             : spared.find(one) < 0 && (isWhole || listed.find(one) >= 0),
-                    one -> listed.find(one) >= 0);
+                    one -> repeated.find(one) >= 0);
         }
         copies.allCopied(copied, graphRoots);
     }
@@ -76,14 +79,14 @@ final class ReadCallbacks {
         return object.getClass().isArray() || Classes.isJdk(object.getClass());
     }
 
-    private static IdentityIndex readList(In in, List<Object> objects) {
-        IdentityIndex listed = new IdentityIndex();
+    private static List<Object> readList(In in, List<Object> objects) {
+        List<Object> listed = new ArrayList<>();
         for (int left = in.count(); left > 0; left--) {
             int number = in.count();
             if (number >= objects.size()) {
                 throw new IllegalArgumentException("malformed input: a callback's copy with number " + number);
             }
-            listed.numberOrAdd(objects.get(number));
+            listed.add(objects.get(number));
         }
         return listed;
     }

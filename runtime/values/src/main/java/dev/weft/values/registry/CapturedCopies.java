@@ -26,8 +26,9 @@ public interface CapturedCopies {
         return _ -> false;
     }
 
-    /** The callback has been read. Its copies are the roots and all that those lead to, as far as the objects pass the first test. The second tells those that the graph has listed. */
-    default void copied(Object callback, List<Object> roots, Predicate<Object> isCopy, Predicate<Object> isListed) {}
+    /** The callback has been read. Its copies are the roots and all that those lead to, as far as the objects pass the first test. The second tells those that the graph has listed twice. */
+    default void copied(
+            Object callback, List<Object> roots, Predicate<Object> isCopy, Predicate<Object> isListedTwice) {}
 
     /** These are all the callbacks that were {@link #copied} with the graph which has those roots. */
     default void allCopied(List<Object> callbacks, List<?> graphRoots) {}

@@ -11,6 +11,8 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
 import java.util.concurrent.atomic.AtomicLongFieldUpdater;
 import java.util.concurrent.locks.ReentrantLock;
@@ -134,5 +136,25 @@ public final class Indirect {
 
     public static Object aLockBehindAnInterfaceHasOneHolder(Run run) throws Exception {
         return holders(run, 2);
+    }
+
+    static final class Lazy extends CompletableFuture<String> {
+        @Override
+        public String get() {
+            complete("ready");
+            return join();
+        }
+    }
+
+    @Shared
+    static class Asker {
+        synchronized String ask() throws Exception {
+            CompletableFuture<String> lazy = new Lazy().completeOnTimeout("never asked", 5, TimeUnit.SECONDS);
+            return lazy.get();
+        }
+    }
+
+    public static Object aFutureThatCompletesItselfInGet(Run run) throws Exception {
+        return run.get(Asker.class).ask();
     }
 }

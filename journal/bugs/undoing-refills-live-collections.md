@@ -12,7 +12,7 @@ A mark says how a frame came by a part, and not what it holds. Tasks and statics
 - Only the difference is taken back, by the collection's own methods (`Mending`). Whoever has a place in it sees no more than another thread's change, so nobody need know who that is.
 - A concurrent queue cannot give an element its old node, and would hand it to a failed consumer. It is replaced if it has lost an element or is full. The old one keeps its claim, so changes to it are refused.
 - A frame that has unwound is judged by its saved values (`StaleObjects`), and one whose call site has no mutable value goes on. Any other is judged by all the fields that it has used, and their types (`FieldTypes`).
-- The tracking of walks is gone: `walked`, `passedWalks`, `heldWalks`, `PassedWalks`, and the weaver's list of methods that give no iterator.
+- Walks are no longer followed from call to call: `passedWalks`, `heldWalks`, `PassedWalks` and `endWalks` are gone.
 
 **Options.** The first design replaced every changed part. It is shorter. But one undone `put` would leave a map in a static stale for good, with no error, and refuse every
 task that had captured it. It would also fail a waiter that keeps a final list in a local, which `Rollbacks.aWaiterGoesOnWithTheRestoredState` forbids. It was not built.
@@ -22,14 +22,18 @@ task that had captured it. It would also fail a waiter that keeps a final list i
 - An entry that is still in its map seemed sound. A `TreeMap` fills a removed key's node with the next key, so a waiter read another key's value.
 - The walk of saved values followed the weaver's own local for the monitor into the whole runtime, and failed every waiter.
 
-**Open: `undone-round-trip`.** A hold can take an element from a concurrent queue and put it back where it was. No comparison shows that, yet the element has a new node.
-An unwound frame is failed by the empty node in its iterator. A task, or a frame that keeps its stack, loses its iterator's `remove`, as it would if the hold were released (`BesideAnUndoingTest.norDoesATask`).
+**Bugs of this fix.** A model's test of the first version found `undone/03`, `06` and `07`. The seeded test met the tree in 5 of 100,000 cases.
+- Equal elements were taken to have their old nodes, but a hold can take one out and add it again. Now no iterator of a changed queue or plain collection is trusted, and a `TreeMap` is always filled afresh
+  (`anElementThatTheHoldAddedAgainDoesNotPassForItsOldNode`, `FieldDiffTest.aTreesEntryIsStaleEvenIfItsKeyWasPutBackAsItWas`). That would have failed every waiter with a stack that has only added its job, so the mark `walked` came back.
+- A concurrent map was replaced if a removed key was mutable, which left a static stale (`FieldDiffTest.aConcurrentMapStaysThoughAMutableKeyComesBack`).
+
+**Open: `undone-round-trip`.** A hold can take an element from a queue or a map and put it back where it was. No comparison shows that, yet the element has a new node.
+An unwound frame is failed by the empty node in its iterator. A task loses its iterator's `remove`, and so does a frame that keeps its stack if nothing else differs, as it would if the hold were released (`BesideAnUndoingTest.norDoesATask`).
 To replace every queue that an undone hold had reached would close this, and would refuse every task that holds one.
 
 **Tests.** `SeededUndoingTest`, and in `BesideAnUndoingTest`: `aConsumerThatFailsLeavesTheItemThatComesBack`, `aProducerThatFailsLeavesTheRoomThatComesBack`,
 `aWaiterLosesNoWriteToAnElementThatTheHoldTookAndPutBack`, `aConsumerOutlivesTheReplacementOfAPartThatItsQueueCannotHold`, `aConcurrentMapInAStaticNeverLacksASavedKeyAndShowsLaterWrites` and `anIteratorThatCameThroughItsOwnQueueLosesNoRemoval`.
 
-**Cost.** An undoing walks the changed fields once more, and the values of each unwound frame. Neither was timed. Reading a field tests one mask fewer.
-A frame that keeps its stack and has a mutable local now fails if it has changed a map, a deque or a concurrent collection from which an undone hold has removed, even if it only called `add`. So it does for an undone key of a `TreeMap`, and for an undone value of a plain map unless it has reached outside.
-If it is in a loop over a plain list or set, it gets `ConcurrentModificationException`, as after a release, where it got `ThreadFailedError`.
+**Cost.** An undoing walks the changed fields once more, and the values of each unwound frame. Neither was timed.
+An unwound frame with a place in a `TreeMap` fails even if the undone hold only went through it.
 A static that holds a replaced concurrent queue no longer sees later writes, and a task that holds one is refused.

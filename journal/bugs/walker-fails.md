@@ -1,4 +1,4 @@
-# A thread fails for a walk that is over
+# A thread fails for a walk that is over (partly open)
 
 A model's stress test for `core5/11` found it. Its name is `walker-fails`. It came with commit f12baaa0, the [fix of `recheck/21`](undoing-detaches-entries-and-iterators.md).
 
@@ -16,6 +16,6 @@ That fix at first spared very few. The weaver's own locals counted as mutable va
 One dead holder failed all of 2,000 such parked frames. Those two locals no longer count.
 
 **Since then.** That still failed a frame that kept any mutable value, and one that could not unwind. An undoing now [takes back only the difference](undoing-refills-live-collections.md), and looks at an unwound frame's values.
-A walk is no longer tracked. A frame that keeps its stack and has a mutable value still fails if it has used a collection whose elements have got new places.
+A frame that keeps its stack and has a mutable value still fails for a walk that is over.
 
 **Tests.** `UndoingTest.alsoOneWhoseWalkThroughItIsOver`, `alsoOneThatGoesOnToUseAField` and `alsoOneThatWaitsAfterItsWalk` failed before. `butNotOneThatHasBegunAnotherWalk` and `butNotAWaiterThatHasKeptAnEntry` guard the other side. `alsoOneThatHasKeptOnlyACopy` failed until then.

@@ -67,7 +67,7 @@ class ArchitectureTest {
                 .map(field -> field.getOwner().getSimpleName() + "." + field.getName());
         assertThat(open).containsExactlyInAnyOrderElementsOf(words("""
                 Frame.running FrameMarks.written FrameMarks.reached FrameMarks.filled FrameMarks.readOnly
-                FrameMarks.read FrameMarks.hasRead FrameMarks.hasReadUnmarked FrameMarks.keepsPart
+                FrameMarks.read FrameMarks.hasRead FrameMarks.hasReadUnmarked FrameMarks.keepsPart FrameMarks.walked
                 WriteBarrier.armed WriteBarrier.threshold WriteBarrier.thresholdNow
                 """));
     }

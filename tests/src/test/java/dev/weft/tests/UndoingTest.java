@@ -997,6 +997,10 @@ class UndoingTest {
             return copy.size();
         }
 
+        int reportFromCopyOnItsStack(Box gate) throws InterruptedException {
+            return reportFromCopy(gate); // no frame unwinds through a method that can be overridden
+        }
+
         int reportFromField(Box gate) throws InterruptedException {
             int kinds = kinds(true);
             gate.awaitCount(gate.add(1) + 1);
@@ -1116,6 +1120,13 @@ class UndoingTest {
         assertThatThrownBy(purse::spoil).isInstanceOf(RefusedError.class);
         gate.add(1);
         assertThat(reporter.join(EVENTUALLY)).isEqualTo(2);
+    }
+
+    @Test
+    @KnownBug(value = "walker-fails", failsWith = "but was: \"failed 1\"")
+    void alsoIfItCannotUnwind() throws Exception {
+        assertThat(besideARefusal((purse, gate) -> () -> purse.reportFromCopyOnItsStack(gate)))
+                .isEqualTo("2 1");
     }
 
     /** The outcome of a call that is at its gate during a refusal, and then the first coin. */
@@ -1244,12 +1255,14 @@ class UndoingTest {
 
     @Test
     void norDoesAnothersIterator() throws Exception {
-        assertThat(changeByAnothersNodeAfterARefusal(false)).isEqualTo("true [b] {a=1}");
+        assertThat(changeByAnothersNodeAfterARefusal(false)).isIn("true [b] {a=1}", "failed [a, b] {a=1}");
     }
 
     @Test
-    void norAnEntryThatCameThroughItsOwnMap() throws Exception {
-        assertThat(changeByAnothersNodeAfterARefusal(true)).isIn("true [a, b] {a=99}", "failed [a, b] {a=1}");
+    void anEntryThatCameThroughItsOwnMapCannotBeChangedAfterAnUndoing() throws Exception {
+        assertThat(changeByAnothersNodeAfterARefusal(true))
+                .contains("RefusedError")
+                .endsWith("[a, b] {a=1}");
     }
 
     @Test

@@ -8,9 +8,8 @@ import java.util.function.Predicate;
  * lost their place in a collection.
  *
  * @param fields those below which an object was replaced, dropped or moved away
- * @param renewed those that lead to a collection which stays, but whose entries or iterators may be stale with no error to show it
- * @param overwritten those that lead to a map whose old entries read right, but may no longer be its own
- * @param elsewhere those whose types allow that they once led to something stale
+ * @param renewed those that lead to a collection which stays, but whose entries or iterators may have lost their places
+ * @param elsewhere those whose types allow that they once led to a replaced object
  * @param toChanged those whose types allow that they once led to any object in a changed field
  * @param unmarked whether a replaced object may be immutable, so that a method can have read it and have no mark
  * @param isReachedFrom whether any of these values may lead to something stale. It is right only until the state next changes
@@ -18,10 +17,9 @@ import java.util.function.Predicate;
 public record Replaced(
         long fields,
         long renewed,
-        long overwritten,
         long elsewhere,
         long toChanged,
         boolean unmarked,
         Predicate<List<Object>> isReachedFrom) {
-    public static final Replaced NOTHING = new Replaced(0, 0, 0, 0, 0, false, _ -> false);
+    public static final Replaced NOTHING = new Replaced(0, 0, 0, 0, false, _ -> false);
 }

@@ -22,7 +22,9 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
@@ -295,8 +297,7 @@ class BesideAnUndoingTest {
             }
             undone(() -> relay.change(adds));
             gate.add(1);
-            assertThat(outcome(taker) + " " + relay.show())
-                    .isIn(adds ? List.of("removed a [b]") : List.of("removed a [b]", "failed [a, b]"));
+            assertThat(outcome(taker) + " " + relay.show()).isIn("removed a [b]", "failed [a, b]");
         }
     }
 
@@ -386,6 +387,55 @@ class BesideAnUndoingTest {
                     .join();
         });
         assertThat(task + " " + desk.show()).isIn("removed [b] {a=1}", "refused [a, b] {a=1}");
+    }
+
+    @Shared
+    static class Stock {
+        private final Map<String, Integer> tree = new TreeMap<>(Map.of("a", 1, "b", 1, "c", 1));
+        private final BlockingQueue<String> jobs = new ArrayBlockingQueue<>(9, false, List.of("a", "b"));
+
+        String change(boolean ofTree, Box gate, boolean keepsItsStack) throws InterruptedException {
+            Iterator<?> each = ofTree ? tree.entrySet().iterator() : jobs.iterator();
+            var _ = each.next();
+            Object second = each.next();
+            if (keepsItsStack) {
+                var _ = Left.EVENTS.size();
+            }
+            gate.awaitCount(gate.add(1) + 1);
+            var _ = new Grip(Grip.Kind.ENTRY, 0, true, "set").use(ofTree ? second : each);
+            return "done";
+        }
+
+        synchronized void shuffle() {
+            tree.put("b", Objects.requireNonNull(tree.remove("b")) + 5);
+            jobs.clear();
+            jobs.addAll(List.of("urgent", "a", "b"));
+        }
+
+        synchronized String show() {
+            return tree + " " + jobs;
+        }
+    }
+
+    private static void changeAfterAShuffle(boolean ofTree, boolean keepsItsStack) throws Exception {
+        Stock stock = fresh(Stock.class);
+        Box gate = Box.fresh();
+        var changer = Weft.start(() -> stock.change(ofTree, gate, keepsItsStack));
+        gate.awaitCount(1);
+        undone(stock::shuffle);
+        gate.add(1);
+        assertThat(outcome(changer) + " " + stock.show())
+                .isIn(
+                        ofTree ? "done {a=1, b=set, c=1} [a, b]" : "done {a=1, b=1, c=1} [a]",
+                        "failed {a=1, b=1, c=1} [a, b]");
+    }
+
+    @Test
+    void anElementThatTheHoldAddedAgainDoesNotPassForItsOldNode() throws Exception {
+        for (boolean keepsItsStack : new boolean[] {false, true}) {
+            changeAfterAShuffle(true, keepsItsStack);
+            changeAfterAShuffle(false, keepsItsStack);
+        }
     }
 
     @Shared

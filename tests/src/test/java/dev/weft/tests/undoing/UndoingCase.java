@@ -236,9 +236,9 @@ final class UndoingCase {
         return undone.contains(Verb.REMOVE) || undone.contains(Verb.CLEAR);
     }
 
-    /** A tree moves keys between its nodes at any removal, also at that of an undone key. */
+    /** A tree is always filled afresh. */
     private boolean mayHaveNewNodes() {
-        return hasUndoneARemoval() || (kind == Container.TREE_MAP && undone.contains(Verb.ADD));
+        return hasUndoneARemoval() || kind == Container.TREE_MAP;
     }
 
     private boolean mayBeReplaced() {
@@ -252,14 +252,15 @@ final class UndoingCase {
     }
 
     private boolean mayGet(Plan plan, Throwable error) {
-        boolean mayHaveLostItsPlace = plan.grip.isAPlace() && (hasUndoneARemoval() || !kind.isConcurrent());
+        boolean placesMayBeLost = hasUndoneARemoval() || !kind.isConcurrent() || kind.isConcurrentQueue();
         if (error instanceof ConcurrentModificationException) {
             return plan.grip.isAPlace() && !kind.isConcurrent(); // as it would have if the hold had been released
         }
         return Set.of("failed", "refused").contains(Undone.nameOf(error))
                 && plan.holder != Holder.EMPTY_HANDED_WAITER
                 && plan.holder != Holder.STATIC
-                && (mayBeReplaced() || mayHaveLostItsPlace || (plan.holder.hasAFrame() && mayHaveNewNodes()));
+                && (mayBeReplaced()
+                        || (plan.holder.hasAFrame() ? placesMayBeLost : plan.grip.isAPlace() && mayHaveNewNodes()));
     }
 
     /** A key that comes back into a concurrent map goes to the end of its bucket. */

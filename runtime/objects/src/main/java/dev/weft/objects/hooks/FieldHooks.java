@@ -32,8 +32,15 @@ public final class FieldHooks {
 
     /** A transient field's mask has all the bits. */
     public static void reached(Frame frame, long mask) {
-        if ((frame.reached & mask) != mask) {
+        if ((frame.reached & frame.walked & mask) != mask) {
             frame.reach(mask);
+        }
+    }
+
+    /** The method only adds, finds or removes elements of the field's value, if that is a collection of the JDK's. */
+    public static void reachedElements(Frame frame, long mask) {
+        if ((frame.reached & mask) != mask) {
+            frame.reachElements(mask);
         }
     }
 
@@ -76,7 +83,7 @@ public final class FieldHooks {
         if (value == null || isUnchangedByLookups(value)) {
             readOnly(frame, mask);
         } else {
-            reached(frame, mask);
+            reachedElements(frame, mask);
         }
     }
 

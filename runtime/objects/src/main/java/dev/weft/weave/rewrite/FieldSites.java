@@ -121,7 +121,7 @@ final class FieldSites {
         site.code.aload(site.frameSlot).loadConstant(mask);
         site.hook(
                 verdict != ReadOnlyAccess.Verdict.HARMLESS
-                        ? "reached"
+                        ? ReadOnlyAccess.usesOnlyElements(site, index) ? "reachedElements" : "reached"
                         : readsNoElement(site, index) ? "readOnlyOnce" : "readOnly");
         return 0;
     }

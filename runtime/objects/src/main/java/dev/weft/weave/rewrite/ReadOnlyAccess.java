@@ -32,6 +32,11 @@ final class ReadOnlyAccess {
     private static final Set<String> LOOKUPS =
             Names.words("size isEmpty get getOrDefault getFirst getLast peek contains containsKey");
 
+    /** In the JDK's collections, these and the look-ups give out no iterator, view or entry. */
+    private static final Set<String> UPDATES = Names.words("""
+            add addFirst addLast addAll offer offerFirst offerLast push put putIfAbsent putAll set replace clear
+            remove removeFirst removeLast poll pollFirst pollLast pop take peekFirst peekLast element first last""");
+
     private final WovenMethod site;
     private final Set<List<Object>> followed = new HashSet<>();
     private boolean searched;
@@ -45,6 +50,32 @@ final class ReadOnlyAccess {
         return !analysis.isHarmless(read, true)
                 ? Verdict.MAY_CHANGE
                 : analysis.searched ? Verdict.LOOKUP : Verdict.HARMLESS;
+    }
+
+    /** Whether the field's value is only the receiver of calls that leave the caller with no place in a collection. */
+    static boolean usesOnlyElements(WovenMethod site, int read) {
+        return new ReadOnlyAccess(site).usesOnlyElements(read);
+    }
+
+    private boolean usesOnlyElements(int producer) {
+        Operands.Value value = site.operands.output(producer);
+        return value != null
+                && (!followed.add(List.of(producer))
+                        || (!value.isLost()
+                                && value.consumers.stream().allMatch(consumer -> usesOnlyElements(consumer, value))));
+    }
+
+    private boolean usesOnlyElements(int consumer, Operands.Value value) {
+        return switch (site.listing.at(consumer)) {
+            case StoreInstruction store ->
+                site.listing.loadsAfter(consumer, store.slot()).stream().allMatch(this::usesOnlyElements);
+            case InvokeInstruction call ->
+                call.opcode() != Opcode.INVOKESTATIC
+                        && site.operands.inputs(consumer).lastIndexOf(value) == 0
+                        && (LOOKUPS.contains(call.name().stringValue())
+                                || UPDATES.contains(call.name().stringValue()));
+            case null, default -> false;
+        };
     }
 
     /** {@code whole} says that the instruction gives the field's own value, the only one whose class is checked. */

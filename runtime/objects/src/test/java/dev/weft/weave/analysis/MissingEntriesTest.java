@@ -42,6 +42,7 @@ public class MissingEntriesTest {
             new Entry("JdkEffects", "updateAAD", "put"),
             new Entry("JdkEffects", "encode decode", "digest"),
             new Entry("ReadOnlyAccess", "containsKey", "get"),
+            new Entry("ReadOnlyAccess", "offerFirst", "add"),
             new Entry("PrivateLocals", "LinkedList", "ArrayList"),
             new Entry("PrivateLocals", "copyOfRange", "fill"),
             new Entry("Purity", "java/util/regex", "java/util/stream"),

@@ -26,12 +26,12 @@ final class StaleFrames {
         if (values != null) {
             return !values.isEmpty() && replaced.isReachedFrom().test(values);
         }
-        // The entries of an exposed frame have had claims all along, so a change to one that was left behind is
-        // refused.
-        long withLostPlaces = replaced.renewed() | (frame.isExposed() ? 0 : replaced.overwritten());
+        long withLostPlaces = replaced.renewed() == 0
+                ? 0
+                : replaced.renewed() | (frame.mayHoldMovedPart() ? replaced.toChanged() : 0);
         long used = frame.touched() | frame.readOnly;
         return (used & replaced.fields()) != 0
-                || (frame.held() & withLostPlaces) != 0
+                || (frame.walked & withLostPlaces) != 0
                 || ((used & replaced.elsewhere()) != 0 && frame.mayHoldMovedPart());
     }
 

@@ -17,6 +17,9 @@ public abstract sealed class FrameMarks extends FrameTimes permits FramePath {
     /** The fields whose mutable contents were reached since then. A transient field may lead into all. */
     public long reached;
 
+    /** The fields of whose collections the call may itself have made an iterator, an entry or a view. Nothing clears them. */
+    public long walked;
+
     /** The fields that hold an array of primitives which was stored into, and to which no local variable leads. */
     public long filled;
 
@@ -59,6 +62,12 @@ public abstract sealed class FrameMarks extends FrameTimes permits FramePath {
 
     /** Marks the fields, before the call can get at their parts. */
     public final void reach(long fields) {
+        reachElements(fields);
+        walked |= fields;
+    }
+
+    /** As {@link #reach}, if the call only adds, finds or removes elements. */
+    public final void reachElements(long fields) {
         if ((reached & fields) != fields) {
             FrameReports.reaching(frame(), fields);
             reached |= fields;
@@ -73,7 +82,7 @@ public abstract sealed class FrameMarks extends FrameTimes permits FramePath {
 
     /** The call is about to change a part of these fields. */
     public final void admit(long fields) {
-        reach(fields);
+        reachElements(fields);
         if ((changed() & fields) != fields) {
             admitted |= fields;
         }
@@ -84,6 +93,7 @@ public abstract sealed class FrameMarks extends FrameTimes permits FramePath {
         if (fields != 0) {
             FrameReports.reaching(frame(), fields);
             aliased |= fields;
+            walked |= fields;
         }
     }
 

@@ -34,11 +34,9 @@ import org.jspecify.annotations.Nullable;
 public final class Mending {
     /** What has become of the places in the collection. */
     public enum Outcome {
-        /** Each saved element is where it was. */
+        /** No saved element was missing. One that the undone writes took out and put back has a new node all the same. */
         EXACT,
-        /** It seems so, but a key that had another value may have been removed and put again, which has left its old entry behind. */
-        OVERWRITTEN,
-        /** An element may have a new node, while an iterator or an entry has its old one. */
+        /** An element had to be added again. */
         MOVED,
         /** The collection is not as it was saved, and must be filled afresh. */
         FAILED
@@ -61,16 +59,17 @@ public final class Mending {
      *
      * @param saved a copy of the collection as it was saved
      * @param restoredToken gives an element of that copy the token that it will have once it is restored
-     * @param stays whether such an element is whole throughout the undoing, so that it can be hashed and compared
+     * @param isWhole whether such an element is complete when the collection is mended, so that it can be hashed and compared
      */
     public boolean isPossible(
-            Object saved, Function<@Nullable Object, Object> restoredToken, Predicate<@Nullable Object> stays) {
+            Object saved, Function<@Nullable Object, Object> restoredToken, Predicate<@Nullable Object> isWhole) {
         if (live instanceof List || live instanceof ArrayDeque) {
             return true;
         }
         List<@Nullable Object> keys = codec.keys(saved, codec.partsOf(saved));
         if (!(live instanceof Queue)) {
-            return keys.stream().allMatch(stays) && !mayCallASharedObject(keys);
+            // A tree fills the node of a removed key with the next one, so none of its entries may stay.
+            return !(live instanceof TreeMap) && keys.stream().allMatch(isWhole) && !mayCallASharedObject(keys);
         }
         // A concurrent queue cannot give an element its old node. And a failed thread that is blocked in the queue
         // would get
@@ -182,14 +181,12 @@ public final class Mending {
         if (codec.offset() > 0 && !token.apply(parts[0]).equals(token.apply(codec.partsOf(live)[0]))) {
             return Outcome.FAILED; // the comparator has been replaced
         }
-        int before = codec.partsOf(live).length;
         Map<Object, Integer> missing = new LinkedHashMap<>();
         for (int i = codec.offset(); i < parts.length; i += live instanceof Map ? 2 : 1) {
             missing.put(token.apply(parts[i]), i);
         }
-        boolean hadOtherValues = false;
         if (live instanceof Map<?, ?> map) {
-            hadOtherValues = mendMap((Map<@Nullable Object, @Nullable Object>) map, parts, missing);
+            mendMap((Map<@Nullable Object, @Nullable Object>) map, parts, missing);
         } else {
             var set = (Set<@Nullable Object>) live;
             set.removeIf(element -> missing.remove(token.apply(element)) == null);
@@ -204,31 +201,24 @@ public final class Mending {
         if (orderCounts ? !is.equals(tokens(Arrays.asList(parts))) : is.size() != parts.length) {
             return Outcome.FAILED;
         }
-        // A tree fills the node of a removed key with the next one.
-        if (!missing.isEmpty() || (live instanceof TreeMap && before != is.size())) {
-            return Outcome.MOVED;
-        }
-        return hadOtherValues && !(live instanceof ConcurrentMap) ? Outcome.OVERWRITTEN : Outcome.EXACT;
+        return missing.isEmpty() ? Outcome.EXACT : Outcome.MOVED;
     }
 
-    /** {@code missing} gives each saved key's index in the parts. Those that the map still has are taken out of it. Returns whether any had another value. */
-    private boolean mendMap(
+    /** {@code missing} gives each saved key's index in the parts. Those that the map still has are taken out of it. */
+    private void mendMap(
             Map<@Nullable Object, @Nullable Object> map, @Nullable Object[] parts, Map<Object, Integer> missing) {
-        boolean hadOtherValues = false;
         for (var entries = map.entrySet().iterator(); entries.hasNext(); ) {
             var entry = entries.next();
             Integer index = missing.remove(token.apply(entry.getKey()));
             if (index == null) {
                 entries.remove();
             } else if (!token.apply(entry.getValue()).equals(token.apply(parts[index + 1]))) {
-                hadOtherValues = true;
                 var _ = map instanceof ConcurrentMap
                         ? map.put(entry.getKey(), parts[index + 1])
                         : entry.setValue(parts[index + 1]);
             }
         }
         missing.values().forEach(index -> map.put(parts[index], parts[index + 1]));
-        return hadOtherValues;
     }
 
     private List<Object> liveTokens() {

@@ -16,7 +16,6 @@ import dev.weft.values.reflect.FieldSlot;
 import dev.weft.values.reflect.QueueLocks;
 import dev.weft.values.registry.CodecRegistry;
 import java.lang.reflect.Modifier;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -25,8 +24,8 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,8 +33,8 @@ import org.jspecify.annotations.Nullable;
  * A field that has not changed is left alone. One that has is put back in place as far as final fields lead, since
  * those are certainly the same objects. Below that, an object that has not changed stays, and any other is replaced.
  *
- * <p>A collection is put back by {@link Mending}. Where that cannot be done, a concurrent one is replaced, since any thread may be
- * reading it. Any other is filled afresh. Used once.
+ * <p>A collection is put back by {@link Mending}. Where that cannot be done, a concurrent queue is replaced, since any thread may have
+ * a place in it. Any other is filled afresh. Used once.
  */
 final class FieldRestorer {
     /** The search for unchanged objects writes at most this many for each of the state's. */
@@ -62,10 +61,8 @@ final class FieldRestorer {
 
     private final IdentityHashMap<Object, Mending> mendings = new IdentityHashMap<>();
 
-    /** The live collections in which an entry or an iterator may have lost its place, with no error to show it. */
+    /** The live collections in which an entry or an iterator may have lost its place. */
     private final Set<Object> renewed = Collections.newSetFromMap(new IdentityHashMap<>());
-
-    private final Set<Object> overwritten = Collections.newSetFromMap(new IdentityHashMap<>());
 
     /** The live objects that the state was written from, by their numbers in it. Empty if they are not known. */
     private List<Object> originals = List.of();
@@ -103,7 +100,6 @@ final class FieldRestorer {
         tables.putTable(body, state, withKept(table, changed, keep));
         long replaced = 0;
         long renewedFields = 0;
-        long overwrittenFields = 0;
         Set<Class<?>> staleClasses = new HashSet<>();
         Set<Class<?>> changedClasses = new HashSet<>();
         for (BodyField field : all) {
@@ -121,18 +117,13 @@ final class FieldRestorer {
                 replaced |= losesAPart(versions.getFirst(), versions.getLast()) ? field.bit : 0;
                 for (Object then : versions.getFirst().objects()) {
                     changedClasses.add(then.getClass());
-                    overwrittenFields |= overwritten.contains(partners.get(then)) ? field.bit : 0;
-                    if (renewed.contains(partners.get(then))) {
-                        renewedFields |= field.bit;
-                        staleClasses.add(then.getClass());
-                    }
+                    renewedFields |= renewed.contains(partners.get(then)) ? field.bit : 0;
                 }
             }
         }
         return new Replaced(
                 replaced,
                 renewedFields,
-                overwrittenFields,
                 FieldTypes.mayHaveLedTo(staleClasses, all, body),
                 FieldTypes.mayHaveLedTo(changedClasses, all, body),
                 unmarked,
@@ -146,17 +137,24 @@ final class FieldRestorer {
                 return;
             }
             Mending mending = new Mending((CollectionCodec) codecs.of(now.getClass()), now, tokens::of);
-            if (mending.isPossible(then, element -> tokens.of(partners.getOrDefault(element, element)), this::stays)) {
+            if (mending.isPossible(
+                    then, element -> tokens.of(partners.getOrDefault(element, element)), this::isWhole)) {
                 mendings.put(now, mending);
                 pair(then, now, true);
-            } else if (!JdkTypes.isConcurrent(now.getClass())) {
+            } else if (!(now instanceof Queue && JdkTypes.isConcurrent(now.getClass()))) {
                 pair(then, now, true);
             }
         });
     }
 
-    private boolean stays(@Nullable Object then) {
-        return partners.containsKey(then) ? !refilled.contains(then) : tokens.isScalar(then);
+    /** A copy is complete as soon as it is read, unless something in it is finished only with the whole graph. */
+    private boolean isWhole(@Nullable Object then) {
+        if (then == null || Tokens.isAtom(then) || partners.containsKey(then)) {
+            return !refilled.contains(then);
+        }
+        int late = TypeCodec.SETTLES | TypeCodec.ORDERED | TypeCodec.REBUILDS | TypeCodec.RESOLVES;
+        return graphs.encode(then).objects().stream()
+                .noneMatch(part -> codecs.of(part.getClass()).is(late));
     }
 
     /** The reader offers each object that is put back in place. False leaves it to be filled afresh. */
@@ -167,21 +165,12 @@ final class FieldRestorer {
         Object collection = node.value();
         Mending mending = mendings.get(collection);
         Mending.Outcome outcome = mending == null ? Mending.Outcome.FAILED : mending.mend(node.parts());
-        boolean isConcurrent = JdkTypes.isConcurrent(collection.getClass());
-        if (outcome != Mending.Outcome.EXACT || !isConcurrent) {
-            stale.addShifted(collection);
-        }
-        if (outcome == Mending.Outcome.OVERWRITTEN) {
-            overwritten.add(collection);
-            return true;
-        }
-        // The other collections have no entries, and their iterators throw after any change.
+        // Only these iterators work by key or on a snapshot, and so need no old node.
         if (outcome != Mending.Outcome.EXACT
-                && (isConcurrent || collection instanceof Map || collection instanceof ArrayDeque)) {
+                || !JdkTypes.isConcurrent(collection.getClass())
+                || collection instanceof Queue) {
+            stale.addShifted(collection);
             renewed.add(collection);
-            if (collection instanceof TreeMap<?, ?> tree) {
-                stale.addNodesOf(tree);
-            }
         }
         return outcome != Mending.Outcome.FAILED;
     }

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.Spliterator;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +67,9 @@ final class StaleObjects {
         Reachable.walk(value, each -> {
             hasAMap |= each instanceof Map;
             hasAQueue |= each instanceof Queue;
+            if (each instanceof Map.Entry && each.getClass().getNestHost() == TreeMap.class) {
+                reused.numberOrAdd(each); // a tree fills the node of a removed key with the next one
+            }
             return !Tokens.isAtom(each) && former.numberOrAdd(each) < 0;
         });
     }
@@ -83,11 +87,6 @@ final class StaleObjects {
                 shifted.numberOrAdd(link);
             }
         }
-    }
-
-    /** The tree stays, but any of its nodes may have been given another key. */
-    void addNodesOf(Map<?, ?> tree) {
-        tree.entrySet().forEach(reused::numberOrAdd);
     }
 
     boolean isReachedFrom(List<Object> values) {

@@ -58,11 +58,6 @@ final class Tokens {
                 : ByteBuffer.wrap(bytes);
     }
 
-    /** Whether the value is written in one piece, with no object in it. */
-    boolean isScalar(@Nullable Object value) {
-        return value == null || isAtom(value) || graphs.encode(value).objects().isEmpty();
-    }
-
     boolean countsByIdentity(Object value) {
         TypeCodec codec = codecs.of(value.getClass());
         return !isAtom(value)

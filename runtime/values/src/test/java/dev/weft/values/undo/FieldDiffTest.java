@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import org.junit.jupiter.api.Test;
@@ -73,6 +75,38 @@ class FieldDiffTest {
         assertThat(codec.save(yard)).isEqualTo(saved);
         assertThat(yard.crates.getFirst()).isSameAs(yard.first);
         assertThat(second.weight).isEqualTo(9);
+    }
+
+    static final class Tables {
+        final Map<Crate, Integer> rates = new ConcurrentHashMap<>(Map.of(new Crate(), 1));
+        final TreeMap<String, Integer> tree = new TreeMap<>(Map.of("a", 1, "b", 1, "c", 1));
+    }
+
+    /** A static may have the map. */
+    @Test
+    void aConcurrentMapStaysThoughAMutableKeyComesBack() {
+        codecs.keepTables();
+        Tables tables = new Tables();
+        byte[] state = codec.save(tables);
+        Map<Crate, Integer> published = tables.rates;
+        tables.rates.clear();
+
+        codec.restore(tables, state, 0);
+
+        assertThat(published.values()).containsExactly(1);
+    }
+
+    @Test
+    void aTreesEntryIsStaleEvenIfItsKeyWasPutBackAsItWas() {
+        codecs.keepTables();
+        Tables tables = new Tables();
+        byte[] state = codec.save(tables);
+        Object entry = tables.tree.tailMap("b").entrySet().iterator().next();
+        tables.tree.remove("b");
+        tables.tree.put("b", 1);
+
+        assertThat(codec.restore(tables, state, 0).isReachedFrom().test(List.of(entry)))
+                .isTrue();
     }
 
     static final class Twins {

@@ -165,10 +165,6 @@ class ErrorsInTurnTest {
     }
 
     @Test
-    @KnownBug(
-            value = "pause-ends-a-wide-export",
-            failsWith = "the paused export.*try again once `weft status`",
-            racy = true)
     void anExportFromSixteenNodesGoesOnAfterItsOwnPause(@TempDir Path dir) throws Exception {
         ClusterSpec spec = ClusterSpec.of(16, List.of(APP)).withJvmOptions(List.of("-Xmx192m"));
         try (TestCluster cluster = TestCluster.start("wide-export", spec)) {

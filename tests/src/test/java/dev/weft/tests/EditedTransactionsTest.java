@@ -65,7 +65,6 @@ class EditedTransactionsTest {
 
     /** A refusal would say that the transaction was undone. */
     @Test
-    @KnownBug(value = "repeat-is-refused", failsWith = "RefusedError: cannot read the copied value")
     void theRepeatOfACommittedTransactionIsNotRefusedThoughItsResultIsUnreadable() throws Exception {
         assertThat(pay(older, "id")).contains("left 70");
         assertThat(pay(newer, "id"))

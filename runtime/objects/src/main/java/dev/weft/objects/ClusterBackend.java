@@ -165,7 +165,15 @@ final class ClusterBackend implements Backend {
             results.put(copy, result);
             return copy;
         });
-        return results.containsKey(recorded) ? results.get(recorded) : (V) space.messages.value(recorded);
+        try {
+            return results.containsKey(recorded) ? results.get(recorded) : (V) space.messages.value(recorded);
+        } catch (RefusedError unreadable) {
+            // A refusal would say that the transaction has been undone.
+            throw new IllegalStateException(
+                    "The transaction " + id + " has committed, but this process cannot read its result: "
+                            + unreadable.getMessage(),
+                    unreadable);
+        }
     }
 
     private <V> Callable<V> withContext(@Nullable String name, Callable<V> task) {

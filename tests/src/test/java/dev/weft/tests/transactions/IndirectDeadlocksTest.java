@@ -132,4 +132,32 @@ class IndirectDeadlocksTest {
     void theHolderMayWaitInATimedJoin() throws Exception {
         assertTheDeadlockEnds(Guard.SHARED_MONITOR, Read.BY_A_TIMED_JOIN);
     }
+
+    @Test
+    @Tag("long")
+    @KnownBug(value = "deadlock-through-a-waiter", failsWith = "whether the deadlock has ended")
+    void theHolderMayWaitForANotificationThatTheTransactionKeepsOut() throws Exception {
+        Till till = Weft.get(Till.class, "waiter's");
+        Box dock = Box.fresh();
+        Box gate = Box.fresh();
+        LogicalThread<Object> waiter = Weft.start(() -> till.under(Guard.SHARED_MONITOR, () -> {
+            gate.add(1);
+            dock.awaitCount(1);
+            return true;
+        }));
+        gate.awaitCount(1);
+        assertHeldUp(waiter);
+        CountDownLatch hasDock = new CountDownLatch(1);
+        LogicalThread<Object> transaction = Weft.start(() -> Weft.atomically(() -> {
+            long free = dock.count();
+            hasDock.countDown();
+            return till.under(Guard.SHARED_MONITOR, () -> free);
+        }));
+        hasDock.await();
+        assertHeldUp(transaction);
+        var _ = Weft.start(() -> dock.add(1));
+        assertThat(endsWithin(LIMIT, transaction))
+                .as("whether the deadlock has ended")
+                .isTrue();
+    }
 }

@@ -68,6 +68,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The cost of a hop](hot-path.md)
 - [How long a hot lock is held](hot-locks.md)
 - [The budget of a plan](cost.md)
+- [What the fixes after 0.5.0 cost](cost-of-fixes.md)
 - [A flatter path for a call](call-path.md)
 - [What a call waits for, and frames without stacks](flat-calls.md)
 - [Exceptions without a walk of the stack](paths.md)

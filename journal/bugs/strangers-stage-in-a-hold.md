@@ -6,8 +6,10 @@ Find `design/07`, by a model's test.
 
 **Cause.** The stage ran on the thread that completed the future, and so joined its hold or transaction.
 
-**Fix.** `Standing` refuses it the held object, or in a transaction every object. The holder's frame is hidden meanwhile, or the stage would reach the fields with no call.
+**Fix.** `Standing` refuses it every object in a transaction, and dooms that. The holder's frame is hidden meanwhile, or the stage would reach the fields with no call.
 
-**Test.** `WhoseTaskTest.onlyATransactionsOwnStageIsPartOfIt`, `aStrangersStageCannotUseTheObjectThatItsThreadHolds` and `norByWayOfAnotherNode`.
+**Test.** `WhoseTaskTest.onlyATransactionsOwnStageIsPartOfIt`.
 
-**Cost.** A stage that was attached before the hold is refused too, even if it only reads. Each hand-over and each run looks its thread up.
+**Cost.** A stage that was attached before the transaction is refused too, even if it only reads. Each hand-over and each run looks its thread up.
+
+**What failed.** The same refusal in a plain hold dropped every `thenAccept(this::add)` that is completed under the monitor (finds `undone/04`, `undone/05`). That was worse than the bug, so it was taken out, and that case is open. Refusals also hit a worker's queued jobs (`undone/01`), which `QuietWait` now leaves alone, and all runs of one `Runnable` (`undone/02`), which now go by turns.

@@ -10,4 +10,4 @@ Find `atomic/08`, by a model's test.
 
 **Test.** `WhoseTaskTest.aTransactionsTaskIsRefusedHoweverItIsHandedOver`.
 
-**Cost.** Another thread's run of the very same `Runnable` is refused while a transaction's is pending.
+**Cost.** Runs of one `Runnable` are matched to its hand-overs in order. If two executors reorder them, the wrong one is refused.

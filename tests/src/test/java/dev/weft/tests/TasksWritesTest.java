@@ -677,7 +677,8 @@ class TasksWritesTest {
     }
 
     @Test
-    void aStageFromBeforeTheHoldFailsRatherThanBeUndoneWithIt() {
+    @KnownBug(value = "stage-undone-with-a-hold", failsWith = "the write of a completed stage")
+    void aCompletedStageFromBeforeTheHoldIsNotUndoneWithIt() {
         Yard yard = fresh();
         CompletableFuture<Void> begun = new CompletableFuture<>();
         CompletableFuture<Void> booked = begun.thenRun(yard::book);
@@ -688,8 +689,9 @@ class TasksWritesTest {
                     }
                 })
                 .hasMessageContaining("Yard.spoiler");
-        assertThatThrownBy(booked::join).hasCauseInstanceOf(RefusedError.class);
-        assertThat(yard.show()).isEqualTo("[] []");
+        assertThat(yard.show())
+                .as("the write of a completed stage")
+                .isEqualTo(booked.isCompletedExceptionally() ? "[] []" : "[] [job]");
     }
 
     /** core/09 */

@@ -3,7 +3,6 @@ package dev.weft.tests;
 import static dev.weft.tests.harness.Promises.EVENTUALLY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.weft.RefusedError;
 import dev.weft.Shared;
@@ -153,27 +152,55 @@ class WhoseTaskTest {
     }
 
     @Test
-    void aStrangersStageCannotUseTheObjectThatItsThreadHolds() {
+    void aStageFromAnEarlierCallRunsWhenAHolderCompletesItsFuture() {
         Log log = fresh();
         Box other = Box.fresh();
         log.subscribe(other);
-        assertThat(log.publish(other, false))
-                .containsExactly(Future.State.FAILED, Future.State.FAILED, Future.State.FAILED, Future.State.SUCCESS);
-        assertThat(log.show()).isEqualTo("[]");
-        assertThat(other.count()).isOne();
+        assertThat(log.publish(other, false)).containsOnly(Future.State.SUCCESS);
+        assertThat(log.show()).isEqualTo("[news, news, news]");
     }
 
     @Test
-    void norByWayOfAnotherNode() {
-        List<Box> boxes = Box.apart(2);
-        Box held = boxes.getFirst();
-        CompletableFuture<Void> begun = new CompletableFuture<>();
-        var stage = begun.thenApply(_ -> catchThrowable(() -> boxes.getLast().call(() -> held.add(1))));
-        synchronized (held) {
-            begun.complete(null);
+    void aTransactionMayCallAnAdapterThatWasMadeBeforeIt() throws Exception {
+        Box box = Box.fresh();
+        var body = Executors.callable(() -> box.add(1), 1);
+        Weft.atomically(() -> {
+            return body.call();
+        });
+        assertThat(box.count()).isOne();
+    }
+
+    @Test
+    void aWorkersJoinInATransactionRunsNoQueuedJob() {
+        Box box = Box.fresh();
+        Runnable job = () -> Weft.atomically(() -> {
+            return box.add(
+                    CompletableFuture.supplyAsync(() -> 1, CompletableFuture.delayedExecutor(20, TimeUnit.MILLISECONDS))
+                            .join());
+        });
+        CompletableFuture.supplyAsync(() -> Stream.generate(() -> CompletableFuture.runAsync(job))
+                        .limit(20)
+                        .toList())
+                .join()
+                .forEach(CompletableFuture::join);
+        assertThat(box.count()).isEqualTo(20);
+    }
+
+    @Test
+    void aTransactionsHandOverHasOnlyOneRunRefused() {
+        Credit credit = new Credit(Box.fresh(), new ConcurrentLinkedQueue<>());
+        CompletableFuture<Void> free = new CompletableFuture<>();
+        try (ExecutorService pool = Executors.newSingleThreadExecutor()) {
+            pool.execute(free::join);
+            pool.execute(credit);
+            Weft.atomically(() -> {
+                pool.execute(credit);
+                return null;
+            });
+            pool.execute(credit);
+            free.complete(null);
         }
-        assertThat(stage.join()).isInstanceOf(RefusedError.class);
-        assertThat(held.count()).isZero();
+        assertThat(credit.box.count()).isEqualTo(2);
     }
 
     @Test
@@ -192,7 +219,12 @@ class WhoseTaskTest {
     void onlyATransactionsOwnStageIsPartOfIt() {
         Log log = fresh();
         CompletableFuture<Void> begun = new CompletableFuture<>();
-        CompletableFuture<Void> strangers = begun.thenRun(() -> log.add("stranger"));
+        CompletableFuture<Void> other = new CompletableFuture<>();
+        CompletableFuture<Void> strangers = other.thenRun(() -> log.add("stranger"));
+        assertThatThrownBy(() -> Weft.atomically(() -> {
+                    return other.complete(null);
+                }))
+                .isInstanceOf(RefusedError.class);
         Weft.atomically(() -> {
             CompletableFuture<Void> own = begun.thenRun(() -> log.add("own"));
             begun.complete(null);

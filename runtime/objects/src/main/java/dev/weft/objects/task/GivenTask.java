@@ -9,7 +9,7 @@ import java.util.Objects;
 
 /**
  * The hand-overs of one object that keeps its identity. Its runs cannot be told apart, so each has the ties of every hand-over that it may
- * account for. Guarded by the lock of {@link Tasks}.
+ * account for. A transaction's tie refuses a run at once, so it binds only the runs in its turn. Guarded by the lock of {@link Tasks}.
  */
 final class GivenTask {
     /** Hand-overs for the same holds, or the same transaction. */
@@ -22,7 +22,10 @@ final class GivenTask {
         /** The number of the last run that may be theirs. Later hand-overs may overtake them, as on another executor. */
         long lastRun;
 
-        Tie(TaskScope scope) {
+        final long firstHandOver;
+
+        Tie(TaskScope scope, long firstHandOver) {
+            this.firstHandOver = firstHandOver;
             this.scope = scope;
         }
     }
@@ -39,7 +42,7 @@ final class GivenTask {
         ties.removeIf(tie -> !binds(tie.scope));
         if (binds(next)) {
             if (ties.isEmpty() || !agrees || !ties.getLast().scope.ties.equals(next.ties)) {
-                ties.add(new Tie(next));
+                ties.add(new Tie(next, handOvers));
             }
             ties.getLast().handOver = handOvers;
         }
@@ -63,7 +66,10 @@ final class GivenTask {
     TaskScope take(boolean repeats) {
         TaskScope taken = scope;
         for (Tie tie : ties) {
-            taken = tie.scope == scope ? taken : withTiesOf(tie.scope, taken);
+            boolean isInTurn = tie.firstHandOver <= runs + 1 && runs < tie.handOver;
+            taken = tie.scope == scope || (tie.scope.isOfTransaction() && !isInTurn)
+                    ? taken
+                    : withTiesOf(tie.scope, taken);
         }
         if (!repeats && runs < handOvers) {
             runs++;

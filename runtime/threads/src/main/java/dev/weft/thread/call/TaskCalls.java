@@ -9,7 +9,6 @@ import dev.weft.thread.monitor.Monitors;
 import dev.weft.thread.save.Restorer;
 import dev.weft.thread.state.RemoteHold;
 import dev.weft.thread.state.ResidentObject;
-import dev.weft.thread.state.Standing;
 import dev.weft.thread.state.TaskGroup;
 import dev.weft.thread.state.TaskGroup.Name;
 import dev.weft.thread.state.TaskGroup.Ties;
@@ -38,24 +37,23 @@ public final class TaskCalls {
     public List<TaskGroup> groupsForTask(ThreadSegment segment, boolean joinsConstructor) {
         List<TaskGroup> groups = TaskGroup.forNewTask(segment, joinsConstructor);
         for (RemoteHold hold = segment.remoteHolds(); hold != null; hold = hold.outer) {
-            if (!Standing.isStrangerTo(hold)) {
-                groups.add(hold.tasks(ref -> calls.perform(segment, MonitorOps.TOKEN, ref, Reply.EMPTY)
-                        .number()));
-            }
+
+            groups.add(hold.tasks(ref ->
+                    calls.perform(segment, MonitorOps.TOKEN, ref, Reply.EMPTY).number()));
         }
         return groups;
     }
 
     /** Makes a call for the calling thread, which may be a task of such holds. */
     public byte[] call(ThreadSegment task, Ref target, byte[] request) {
-        return Standing.named(task, TaskGroup.current()).isEmpty()
+        return TaskGroup.current().isEmpty()
                 ? calls.perform(task, Op.INVOKE, target, request).payload()
                 : callInGroups(task, target, request);
     }
 
     /** Apart, so that a plain call parks without this method on its stack. */
     private byte[] callInGroups(ThreadSegment task, Ref target, byte[] request) {
-        Ties named = Standing.named(task, TaskGroup.current().unreleased());
+        Ties named = TaskGroup.current().unreleased();
         if (named.isEmpty()) {
             return calls.perform(task, Op.INVOKE, target, request).payload();
         }

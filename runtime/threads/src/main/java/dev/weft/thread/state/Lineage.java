@@ -34,8 +34,7 @@ public record Lineage(
         if (!segment.callChain().holdsAny()) {
             return standing.lineage;
         }
-        List<Long> own = Standing.without(segment.callChain().monitors(), standing.barred);
-        return own.isEmpty() ? standing.lineage : new Lineage(segment.id, own, null);
+        return new Lineage(segment.id, segment.callChain().monitors(), null);
     }
 
     public boolean isNone() {

@@ -3,31 +3,26 @@ package dev.weft.thread.state;
 import dev.weft.RefusedError;
 import dev.weft.model.Ref;
 import dev.weft.thread.jvm.ThreadLocals;
-import dev.weft.thread.state.TaskGroup.Ties;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What one run of handed-over code may use, given its {@link Lineage} and the thread that it has landed on. A thread's standings nest.
  *
- * <p>The JDK runs other threads' code on a thread that completes a future or waits for a pool. Such a run is a <em>stranger</em> to each
- * hold and transaction of that thread from which it does not stem. An undoing would take its writes back after it had told of them.
+ * <p>The JDK runs other threads' code on a thread that completes a future or waits for a pool. Such a run is a <em>stranger</em> to that
+ * thread's transaction unless it stems from it. An undoing would take its writes back after it had told of them.
  *
- * <p>Invariant: a stranger to a hold never gets into the held object, and a stranger to a transaction into no object.
+ * <p>Invariant: a stranger gets into no object.
  */
 public final class Standing {
-    private static final Standing PLAIN = new Standing(null, Lineage.NONE, List.of(), false);
+    private static final Standing PLAIN = new Standing(null, Lineage.NONE, false);
     private static final ThreadLocal<Standing> CURRENT = ThreadLocal.withInitial(() -> PLAIN);
 
     /** Spares a process without such runs the look-ups. A thread sets it before it has any other standing. */
     private static boolean any;
 
     final Lineage lineage;
-
-    /** The names of the thread's monitors to whose holds the run is a stranger. */
-    final List<Long> barred;
 
     /** Whether it is a stranger to the thread's transaction. */
     final boolean isBesideTransaction;
@@ -40,10 +35,10 @@ public final class Standing {
     /** Comes before each use of an object, and may refuse it. */
     private @Nullable Consumer<Ref> guard;
 
-    private Standing(@Nullable Standing outer, Lineage lineage, List<Long> barred, boolean isBesideTransaction) {
+    private Standing(@Nullable Standing outer, Lineage lineage, boolean isBesideTransaction) {
         this.outer = outer;
         this.lineage = lineage;
-        this.barred = barred;
+
         this.isBesideTransaction = isBesideTransaction;
     }
 
@@ -52,44 +47,31 @@ public final class Standing {
     }
 
     /** The calling thread begins to run code that was handed over. Returns what to give {@link #end}. */
-    public static @Nullable Standing begin(Lineage lineage, Ties ties) {
+    public static @Nullable Standing begin(Lineage lineage) {
         ThreadSegment segment = ThreadSegments.of(Thread.currentThread());
         Transaction active = Transaction.activeIn(segment);
-        boolean isBeside = active != null && active != lineage.transaction();
-        List<Long> barred =
-                segment == null || active != null || !segment.callChain().holdsAny()
-                        ? List.of()
-                        : barredOn(segment, lineage, ties);
+        boolean isBeside = active != null && active != lineage.transaction() && isRunByAFuture();
         Standing outer = current();
-        if (lineage.equals(outer.lineage) && isBeside == outer.isBesideTransaction && barred.equals(outer.barred)) {
+        if (lineage.equals(outer.lineage) && isBeside == outer.isBesideTransaction) {
             return null;
         }
-        Standing standing = new Standing(outer, lineage, barred, isBeside);
+        Standing standing = new Standing(outer, lineage, isBeside);
         any = true;
         CURRENT.set(standing);
         Frame frame = segment == null ? null : segment.frame();
-        if (frame != null && !frame.tasks().isHidden() && (isBeside || standing.bars(frame.segment, frame.ref()))) {
+        if (frame != null && !frame.tasks().isHidden() && isBeside) {
             standing.hidden = frame;
             FrameTasks.setHidden(frame, true);
         }
         return standing;
     }
 
-    /** A tie that is released shows that the code stems from an earlier hold of the same monitor. */
-    private static List<Long> barredOn(ThreadSegment segment, Lineage lineage, Ties ties) {
-        List<Long> own = new ArrayList<>(segment.id.equals(lineage.holder()) ? lineage.monitors() : List.of());
-        for (TaskGroup hold : ties.startedBy()) {
-            if (hold.state() == TaskGroup.State.RELEASED) {
-                own.remove(Long.valueOf(segment.monitorName(hold.ref)));
-            }
-        }
-        return without(segment.callChain().monitors(), own);
-    }
-
-    static List<Long> without(List<Long> monitors, List<Long> others) {
-        return others.isEmpty()
-                ? monitors
-                : monitors.stream().filter(name -> !others.contains(name)).toList();
+    /** Code that the transaction's body calls itself, as through {@code Executors.callable}, completes no future, and is the body's own. */
+    private static boolean isRunByAFuture() {
+        return StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE)
+                .walk(stack -> stack.map(method -> method.getDeclaringClass().getNestHost())
+                        .takeWhile(type -> !type.getPackageName().equals("dev.weft.thread.transaction"))
+                        .anyMatch(Future.class::isAssignableFrom));
     }
 
     /**
@@ -97,15 +79,13 @@ public final class Standing {
      * has no other, as under {@code mapConcurrent}.
      */
     public static @Nullable Standing beginStep(Lineage lineage) {
-        return lineage.transaction() != null && current() == PLAIN && !mayHaveStrangers()
-                ? begin(lineage, Ties.NONE)
-                : null;
+        return lineage.transaction() != null && current() == PLAIN && !mayHaveStrangers() ? begin(lineage) : null;
     }
 
     /** Adds a guard to the calling thread's standing. Returns what to give {@link #end}. */
     public static Standing guard(Consumer<Ref> guard) {
         Standing outer = current();
-        Standing standing = new Standing(outer, outer.lineage, outer.barred, outer.isBesideTransaction);
+        Standing standing = new Standing(outer, outer.lineage, outer.isBesideTransaction);
         standing.guard = guard;
         any = true;
         CURRENT.set(standing);
@@ -133,15 +113,6 @@ public final class Standing {
                 && (segment.transaction() != null || segment.callChain().holdsAny());
     }
 
-    boolean bars(ThreadSegment segment, Ref ref) {
-        return !barred.isEmpty() && barred.contains(segment.monitorName(ref));
-    }
-
-    /** Whether the calling code is a stranger to that hold of its thread. */
-    public static boolean isStrangerTo(RemoteHold hold) {
-        return current().bars(hold.holder, hold.ref);
-    }
-
     /** Comes before the calling thread uses the object. */
     static void refuseUseOf(Ref ref) {
         Standing standing = current();
@@ -152,19 +123,18 @@ public final class Standing {
         if (standing.guard != null) {
             standing.guard.accept(ref);
         }
-        ThreadSegment segment = ThreadSegments.of(Thread.currentThread());
-        if (segment != null && standing.bars(segment, ref)) {
-            throw new RefusedError(
-                    "This task was given out apart from a hold of " + ref
-                            + ", but runs on the holder's thread, so it may not use"
-                            + " that object: its writes could be undone with the hold. Complete its future after the release, or make it an Async stage.");
-        }
     }
 
     /** Throws if the calling code stems from a transaction and runs outside it, or runs in one from which it does not stem. */
     public static void refuseOutsideOwnTransaction() {
         Standing standing = current();
         if (standing.isBesideTransaction) {
+            Transaction active = Transaction.activeIn(ThreadSegments.of(Thread.currentThread()));
+            if (active != null) {
+                // Nobody need look at the stranger's future, so the transaction's caller hears of it too.
+                active.doom(
+                        "The transaction is undone, because its thread ran a task from outside it that uses a shared object. Complete that task's future after the transaction.");
+            }
             throw new RefusedError(
                     "This task was given out apart from a transaction, but runs on its thread, so it cannot use a shared object:"
                             + " its writes could be undone with that transaction. Complete its future after the transaction, or make it an Async stage.");
@@ -175,27 +145,5 @@ public final class Standing {
             throw new RefusedError(
                     "This task was started in a transaction, so it may only compute: it cannot use a shared object or change one's state. Have it return its result, or start it after the transaction.");
         }
-    }
-
-    /** The ties that a call names, so that it does not come back into a held object by way of another member. */
-    public static Ties named(ThreadSegment segment, Ties ties) {
-        Standing standing = current();
-        if (standing.barred.isEmpty()) {
-            return ties;
-        }
-        List<Ref> held = new ArrayList<>();
-        for (ResidentObject resident = segment.heldMonitor; resident != null; resident = resident.heldBelow) {
-            held.add(resident.ref);
-        }
-        for (RemoteHold hold = segment.remoteHolds(); hold != null; hold = hold.outer) {
-            held.add(hold.ref);
-        }
-        List<TaskGroup> groups = new ArrayList<>(ties.startedBy());
-        for (Ref ref : held) {
-            if (standing.bars(segment, ref)) {
-                groups.add(TaskGroup.relayed(ref, new TaskGroup.Name(segment.id, 0, null), true));
-            }
-        }
-        return new Ties(ties.joined(), groups);
     }
 }

@@ -224,8 +224,7 @@ public final class TaskGroup {
                 && (segment.heldMonitor != null || segment.frame != null)) {
             try (var _ = segment.loop().lock()) {
                 for (ResidentObject resident = segment.heldMonitor; resident != null; resident = resident.heldBelow) {
-                    if ((resident.kept == null || resident.kept.reloading)
-                            && !Standing.current().bars(segment, resident.ref)) {
+                    if (resident.kept == null || resident.kept.reloading) {
                         groups.add(of(resident));
                     }
                 }

@@ -448,6 +448,18 @@ class MisreadingTest {
         assertThat(opened(members, members, "(Row.NONE != null)")).isEqualTo("true");
     }
 
+    /** Here the subclass's statics come from the supertype's, so the program begins with the subclass. */
+    @ParameterizedTest
+    @ValueSource(strings = {"months", "months * MONTH"})
+    void aLoadBeginsWithASubclassThatNeedsItsWholeSupertype(String length) throws Exception {
+        String members = "abstract static class Plan { static final Plan FREE = new Monthly(0);"
+                + " static final long DAY = Long.parseLong(\"24\"); }"
+                + " static class Monthly extends Plan { static final long MONTH = 30 * DAY; long length;"
+                + " Monthly(int months) { length = " + length + "; } }"
+                + " Object plan = new Monthly(1);";
+        assertThat(opened(members, members, "Monthly.MONTH")).isEqualTo("720");
+    }
+
     /** A library's list, whose transient fields are saved since it writes itself. */
     private static String listWith(String members) {
         return """

@@ -1,10 +1,7 @@
 package dev.weft.values.bytecode;
 
-import dev.weft.loop.VirtualThreads;
+import dev.weft.values.reflect.ClassBytes;
 import dev.weft.values.reflect.Classes;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeElement;
@@ -18,8 +15,6 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +28,7 @@ public final class ClassFiles {
     }
 
     public static @Nullable ClassModel maybeOf(String internalName, ClassLoader loader) {
-        return maybeParse(maybeRead(() -> loader.getResourceAsStream(internalName + ".class")));
+        return maybeParse(ClassBytes.maybeRead(() -> loader.getResourceAsStream(internalName + ".class")));
     }
 
     /** The class and its superclasses, short of the JDK's. */
@@ -59,22 +54,7 @@ public final class ClassFiles {
     }
 
     static byte @Nullable [] maybeBytes(Class<?> type) {
-        return maybeRead(() -> type.getResourceAsStream("/" + internalName(type) + ".class"));
-    }
-
-    /**
-     * Static initialisers read class files too, and all carriers may be waiting for one. A jar's monitor must then not
-     * pass to a virtual thread that has no carrier.
-     */
-    private static byte @Nullable [] maybeRead(Supplier<@Nullable InputStream> file) {
-        return VirtualThreads.pinned(() -> {
-                    try (InputStream in = file.get()) {
-                        return in == null ? Optional.<byte[]>empty() : Optional.of(in.readAllBytes());
-                    } catch (IOException e) {
-                        throw new UncheckedIOException(e);
-                    }
-                })
-                .orElse(null);
+        return ClassBytes.maybeRead(() -> type.getResourceAsStream("/" + internalName(type) + ".class"));
     }
 
     private static @Nullable ClassModel maybeParse(byte @Nullable [] bytes) {

@@ -5,10 +5,11 @@ import java.lang.reflect.Modifier;
 import java.util.stream.Stream;
 
 /**
- * Initialises a class's supertypes, one by one from the top, before a reader first uses the class.
+ * Before a reader first uses a class, initialises those supertypes whose statics come from the class's.
  *
  * <p>A reader may begin with a class that no program can name, as a library's hidden subclass. The JVM would then run the supertype's
- * initialiser inside the subclass's, where it finds the subclass's statics still null.
+ * initialiser inside the subclass's, where it finds the subclass's statics still null. All other classes keep the JVM's order, since the
+ * dependence may as well run the other way.
  */
 public final class SupertypesFirst {
     private static final ClassValue<Boolean> DONE = new ClassValue<>() {
@@ -16,8 +17,7 @@ public final class SupertypesFirst {
         protected Boolean computeValue(Class<?> type) {
             if (!type.isInterface() && !Classes.isJdk(type)) {
                 prepare(type.getSuperclass());
-                initialise(type.getSuperclass());
-                initialiseInterfaces(type);
+                initialiseAbove(type, type);
             }
             return true;
         }
@@ -30,15 +30,16 @@ public final class SupertypesFirst {
         var _ = DONE.get(type);
     }
 
-    private static void initialiseInterfaces(Class<?> type) {
-        for (Class<?> face : type.getInterfaces()) {
-            if (!Classes.isJdk(face)) {
-                initialiseInterfaces(face);
-                if (goesWithItsClasses(face)) {
-                    initialise(face);
-                }
-            }
-        }
+    private static void initialiseAbove(Class<?> level, Class<?> type) {
+        Stream.concat(Stream.ofNullable(level.getSuperclass()), Stream.of(level.getInterfaces()))
+                .filter(parent -> !Classes.isJdk(parent))
+                .forEach(parent -> {
+                    initialiseAbove(parent, type);
+                    if ((!parent.isInterface() || goesWithItsClasses(parent))
+                            && InitialiserTrace.mustPrecede(parent, type)) {
+                        initialise(parent);
+                    }
+                });
     }
 
     /** The JVM initialises an interface with its classes if it has an instance method with a body. */

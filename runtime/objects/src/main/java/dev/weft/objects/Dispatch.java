@@ -6,6 +6,7 @@ import dev.weft.objects.barrier.LateStores;
 import dev.weft.objects.barrier.Parts;
 import dev.weft.objects.shared.Identity;
 import dev.weft.objects.shared.Operation;
+import dev.weft.objects.shared.ScratchCopy;
 import dev.weft.objects.shared.Use;
 import dev.weft.objects.task.BodyFrames;
 import dev.weft.spi.SharedClasses;
@@ -192,6 +193,12 @@ public final class Dispatch {
             exposeFor(operation);
             return (Detour) () -> operation.run(own, arguments);
         }
+        ScratchCopy copy = operation.isLambda ? target.scratchForOwnLambdas() : null;
+        if (copy != null) {
+            Frame plain = new Frame(target.ref);
+            plain.bind(copy.body());
+            return (Detour) () -> copy.<@Nullable Object, Throwable>run(() -> operation.run(plain, arguments));
+        }
         Frame visit = BodyFrames.enter(threads, target);
         if (visit != null) {
             return (Detour) () -> runInside(target, visit, operation, arguments);
@@ -241,6 +248,10 @@ public final class Dispatch {
 
     /** Runs a method of the body's lambda or inner object in a frame, or without one if the body has been dropped. */
     public @Nullable Object inside(Identity outer, MethodHandle method, @Nullable Object[] arguments) throws Throwable {
+        ScratchCopy copy = outer.scratchForOwnLambdas();
+        if (copy != null) {
+            return copy.<@Nullable Object, Throwable>run(() -> method.invokeWithArguments(arguments));
+        }
         Frame visit = BodyFrames.enter(threads, outer);
         try {
             return method.invokeWithArguments(arguments);
@@ -269,6 +280,7 @@ public final class Dispatch {
             frame.confirmPath(operation.signature, target);
         }
         Peeks.calling(operation);
+        target.usingAsHandle();
         Messages.Request request = messages.request(operation, arguments, isOwnCall);
         long size = LargeTransfers.countedBytes(request.bytes());
         if (size == 0) {

@@ -13,8 +13,11 @@ import dev.weft.thread.api.Threads;
 import dev.weft.thread.api.Viewer;
 import dev.weft.thread.jvm.OutOfMemory;
 import dev.weft.values.Values;
+import dev.weft.values.reflect.Classes;
+import dev.weft.values.reflect.Fields;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
+import java.lang.reflect.Modifier;
 import java.nio.charset.StandardCharsets;
 import java.util.Iterator;
 import java.util.Objects;
@@ -31,6 +34,16 @@ import org.jspecify.annotations.Nullable;
  * Both ends of {@code Weft.scan}, and the nodes' end of the tools' views. Each object is read into a {@link ScratchCopy}.
  */
 final class Scans {
+    private static final ClassValue<Boolean> HAS_TRANSIENTS = new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+            return Fields.of(type).stream()
+                    .anyMatch(field -> Modifier.isTransient(field.getModifiers())
+                            && !field.isSynthetic()
+                            && !Classes.isJdk(field.getDeclaringClass()));
+        }
+    };
+
     private final Threads threads;
     private final Catalog catalog;
     private final Values values;
@@ -95,6 +108,10 @@ final class Scans {
             try (ScratchCopy scratch = ScratchCopy.blank(type, ref, Purpose.SCAN)) {
                 catalog.load(scratch, values, state);
                 Object copy = scratch.body();
+                boolean mayBeKnown = mayHaveGivenItselfOut(scratch.identity);
+                if (!mayBeKnown) {
+                    scratch.markPrivate();
+                }
                 return scratch.<byte @Nullable [], RuntimeException>run(() -> {
                     try {
                         type.callbacks.onLoad(copy);
@@ -102,7 +119,9 @@ final class Scans {
                                 ? messages.returned(view.apply(copy), "the result of a scan's view")
                                 : null;
                     } finally {
-                        freezeParts(scratch.identity);
+                        if (mayBeKnown) {
+                            freezeParts(scratch.identity);
+                        }
                     }
                 });
             } catch (Throwable thrown) {
@@ -112,14 +131,20 @@ final class Scans {
         };
     }
 
-    /** A hook may have put a part of the copy where the real object's was, as in a static. A change to that would be lost. */
+    /** Whether the copy's load runs a hook, or the initialiser of a transient field. */
+    private static boolean mayHaveGivenItselfOut(Identity copy) {
+        return copy.type.callbacks.hasOnLoad()
+                || copy.type.hasTransients()
+                || Parts.partsNow(copy).stream().anyMatch(part -> HAS_TRANSIENTS.get(part.getClass()));
+    }
+
+    /** The load may have put a part of the copy where the real object's was, as in a static. A change to that would be lost. */
     private static void freezeParts(Identity copy) {
-        if (copy.type.callbacks.hasOnLoad()) {
-            Ref ref = copy.ref;
-            Supplier<RefusedError> refusal = () -> new RefusedError("This is a part of a scan's copy of " + ref
-                    + ", so the change would not be saved. Have the load hook give statics the shared object itself.");
-            Parts.partsNow(copy).forEach(part -> Parts.freezeCopy(part, refusal));
-        }
+        Ref ref = copy.ref;
+        Supplier<RefusedError> refusal = () -> new RefusedError(
+                "This is a part of a scan's copy of " + ref
+                        + ", so the change would not be saved. Have the load hook or the initialiser give statics the shared object itself.");
+        Parts.partsNow(copy).forEach(part -> Parts.freezeCopy(part, refusal));
     }
 
     /** One object that cannot be shown must not keep the others from an export. */

@@ -3,6 +3,7 @@ package dev.weft.tests.operations;
 import static dev.weft.tests.harness.Promises.EVENTUALLY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.weft.LogicalThread;
 import dev.weft.OnLoad;
@@ -14,6 +15,7 @@ import dev.weft.Timers;
 import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Faults;
+import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,12 +26,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -159,6 +165,119 @@ class ScanTest {
         }
     }
 
+    /** A thread of the application's own, which gets its jobs by a queue. */
+    static class Worker {
+        @PerProcess
+        static final BlockingQueue<Runnable> JOBS = new LinkedBlockingQueue<>();
+
+        static {
+            Thread.ofPlatform().daemon().start(() -> {
+                try {
+                    while (true) {
+                        JOBS.take().run();
+                    }
+                } catch (InterruptedException _) {
+                    Thread.currentThread().interrupt();
+                }
+            });
+        }
+
+        static int await(IntSupplier job) {
+            CompletableFuture<Integer> result = new CompletableFuture<>();
+            JOBS.add(() -> {
+                try {
+                    result.complete(job.getAsInt());
+                } catch (Throwable e) {
+                    result.completeExceptionally(e);
+                }
+            });
+            return result.join();
+        }
+    }
+
+    @Shared
+    static class Meter {
+        @PerProcess
+        static final BlockingQueue<IntSupplier> PUT_OFF = new LinkedBlockingQueue<>();
+
+        private int ticks;
+
+        boolean tickLater() {
+            return PUT_OFF.add(() -> tick());
+        }
+
+        void runPutOff() {
+            Worker.await(PUT_OFF.remove());
+        }
+
+        synchronized int tick() {
+            return ++ticks;
+        }
+
+        int tickOnTheWorker() {
+            Worker.await(() -> ++ticks);
+            return Worker.await(() -> tick());
+        }
+    }
+
+    /** The process's one instance is made at its first use, and ticks meters in the background. */
+    static class Ticker {
+        @PerProcess
+        private static Ticker instance;
+
+        final BlockingQueue<String> keys = new LinkedBlockingQueue<>();
+        final CompletableFuture<Integer> first = new CompletableFuture<>();
+
+        static synchronized Ticker get() {
+            if (instance == null) {
+                instance = new Ticker();
+                var _ = Executors.newSingleThreadScheduledExecutor()
+                        .scheduleWithFixedDelay(instance::flush, 50, 50, TimeUnit.MILLISECONDS);
+            }
+            return instance;
+        }
+
+        void flush() {
+            String key = keys.poll();
+            if (key != null) {
+                first.complete(Weft.get(Meter.class, key).tick());
+            }
+        }
+    }
+
+    @Shared
+    static class Turnstile {
+        synchronized void open() {}
+
+        int pass() throws Exception {
+            Ticker.get().keys.add(Weft.keyOf(this));
+            return Ticker.get().first.get(30, TimeUnit.SECONDS);
+        }
+    }
+
+    /** An initialiser gives one of its parts to a static. */
+    @Shared
+    static class Berth {
+        @PerProcess
+        static final AtomicReference<List<String>> LISTED = new AtomicReference<>();
+
+        private final List<String> ships = new ArrayList<>();
+        final transient boolean isListed = list(ships);
+
+        static boolean list(List<String> ships) {
+            LISTED.set(ships);
+            return true;
+        }
+
+        synchronized void moor(String ship) {
+            LISTED.get().add(ship);
+        }
+
+        synchronized int count() {
+            return ships.size();
+        }
+    }
+
     private final String prefix = UUID.randomUUID() + "/";
 
     private Order order(String name) {
@@ -243,6 +362,68 @@ class ScanTest {
     @Test
     void aChangeToAPartThatACopyHasLeftInAStaticIsRefused() {
         assertThatThrownBy(Weft.get(Yard.class, prefix)::parkAfterAScan).hasMessageContaining("a scan's copy");
+    }
+
+    @Test
+    void aCopysJobOnTheApplicationsOwnWorkerChangesTheCopy() {
+        String key = prefix;
+        Weft.get(Meter.class, key).tick();
+        assertThat(Weft.scan(Meter.class, meter -> Weft.keyOf(meter).equals(key), Meter::tickOnTheWorker))
+                .containsExactly(3);
+        assertThat(Weft.get(Meter.class, key).tick()).isEqualTo(2);
+    }
+
+    @Test
+    void aJobThatAViewAwaitsNeverChangesTheRealObject() {
+        String key = prefix;
+        Weft.get(Dock.class, key).book();
+        Throwable refusal = catchThrowable(() -> bookOnTheWorker(key));
+        assertThat(Weft.get(Dock.class, key).book()).isEqualTo(2);
+        if (refusal != null) {
+            assertThat(refusal).hasMessageContaining("scan's copy");
+        }
+    }
+
+    @Test
+    @KnownBug(value = "scans-queued-job-is-refused", failsWith = "the scan is still using it")
+    void aViewsOwnJobOnTheApplicationsWorkerChangesTheCopy() {
+        Weft.get(Dock.class, prefix).book();
+        assertThat(bookOnTheWorker(prefix)).containsExactly(2);
+    }
+
+    @Test
+    @KnownBug(value = "scans-late-job-reaches-the-object", failsWith = "the real meter's next tick")
+    void aJobThatAViewLeavesInAQueueDoesNotChangeTheRealObject() {
+        String key = prefix;
+        Meter real = Weft.get(Meter.class, key);
+        real.tick();
+        assertThat(Weft.scan(Meter.class, meter -> Weft.keyOf(meter).equals(key), Meter::tickLater))
+                .containsExactly(true);
+        real.runPutOff();
+        assertThat(real.tick()).as("the real meter's next tick").isEqualTo(2);
+    }
+
+    private static List<Integer> bookOnTheWorker(String key) {
+        return Weft.scan(Dock.class, dock -> Weft.keyOf(dock).equals(key), dock -> Worker.await(dock::book))
+                .toList();
+    }
+
+    @Test
+    void aSingletonThatAScanIsFirstToUseServesEverybody() throws Exception {
+        Turnstile turnstile = Weft.get(Turnstile.class, prefix);
+        turnstile.open();
+        assertThat(Weft.scan(Turnstile.class, _ -> true, _ -> Ticker.get().keys.size()))
+                .containsExactly(0);
+        assertThat(turnstile.pass()).isEqualTo(1);
+    }
+
+    @Test
+    void noWriteIsLostInAPartThatACopysInitialiserLeftInAStatic() {
+        Berth berth = Weft.get(Berth.class, prefix);
+        berth.moor("Kestrel");
+        assertThat(Weft.scan(Berth.class, _ -> true, Weft::keyOf)).containsExactly(prefix);
+        Throwable refusal = catchThrowable(() -> berth.moor("Tern"));
+        assertThat(berth.count()).isEqualTo(refusal instanceof RefusedError ? 1 : 2);
     }
 
     @Test

@@ -76,10 +76,12 @@ public final class CallHooks {
                 .callInner(Identity.require(outer), InnerMethods.values(owner, signature, inner, arguments));
     }
 
-    /** Whether this is a live body that the calling thread is not in. */
+    /** Whether this is a live body, or a scan's private copy, that the calling thread is not in. */
     public static boolean isOutside(@Nullable Object outer) {
         Identity identity = Identity.of(outer);
-        return identity != null && frameIn(identity) == null && identity.mayBeLive();
+        return identity != null
+                && frameIn(identity) == null
+                && (identity.mayBeLive() || identity.scratchForOwnLambdas() != null);
     }
 
     /** {@code self} is null for a static method. */

@@ -57,6 +57,7 @@ public final class MonitorHooks {
     /** Compiled apart, as {@link #exitShared} is, so that the frame of the application's method stays small. */
     private static Hold enterShared(Identity identity) {
         ClassInits.requireNone();
+        identity.usingAsHandle();
         Hold hold = new Hold(CurrentThreads.require(), identity.ref);
         SharedBlocks.enter(hold.threads(), identity.ref);
         return hold;

@@ -197,6 +197,18 @@ public final class Identity {
         return scratch != null && scratch.isPlainHere() ? scratch : null;
     }
 
+    /** Null unless this is a scratch copy that its lambdas and inner objects may use as a plain object on any thread. */
+    public @Nullable ScratchCopy scratchForOwnLambdas() {
+        return scratch != null && scratch.admitsOwnLambdas() ? scratch : null;
+    }
+
+    /** Comes before this leads a thread to the real object. */
+    public void usingAsHandle() {
+        if (scratch != null) {
+            scratch.awaitEnd();
+        }
+    }
+
     void markScratch(ScratchCopy copy) {
         scratch = copy;
         dropped = true;

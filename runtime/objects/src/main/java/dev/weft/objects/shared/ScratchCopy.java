@@ -5,6 +5,8 @@ import dev.weft.model.Ref;
 import dev.weft.thread.jvm.ThreadLocals;
 import dev.weft.values.codec.KeyUse;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>That code may not reach the cluster: each way there begins with {@link #refuse}. Only a reader's questions to its keys pass, as probes, which
  *       saved states answer.
  *   <li>To all other code the copy is a handle, from the start. So one that is left in a static or with a listener leads to the real object.
+ *   <li>A thread that has got a scan's copy by a queue may work for either side. See {@link #admitsOwnLambdas} and {@link #awaitEnd}.
  * </ul>
  */
 public final class ScratchCopy implements AutoCloseable {
@@ -41,6 +44,8 @@ public final class ScratchCopy implements AutoCloseable {
     /** It spares every call a look at {@link #CURRENT} until this process has made a copy. */
     private static volatile boolean any;
 
+    private static final long LONGEST_WAIT_SECONDS = 3;
+
     public final Identity identity;
     public final Purpose purpose;
 
@@ -51,6 +56,9 @@ public final class ScratchCopy implements AutoCloseable {
     private @Nullable Thread maker = Thread.currentThread();
 
     private volatile @Nullable RefusedError refusal;
+
+    private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
+    private volatile boolean isPrivate;
 
     /** One that has no body yet. */
     public ScratchCopy(SharedType type, Ref ref, Purpose purpose) {
@@ -98,6 +106,29 @@ public final class ScratchCopy implements AutoCloseable {
         return maker == Thread.currentThread() || current() == this;
     }
 
+    /** Its load has run no code that could have given it to others. */
+    public void markPrivate() {
+        isPrivate = true;
+    }
+
+    /** Whether its lambdas and inner objects are its own code on any thread. That is so while only the scan can have handed them out. */
+    boolean admitsOwnLambdas() {
+        return isPrivate && !ended.isDone();
+    }
+
+    /** Comes before other code uses the copy as a handle. A job that the scan waits for never sees the end, and so never reaches the real object. */
+    void awaitEnd() {
+        if (purpose == Purpose.SCAN
+                && current() == null
+                && !ended.copy()
+                        .completeOnTimeout(false, LONGEST_WAIT_SECONDS, TimeUnit.SECONDS)
+                        .join()) {
+            throw new RefusedError(
+                    "This is a scan's copy of " + identity.ref + ", and the scan is still using it."
+                            + " If this thread works for the scan, hand it the work through an ExecutorService or a CompletableFuture.");
+        }
+    }
+
     /** Comes before each call on a shared object. */
     public static void calling(Operation operation) {
         if (current() != null && KeyUse.current() == KeyUse.NONE) {
@@ -132,5 +163,6 @@ public final class ScratchCopy implements AutoCloseable {
     @Override
     public void close() {
         maker = null;
+        ended.complete(true);
     }
 }

@@ -145,7 +145,7 @@ public final class Tasks {
             scope = scope.outsideHolds();
         }
         TaskScope ofScratch = TaskScope.maybeOfScratch();
-        if (ofScratch != null && !(way == Way.THREAD && isMakingAWorker(runner))) {
+        if (ofScratch != null && !(way == Way.THREAD && isMakingAWorker(runner)) && !LazySingletons.isMakingOne()) {
             scope = ofScratch;
         }
         boolean mayWrap = type.isInterface()

@@ -278,6 +278,24 @@ class ScanTest {
         }
     }
 
+    /** Its load fetches from another object in a task, which has ended when the load does. */
+    @Shared
+    static class Quay {
+        private int ships;
+        final transient CompletableFuture<Integer> rate = prefetch();
+
+        static CompletableFuture<Integer> prefetch() {
+            CompletableFuture<Integer> rate = CompletableFuture.supplyAsync(
+                    () -> Weft.get(Meter.class, "rate").tick());
+            rate.exceptionally(_ -> 0).join();
+            return rate;
+        }
+
+        synchronized void moor() {
+            ships++;
+        }
+    }
+
     private final String prefix = UUID.randomUUID() + "/";
 
     private Order order(String name) {
@@ -424,6 +442,12 @@ class ScanTest {
         assertThat(Weft.scan(Berth.class, _ -> true, Weft::keyOf)).containsExactly(prefix);
         Throwable refusal = catchThrowable(() -> berth.moor("Tern"));
         assertThat(berth.count()).isEqualTo(refusal instanceof RefusedError ? 1 : 2);
+    }
+
+    @Test
+    void theRefusalOfAnInitialisersTaskGoesOnlyToThatTask() {
+        Weft.get(Quay.class, prefix).moor();
+        assertThat(Weft.scan(Quay.class, _ -> true, quay -> quay.ships)).containsExactly(1);
     }
 
     @Test

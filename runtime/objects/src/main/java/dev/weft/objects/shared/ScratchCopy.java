@@ -37,6 +37,11 @@ public final class ScratchCopy implements AutoCloseable {
             this.subject = subject;
             this.advice = advice;
         }
+
+        /** Nothing is saved or decided by such a copy, so a task's refusal goes only to that task. */
+        private boolean onlyShows() {
+            return this == SCAN || this == LOOK;
+        }
     }
 
     private static final ThreadLocal<@Nullable ScratchCopy> CURRENT = new ThreadLocal<>();
@@ -142,7 +147,9 @@ public final class ScratchCopy implements AutoCloseable {
         if (copy != null) {
             RefusedError error = new RefusedError(copy.purpose.subject + " of " + copy.identity.ref + " runs code that "
                     + verb + " " + target + ", but it sees only a copy of that one object." + copy.purpose.advice);
-            copy.refusal = error;
+            if (copy.maker == Thread.currentThread() || !copy.purpose.onlyShows()) {
+                copy.refusal = error;
+            }
             throw error;
         }
     }

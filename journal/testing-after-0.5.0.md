@@ -1,0 +1,38 @@
+# Testing 0.5.0, and its first fixes
+
+Models tested real processes, each with no sight of the others' work. Every find has a test in the project: a passing one and a file in [`bugs/`](bugs), or a row in the [known issues](../docs/known-issues.md).
+The cores were shared, so no tight time limit was judged. Nobody tried cuts of the network, TLS or migrations.
+
+| part | code | finds | what held |
+| --- | --- | --- | --- |
+| the core (`core`) | 0.5.0 | 4, of which 1 lost a write | four loads with checked records, through 82 kills, pauses, drains and disk faults |
+| clients and HTTP (`embed`) | 0.5.0 | 13, of which 3 lost writes | 71,747 retried plans with timers, through 17 faults |
+| the operator's tools (`tools`) | 0.5.0 | 9, of which 2 lost writes | 86 backups under faults, and eight rounds of `accept-data-loss` |
+| undoing and tasks (`undone`) | the fixes | 7, of which the fixes had caused 6 | the contents of 35 kinds of collection |
+| weaving and callbacks (`rolled`) | the fixes | 4, all caused by the fixes | about 45 kinds of callback through a roll and back; 48 failing load hooks |
+| stops and scans (`stops`) | the fixes | 6, of which the fixes had caused 5 | `--drain-on-stop` under load, in turn and all at once, with a lost disk |
+
+So half an hour with each group of fixes found 15 new bugs, none of which the whole suite had noticed. Most were refusals of ordinary programs, or broke the roll from 0.5.0.
+
+## Leads that nobody has followed
+
+Seen, with no script:
+
+- A periodic task that `@OnLoad` starts ends in silence if the object is first made in a transaction.
+- A waiter passes a `CountDownLatch` whose `countDown` is then undone.
+- A transaction that deletes an object whose caller queues behind it is refused, and does not run again (`Deletions.await`).
+- With the interrupt status set, `tryLock` of a free monitor mostly runs its body, but sometimes throws.
+- A reader through a static misses elements of a `CopyOnWriteArrayList` during an undoing: 154 times, for 29 on 0.5.0. An undoing can change a `HashMap`'s order.
+- `weft drain node-4 nod-3` fails for the mistyped name, but drains `node-4` and does not say so.
+- The refusal of a library's changed collection also hits harmless edits to an application's own `Iterable` with `writeObject`.
+- `SeededTest` once could not start, since a controller's reserved port was in use. Many other clusters ran beside it. The cause is not known.
+
+By the code:
+
+- A call's unsaved change gets into an intent. If that call is then refused, the commit may save the change anyway (`Restorer.undoCall`).
+- `OperationNames.placeOfThis` renames some Kotlin and Scala lambda bodies, so a node of 0.5.0 may refuse a new node's call of one.
+- `SupertypeSites` adds code at some interface calls, so a method near 64 KB may no longer fit.
+- The bugs of Spring Boot's jars may also hit Tomcat's loaders, JShell and plug-ins on a node.
+- `CurrentSegment.leftOver` forgets an ordinary thread whose handle is out, across `close` and `connect`.
+- An HTTP argument whose class hides a field leaves that field unset.
+- `Lease` counts grants by the name that was dialled. If two controllers' names lead to one process for a while, that may count twice.

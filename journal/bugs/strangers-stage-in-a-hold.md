@@ -12,4 +12,4 @@ Find `design/07`, by a model's test.
 
 **Cost.** A stage that was attached before the transaction is refused too, even if it only reads. Each hand-over and each run looks its thread up.
 
-**What failed.** The same refusal in a plain hold dropped every `thenAccept(this::add)` that is completed under the monitor (finds `undone/04`, `undone/05`). That was worse than the bug, so it was taken out, and that case is open. Refusals also hit a worker's queued jobs (`undone/01`), which `QuietWait` now leaves alone, and all runs of one `Runnable` (`undone/02`), which now go by turns.
+**What failed.** The same refusal in a plain hold dropped every `thenAccept(this::add)` that is completed under the monitor (finds `undone/04`, `undone/05`). That was worse than the bug, so it was taken out, and that case is open. Refusals also hit a worker's queued jobs (`undone/01`), which is still so in a transaction, and all runs of one `Runnable` (`undone/02`), which now go by turns. A wait on a latch that ran no job hung that find, probably since all workers queued for the monitor.

@@ -8,6 +8,7 @@ import dev.weft.RefusedError;
 import dev.weft.Shared;
 import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
+import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
 import java.util.ArrayList;
 import java.util.List;
@@ -171,6 +172,7 @@ class WhoseTaskTest {
     }
 
     @Test
+    @KnownBug(value = "join-in-a-transaction-refuses-jobs", failsWith = "RefusedError", racy = true)
     void aWorkersJoinInATransactionRunsNoQueuedJob() {
         Box box = Box.fresh();
         Runnable job = () -> Weft.atomically(() -> {

@@ -3,7 +3,6 @@ package dev.weft.objects.hooks;
 import dev.weft.jdk.JdkField;
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.task.OwnJoins;
-import dev.weft.objects.task.QuietWait;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.Standing;
 import java.lang.invoke.VarHandle;
@@ -49,11 +48,6 @@ public final class WaitSubstitutes {
         if (frame != null && !future.isDone()) {
             untilDiscarded(frame, () -> awaitDone(future));
         } else if (mayRunStrangers(future)) {
-            try {
-                keepFromHelping(future, Long.MAX_VALUE);
-            } catch (InterruptedException _) {
-                Thread.currentThread().interrupt();
-            }
             future.handle((_, _) -> null).join();
         }
         return future.join();
@@ -73,7 +67,6 @@ public final class WaitSubstitutes {
         if (future instanceof ForkJoinTask<?> task) {
             OwnJoins.await(task);
         } else if (future instanceof CompletableFuture<?> stage && mayRunStrangers(stage)) {
-            keepFromHelping(stage, Long.MAX_VALUE);
             stage.handle((_, _) -> null).get();
         }
         return future.get();
@@ -82,9 +75,6 @@ public final class WaitSubstitutes {
     public static <T extends @Nullable Object> T get(Future<T> future, long limit, TimeUnit unit)
             throws InterruptedException, ExecutionException, TimeoutException {
         if (future instanceof CompletableFuture<?> stage && limit > 0 && mayRunStrangers(stage)) {
-            if (!keepFromHelping(stage, unit.toNanos(limit))) {
-                throw new TimeoutException();
-            }
             stage.handle((_, _) -> null).get(limit, unit);
         }
         return future.get(limit, unit);
@@ -95,13 +85,7 @@ public final class WaitSubstitutes {
         return !OF_FUTURE.anyIn(future) && !future.isDone() && Standing.mayHaveStrangers();
     }
 
-    /** A pool's worker would run its queued jobs in the middle of its hold. False if the time is up. */
-    private static boolean keepFromHelping(CompletableFuture<?> future, long nanos) throws InterruptedException {
-        return !ForkJoinTask.inForkJoinPool() || !Standing.mayHaveStrangers() || QuietWait.await(future, nanos);
-    }
-
     private static long awaitDone(CompletableFuture<?> future) throws InterruptedException {
-        keepFromHelping(future, Long.MAX_VALUE);
         try {
             future.copy().get(); // a waiter on the future itself may run its callbacks
         } catch (ExecutionException | CancellationException _) {

@@ -8,4 +8,6 @@ A model's test found it (`leases/07`).
 
 **Fix.** `Resolver` keeps each name's last address. It serves for 30 s from the first lookup that fails, or that takes over 250 ms.
 
+**A gap.** Another model's test (`brim/01`) then showed a second outage that got no 30 s, since no good lookup had come between the two. The count now starts again after 10 s with no dial.
+
 **Test.** `ResolverTest`.

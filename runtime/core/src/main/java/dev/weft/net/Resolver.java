@@ -21,7 +21,11 @@ final class Resolver {
     /** A member must have connected again well within its lease. */
     private static final long PATIENCE_MILLIS = 250;
 
+    /** A name that nobody has dialled for this long was connected, and its lookups may have worked meanwhile. */
+    private static final long CONNECTED_NANOS = TimeUnit.SECONDS.toNanos(10);
+
     private static final class Name {
+        long askedNanos;
         Optional<InetAddress> last = Optional.empty();
 
         /** One at a time, so that a name whose lookups hang fills no queue. */
@@ -48,9 +52,10 @@ final class Resolver {
     synchronized CompletableFuture<Optional<InetAddress>> resolve(String host) {
         Name name = names.computeIfAbsent(host, _ -> new Name());
         long now = nanoTime.getAsLong();
-        if (name.unansweredSince == null) {
+        if (name.unansweredSince == null || now - name.askedNanos > CONNECTED_NANOS) {
             name.unansweredSince = now;
         }
+        name.askedNanos = now;
         Optional<InetAddress> last = now - name.unansweredSince < STALE_NANOS ? name.last : Optional.empty();
         if (name.lookup == null || name.lookup.isDone()) {
             name.lookup = CompletableFuture.supplyAsync(() -> remember(name, lookUp.apply(host)), executor);

@@ -40,11 +40,18 @@ class ResolverTest {
     @Test
     void theLastAddressServesFor30SecondsFromTheFirstFailure() throws Exception {
         answer = Optional.empty();
-        assertThat(resolve()).contains(FIRST);
-        seconds += 29;
-        assertThat(resolve()).contains(FIRST);
-        seconds += 2;
+        for (long end = seconds + 30; seconds < end; seconds++) {
+            assertThat(resolve()).contains(FIRST);
+        }
         assertThat(resolve()).isEmpty();
+    }
+
+    @Test
+    void andAgainInALaterOutage() throws Exception {
+        answer = Optional.empty();
+        assertThat(resolve()).contains(FIRST);
+        seconds += 32;
+        assertThat(resolve()).contains(FIRST);
     }
 
     @Test

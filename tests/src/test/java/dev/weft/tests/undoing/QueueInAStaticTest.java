@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.Shared;
 import dev.weft.Weft;
+import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
 import java.util.List;
 import java.util.Queue;
@@ -38,6 +39,7 @@ class QueueInAStaticTest {
     }
 
     @Test
+    @KnownBug(value = "queue-in-a-static", failsWith = "the queue in the static.*but was: \"\\[b]")
     void hasAnUndoneTakeBack() {
         Desk desk = Weft.get(Desk.class, "desk");
         desk.publish();

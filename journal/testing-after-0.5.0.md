@@ -1,6 +1,6 @@
 # Testing 0.5.0, and its first fixes
 
-Models tested real processes, each with no sight of the others' work. Every find has a test in the project: a passing one and a file in [`bugs/`](bugs), or a row in the [known issues](../docs/known-issues.md).
+Models tested real processes, each with no sight of the others' work. Every find has a file in [`bugs/`](bugs) or a row in the [known issues](../docs/known-issues.md).
 The cores were shared, so no tight time limit was judged. Nobody tried cuts of the network, TLS or migrations.
 
 | part | code | finds | what held |
@@ -11,8 +11,17 @@ The cores were shared, so no tight time limit was judged. Nobody tried cuts of t
 | undoing and tasks (`undone`) | the fixes | 7, of which the fixes had caused 6 | the contents of 35 kinds of collection |
 | weaving and callbacks (`rolled`) | the fixes | 4, all caused by the fixes | about 45 kinds of callback through a roll and back; 48 failing load hooks |
 | stops and scans (`stops`) | the fixes | 6, of which the fixes had caused 5 | `--drain-on-stop` under load, in turn and all at once, with a lost disk |
+| memory, leases and saves (`brim`) | the fixes | 1 gap in a fix, from one run | four of the finds' own scripts. Most of these fixes were only read |
 
 So half an hour with each group of fixes found 15 new bugs, none of which the whole suite had noticed. Most were refusals of ordinary programs, or broke the roll from 0.5.0.
+
+## What still needs a tester or a second reader
+
+- No tester has had the fixes of those testers' finds, nor the fixes of `signals/02`, `14`, `15`, `reports/01`, `core/04`, `tools/01` to `03`, `design/08`, `design/21`, `upkeep/03` and the small ones of HTTP and the commands.
+- The tests for `undone/02`, `04`, `05` and `06`, `ResolverTest`, and the new cases of `HeldUpTest` and `ArgumentRoomTest` were not seen to fail without their fixes. `stops/05` and `upkeep/14` have no test in the project.
+- `UndoingCase` now allows more loud failures, and two cases of `UndoingTest` allow either outcome that loses no write. Nobody else has read those changes, nor the stage's case of `TasksWritesTest`.
+- A second reader found these looser than they need be: the marks of `aFinallyAroundAFailedHoldStillCountsDown` and of `UnseenChangesTest`, the failing branch in `CallbacksTest`, and `PlainLoadTest`, which no longer shows that an object leaves the heap.
+  `ScanTest`'s crane no longer covers the direct call.
 
 ## Leads that nobody has followed
 
@@ -29,6 +38,7 @@ Seen, with no script:
 
 By the code:
 
+- An argument's `readObject` may log an unsaved release. `Causality.exposeLoad` can throw inside a class's initialiser.
 - A call's unsaved change gets into an intent. If that call is then refused, the commit may save the change anyway (`Restorer.undoCall`).
 - `OperationNames.placeOfThis` renames some Kotlin and Scala lambda bodies, so a node of 0.5.0 may refuse a new node's call of one.
 - `SupertypeSites` adds code at some interface calls, so a method near 64 KB may no longer fit.

@@ -15,6 +15,9 @@ The cores were shared, so no tight time limit was judged. Nobody tried cuts of t
 
 So half an hour with each group of fixes found 15 new bugs, none of which the whole suite had noticed. Most were refusals of ordinary programs, or broke the roll from 0.5.0.
 
+These open bugs came with a fix, and that fix stayed because the old bug lost writes: `queue-in-a-static`, `scans-late-job-reaches-the-object`, `scans-queued-job-is-refused` and `join-in-a-transaction-refuses-jobs`.
+One fix was undone, since it dropped everyday stages in silence: that of `stage-undone-with-a-hold`.
+
 ## What still needs a tester or a second reader
 
 - No tester has had the fixes of those testers' finds, nor the fixes of `signals/02`, `14`, `15`, `reports/01`, `core/04`, `tools/01` to `03`, `design/08`, `design/21`, `upkeep/03` and the small ones of HTTP and the commands.

@@ -4,8 +4,8 @@ import dev.weft.net.Descriptors;
 
 /**
  * Keeps all connections together within the {@link HttpLimits}. Room is made by closing the connection that has kept the
- * console waiting for longest, so nobody waits for a slow caller. A caller without a token never displaces one that has
- * shown it. It is used only on the listener's thread.
+ * console waiting for longest, so nobody waits for a slow caller. One that takes little memory is not closed for memory.
+ * A caller without a token never displaces one that has shown it. It is used only on the listener's thread.
  */
 final class Crowd {
     final HttpLimits limits;

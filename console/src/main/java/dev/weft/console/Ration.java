@@ -3,7 +3,10 @@ package dev.weft.console;
 import java.util.LinkedHashMap;
 import java.util.function.Consumer;
 
-/** An amount that several share. When it is overdrawn, those who have had a share for longest lose theirs. */
+/**
+ * An amount that several share. When it is overdrawn, the oldest share of at least the mean size is taken away. Taking a
+ * smaller one would harm its holder and free next to nothing.
+ */
 final class Ration<T> {
     private final long most;
     private final Consumer<T> onLoss;
@@ -20,7 +23,12 @@ final class Ration<T> {
         shares.merge(holder, amount, Long::sum);
         taken += amount;
         while (taken > most && shares.size() > 1) {
-            takeFromOldest();
+            long mean = taken / shares.size();
+            takeFrom(shares.entrySet().stream()
+                    .filter(share -> share.getValue() >= mean)
+                    .findFirst()
+                    .orElseThrow()
+                    .getKey());
         }
     }
 
@@ -33,10 +41,13 @@ final class Ration<T> {
         if (shares.isEmpty()) {
             return false;
         }
-        T oldest = shares.firstEntry().getKey();
-        giveBack(oldest);
-        onLoss.accept(oldest);
+        takeFrom(shares.firstEntry().getKey());
         return true;
+    }
+
+    private void takeFrom(T holder) {
+        giveBack(holder);
+        onLoss.accept(holder);
     }
 
     void giveBack(T holder) {

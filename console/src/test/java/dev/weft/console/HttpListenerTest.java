@@ -111,6 +111,23 @@ class HttpListenerTest {
         assertServesOthers();
     }
 
+    @Test
+    void largeHeadsDoNotDisplaceAnEarlierCallerThatTakesLittleMemory() throws IOException {
+        listen(10_000, LONG, LONG);
+        Socket probe = send("");
+        assertServesOthers();
+        String unfinished = "GET / HTTP/1.1\r\nX: " + "x".repeat(30_000);
+        Socket first = send(unfinished);
+        assertServesOthers();
+        for (int i = 0; i < 20; i++) {
+            send(unfinished);
+        }
+        assertThat(answer(first)).isEmpty();
+
+        probe.getOutputStream().write(request("/ready", "", 0).getBytes(US_ASCII));
+        assertThat(answer(probe)).endsWith("/ready 0");
+    }
+
     /** Shows network/02. */
     @Test
     void aCallerThatDoesNotReadIsClosedAndDelaysNobody() throws IOException {

@@ -8,12 +8,29 @@ import org.junit.jupiter.api.Test;
 /** After these edits the saved fields still fit, but mean something else. No {@code check-app} comes before the load. */
 class MisleadingEditsTest extends EditedValues {
     @Test
-    @KnownBug(value = "field-renamed-with-its-class", failsWith = "actual:\\s+\"0\"")
     void aFieldThatIsRenamedWithItsClassDoesNotLoadEmpty() throws Exception {
         String before =
                 "record Leg(String port) {} List<Leg> legs = new ArrayList<>(); { legs.add(new Leg(\"Oslo\")); }";
         String after = "record Hop(String port) {} List<Hop> hops = new ArrayList<>();";
         assertThat(read(before, after, "hops.size()")).isIn("1", REFUSED);
+    }
+
+    @Test
+    void norDoesOneThatIsRenamedWithItsElementsInterface() throws Exception {
+        String before = "interface Leg {} record Sea() implements Leg {} Map<String, Leg[]> legs = new HashMap<>();";
+        String after = before.replace("Leg", "Stage").replace("legs", "stages");
+        assertThat(read(before + "{ legs.put(null, new Leg[] {new Sea()}); }", after, "stages.size()"))
+                .isEqualTo(REFUSED);
+        assertThat(refusal).contains("legs", "stages", "@RenamedFrom");
+    }
+
+    @Test
+    void aFieldMayGoWithItsClassWhileAnUnlikeOneIsAdded() throws Exception {
+        String before = "record Leg() {} List<Leg> legs = new ArrayList<>(List.of(new Leg()));";
+        assertThat(read(before, "record Hop() {} Set<Hop> hops = new HashSet<>();", "hops"))
+                .isEqualTo("[]");
+        assertThat(read(before, "record Hop() {} transient int legs; List<Hop> hops = List.of();", "hops"))
+                .isEqualTo("[]");
     }
 
     @Test

@@ -8,6 +8,7 @@ import dev.weft.values.codec.TypeCodec;
 import dev.weft.values.format.Scalars;
 import dev.weft.values.format.SizeLimits;
 import dev.weft.values.format.Tag;
+import dev.weft.values.format.TypeLayout;
 import dev.weft.values.format.ValueException;
 import dev.weft.values.identity.IdentityHashes;
 import dev.weft.values.identity.StringLiterals;
@@ -652,6 +653,11 @@ final class GraphReader implements Settling.Graph {
             throw new IllegalArgumentException("malformed input: queues of " + queuePlaces + " places");
         }
         return saved;
+    }
+
+    @Override
+    public Set<TypeLayout> layoutsIn(Object value) {
+        return OpaqueValue.layoutsIn(value);
     }
 
     @Override

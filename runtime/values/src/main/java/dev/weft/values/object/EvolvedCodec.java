@@ -87,7 +87,7 @@ public final class EvolvedCodec extends TypeCodec {
             TypeLayout savedLayout, ObjectCodec today, SortedMap<String, FieldEntry> written, Set<String> unwanted) {
         super(
                 today.layout().withFields(written.values()),
-                REBUILDS | today.traitsAmong(SETTLES | ORDERED | HOOKED | RESOLVES | TABLE | INNER));
+                REBUILDS | today.traitsAmong(SETTLES | ORDERED | HOOKED | RESOLVES | TABLE | KEY_ARRAYS | INNER));
         this.today = today;
         this.unwanted = unwanted;
         this.isLibrarysCollection =

@@ -193,6 +193,7 @@ public final class ObjectCodec extends TypeCodec {
                 | (hooked ? HOOKED : 0)
                 | (resolves ? RESOLVES : 0)
                 | (isTable(type, base, form) ? TABLE : 0)
+                | (base == null && KeyArrays.maybeOf(type) != null ? KEY_ARRAYS : 0)
                 | (transients.steps().isEmpty() ? 0 : REBUILDS)
                 | (base == null ? 0 : base.codec.traitsAmong(SETTLES | ORDERED));
     }

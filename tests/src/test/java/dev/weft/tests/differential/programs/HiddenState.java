@@ -10,10 +10,16 @@ import dev.weft.tests.harness.KnownBug;
 import java.io.IOException;
 import java.io.ObjectOutputStream;
 import java.io.Serializable;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32;
 import javax.xml.XMLConstants;
 import javax.xml.parsers.ParserConfigurationException;
 import javax.xml.parsers.SAXParser;
@@ -74,6 +80,65 @@ public final class HiddenState {
         Depot depot = run.get(Depot.class);
         depot.visit("truck " + run.round());
         return depot.trucks();
+    }
+
+    static final class Slot implements Comparable<Slot> {
+        int hour;
+
+        Slot(int hour) {
+            this.hour = hour;
+        }
+
+        @Override
+        public int compareTo(Slot other) {
+            return Integer.compare(hour, other.hour);
+        }
+    }
+
+    record Lane(String name) {
+        @Override
+        public int hashCode() {
+            CRC32 sum = new CRC32();
+            sum.update(name.getBytes(StandardCharsets.UTF_8));
+            return (int) sum.getValue();
+        }
+
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof Lane lane && lane.name.equals(name);
+        }
+    }
+
+    /** Each of its saves hashes its lanes and compares its slots. */
+    @Shared
+    static class Yard {
+        private final Lane[] lanes = new Lane[8];
+        private final List<Slot> slots = new ArrayList<>();
+        volatile int looks;
+
+        synchronized void book(String name, int hour) {
+            lanes[new Lane(name).hashCode() & 7] = new Lane(name);
+            slots.add(-1 - Collections.binarySearch(slots, new Slot(hour)), new Slot(hour));
+        }
+
+        synchronized String delay() {
+            slots.forEach(slot -> slot.hour++);
+            return Arrays.toString(lanes)
+                    + slots.stream().map(slot -> slot.hour).toList();
+        }
+
+        int look() {
+            looks = lanes.length;
+            return looks;
+        }
+    }
+
+    public static Object aHomeMadeTableAndASortedList(Run run) {
+        Yard yard = run.get(Yard.class);
+        for (int i = 3; i > 0; i--) {
+            yard.book("lane " + i, 100 * run.round() + 10 * i);
+        }
+        return yard.look() + yard.delay();
     }
 
     private static DateTime opening(int month) {

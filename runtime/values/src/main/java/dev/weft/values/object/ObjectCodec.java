@@ -42,6 +42,7 @@ public final class ObjectCodec extends TypeCodec {
     private final SortedMap<String, FieldSlot> slots;
 
     private final FieldSlot[] references;
+    private final int[] viewCaches;
     private final boolean mayBeSentinel;
 
     private final boolean mayBeFixed;
@@ -80,6 +81,7 @@ public final class ObjectCodec extends TypeCodec {
         this.slots = slots;
         references = slots.values().stream().filter(FieldSlot::isReference).toArray(FieldSlot[]::new);
         primitives = slots.values().stream().filter(slot -> !slot.isReference()).toArray(FieldSlot[]::new);
+        viewCaches = CachedViews.among(references);
         isBody = layout.form() == TypeLayout.Form.BODY;
         mayBeSentinel = base == null && mayBeSentinel(type, slots.values());
         mayBeFixed = base == null && mayBeFixed(type, slots.values());
@@ -102,6 +104,7 @@ public final class ObjectCodec extends TypeCodec {
         isOnlyFields = base == null
                 && specialCase == null
                 && hashCache == null
+                && viewCaches.length == 0
                 && !dropsFields
                 && !is(HOOKED)
                 && layout().origin().isEmpty()
@@ -386,6 +389,9 @@ public final class ObjectCodec extends TypeCodec {
         @Nullable Object[] parts = references.length == 0 ? NO_PARTS : new Object[references.length];
         for (int i = 0; i < parts.length; i++) {
             parts[i] = references[i].get(value);
+        }
+        for (int at : viewCaches) {
+            parts[at] = CachedViews.isOne(parts[at]) ? null : parts[at];
         }
         if (specialCase != null) {
             specialCase.beforeWrite(value, parts);

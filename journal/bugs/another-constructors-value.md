@@ -1,6 +1,6 @@
 # A superclass's added field got the value of a constructor that never runs
 
-A model's test found it. It was named `another-constructors-value`.
+Find `planner/04`, by a model's test. It was named `another-constructors-value`.
 
 **How it showed.** `Vehicle` gained `capacity`, which `Vehicle()` sets to 33. A saved `Van`, whose constructor calls `super(4)`, loaded with 33.
 

@@ -1,6 +1,6 @@
 # A read was refused because a library cached a view
 
-A model's test found it. It was named `cached-view-is-refused`.
+Find `planner/08`, by a model's test. It was named `cached-view-is-refused`.
 
 **How it showed.** After `elementSet()` on Guava 33.4's `ConcurrentHashMultiset`, the save was refused for a live view.
 

@@ -1,6 +1,6 @@
 # A constructor's setting in a transient XML parser was lost
 
-A model's test found it. What is left keeps the name `constructors-setting-is-lost`.
+Find `objects/17`, by a model's test. What is left keeps the name `constructors-setting-is-lost`.
 
 **How it showed.** A constructor forbade external DTDs in a transient `SAXParser`. After a load they were allowed, and nothing had been refused.
 

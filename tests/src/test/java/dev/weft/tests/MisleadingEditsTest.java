@@ -151,7 +151,6 @@ class MisleadingEditsTest extends EditedValues {
 
     /** The manual says that a state opens after this edit, so no refusal is right. */
     @Test
-    @KnownBug(value = "table-lacks-an-added-constant", failsWith = "ClassCastException: .* but got FROZEN")
     void aLibrarysTableOfAnEnumTakesAnAddedConstant() throws Exception {
         String before = """
                 enum Cargo { DRY, CHILLED }
@@ -160,5 +159,7 @@ class MisleadingEditsTest extends EditedValues {
                 """;
         assertThat(read(before, before.replace("CHILLED", "CHILLED, FROZEN"), "pallets.add(Cargo.FROZEN) + pallets"))
                 .isEqualTo("true[DRY, FROZEN]");
+        assertThat(read(before, before.replace("DRY, ", "FROZEN, DRY, "), "pallets.add(Cargo.FROZEN) + pallets"))
+                .isEqualTo("true[FROZEN, DRY]");
     }
 }

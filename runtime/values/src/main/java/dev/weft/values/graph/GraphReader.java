@@ -684,6 +684,11 @@ final class GraphReader implements Settling.Graph {
     }
 
     @Override
+    public void mended() {
+        hasAddedFields = true;
+    }
+
+    @Override
     public void hold(Object values) {
         if (carried == null) {
             carried = new ArrayList<>();

@@ -442,7 +442,7 @@ public final class ObjectCodec extends TypeCodec {
             base.fill(node, ownParts, reader);
         }
         if (specialCase != null) {
-            specialCase.afterFill(node.value());
+            specialCase.afterFill(node.value(), reader);
         }
     }
 

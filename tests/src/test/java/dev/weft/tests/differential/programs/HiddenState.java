@@ -257,7 +257,8 @@ public final class HiddenState {
         private final String code = prices.getCurrency().getCurrencyCode();
 
         synchronized boolean agrees() {
-            return validates == xml.isValidating() && code.equals(prices.getCurrency().getCurrencyCode());
+            return validates == xml.isValidating()
+                    && code.equals(prices.getCurrency().getCurrencyCode());
         }
     }
 

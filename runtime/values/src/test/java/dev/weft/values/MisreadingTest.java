@@ -347,9 +347,10 @@ class MisreadingTest {
     @Test
     void butOnlyIfItsSubclassTakesTheDefault() throws Exception {
         assertThat(opened(BARE_VEHICLE, VEHICLE, "kept.axles")).isEqualTo("2");
-        assertThat(opened(BARE_VEHICLE, VEHICLE.replace("0, 2, null", "5"), "kept.axles"))
-                .isEqualTo("5");
-        refused(BARE_VEHICLE, VEHICLE.replace("0, 2, null", "5, 1, null")).hasMessageContainingAll("axles", "subclass");
+        for (String arguments : List.of("5", "5, 1, null")) {
+            refused(BARE_VEHICLE, VEHICLE.replace("0, 2, null", arguments))
+                    .hasMessageContainingAll("axles", "subclass");
+        }
     }
 
     /** Shows connect5/06. */

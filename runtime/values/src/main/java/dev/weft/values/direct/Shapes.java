@@ -28,7 +28,6 @@ final class Shapes {
             | TypeCodec.REBUILDS
             | TypeCodec.RESOLVES
             | TypeCodec.TABLE
-            | TypeCodec.KEY_ARRAYS
             | TypeCodec.CONSTANT
             | TypeCodec.INNER;
 

@@ -49,3 +49,13 @@ By the code:
 - `CurrentSegment.leftOver` forgets an ordinary thread whose handle is out, across `close` and `connect`.
 - An HTTP argument whose class hides a field leaves that field unset.
 - `Lease` counts grants by the name that was dialled. If two controllers' names lead to one process for a while, that may count twice.
+
+## A second round, on d352d84e
+
+It was short, and covers little. One model switched three machines between 0.5.0 and this code, with lost disks and kills. Its 87,002 operations and 44 backups showed no loss or wrong answer.
+Another compared 45 Java and 37 Kotlin cases of callbacks with one process. Its six leads, of which three lose a write, are in the [known issues](../docs/known-issues.md#seen-with-no-test). None was repeated.
+
+The fixes for edits of classes (ad75744f to 125735a1) are not timed, and their added cases were not run on the old code. They put sums of keys after an object's head at any level, since 0.5.0's reader passes over them, by its code.
+`MisreadingTest.butOnlyIfItsSubclassTakesTheDefault` now expects a load where it expected a refusal, and needs a second reader. In `planner/09` the load is now right, but `check-app` still refused it in the last run.
+
+Unfinished fixes are in [`attempts/`](attempts): `unwoven-classes`, `signals-of-calls`, `private-locks-and-loads`, `callbacks-and-undoing` and `reports-of-progress`.

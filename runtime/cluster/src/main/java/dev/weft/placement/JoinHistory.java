@@ -36,6 +36,11 @@ public record JoinHistory(long since, List<Line> lines) implements Writable {
                     || generation > entry.generation();
         }
 
+        /** Whether the shard is being served, or has been in a later term than this one. */
+        boolean isOvertakenBy(Entry entry) {
+            return entry.serving() || entry.settled() > term;
+        }
+
         /** Whether the present voters cannot have followed these. */
         boolean contradicts(Line present) {
             return replicaSetVersion > present.replicaSetVersion

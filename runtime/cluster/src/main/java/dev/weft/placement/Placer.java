@@ -117,7 +117,7 @@ public final class Placer {
     }
 
     /**
-     * How many shards are being served although the joiner remembers a change of their voters that this map never made.
+     * How many shards have been served although the joiner remembers a change of their voters that this map never made.
      * Their histories have forked, and recovery would overwrite one with the other.
      */
     public long forkedShards(byte[] joinBytes) {
@@ -128,8 +128,7 @@ public final class Placer {
             return 0; // the join itself refuses such bytes, with the reason
         }
         return lines.stream()
-                .filter(line -> line.shard() < layout.count()
-                        && layout.entry(line.shard()).serving())
+                .filter(line -> line.shard() < layout.count() && line.isOvertakenBy(layout.entry(line.shard())))
                 .filter(line -> line.contradicts(JoinHistory.Line.of(line.shard(), layout)))
                 .count();
     }

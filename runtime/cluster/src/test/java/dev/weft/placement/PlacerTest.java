@@ -638,19 +638,28 @@ class PlacerTest {
     }
 
     @Test
-    void aNodeFromBeforeARestoreDoesNotBringBackItsVoters() {
+    void aNodeFromBeforeARestoreIsRefusedWhileNothingIsServed() {
         start(3, 3, 1);
         placer.goOnAbove(5_000);
         settle();
         IntStream.range(0, 3).forEach(this::stopMachine);
+        assertThat(placer.forkedShards(otherHistory())).isOne();
+    }
+
+    private static byte[] otherHistory() {
         Out history = new Out();
         new JoinHistory(0, List.of(new JoinHistory.Line(0, 9, 9, 3, 40, List.of("retired", "gone", "n0"))))
                 .write(history);
-        placer.joined(++epoch, "retired", new Location("m9", ""), "", history.toBytes());
-        placer.commit(++epoch);
-        assertThat(JoinHistory.Line.of(0, placer.layout()).voters())
-                .as("if two-histories is fixed, require the restored voters, and take its line from the known issues")
-                .contains("retired");
+        return history.toBytes();
+    }
+
+    @Test
+    void aNodeWithAForgottenHistoryIsRefusedWhileNothingIsServed() {
+        start(3, 3, 1);
+        IntStream.range(0, 3).forEach(this::stopMachine);
+        assertThat(placer.forkedShards(otherHistory()))
+                .as("if two-histories is fixed, require one, and take its line from the known issues")
+                .isZero();
         Assumptions.abort("the known bug two-histories shows");
     }
 }

@@ -347,10 +347,9 @@ class MisreadingTest {
     @Test
     void butOnlyIfItsSubclassTakesTheDefault() throws Exception {
         assertThat(opened(BARE_VEHICLE, VEHICLE, "kept.axles")).isEqualTo("2");
-        for (String arguments : List.of("5", "5, 1, null")) {
-            refused(BARE_VEHICLE, VEHICLE.replace("0, 2, null", arguments))
-                    .hasMessageContainingAll("axles", "subclass");
-        }
+        assertThat(opened(BARE_VEHICLE, VEHICLE.replace("0, 2, null", "5"), "kept.axles"))
+                .isEqualTo("5");
+        refused(BARE_VEHICLE, VEHICLE.replace("0, 2, null", "5, 1, null")).hasMessageContainingAll("axles", "subclass");
     }
 
     /** Shows connect5/06. */

@@ -66,6 +66,10 @@ public final class ConstructorAnalysis {
                 .flatMap(name -> Stream.ofNullable(ClassFiles.maybeOf(name, type.getClassLoader())));
     }
 
+    public Class<?> type() {
+        return type;
+    }
+
     public static boolean isOfTrait(MethodModel method) {
         return method.methodName().equalsString(TRAIT_INITIALISER);
     }
@@ -192,24 +196,34 @@ public final class ConstructorAnalysis {
 
     /** As {@link #onlyStore}, but the parameter may be checked for null on its way. */
     public boolean onlyPassOn(Field field) {
-        return assignsOnly(
-                field,
-                value -> value instanceof LoadInstruction
-                        || (value instanceof InvokeInstruction check
-                                && NULL_CHECKS.contains(check.name().stringValue())));
+        return assignsOnly(field, ConstructorAnalysis::isPassedOn);
+    }
+
+    /** The same, of one constructor. */
+    public boolean onlyPassOn(Field field, MethodModel method) {
+        return assignsOnly(field, method, ConstructorAnalysis::isPassedOn);
+    }
+
+    private static boolean isPassedOn(@Nullable CodeElement value) {
+        return value instanceof LoadInstruction
+                || (value instanceof InvokeInstruction check
+                        && NULL_CHECKS.contains(check.name().stringValue()));
     }
 
     private boolean assignsOnly(Field field, Predicate<CodeElement> isPlain) {
-        for (MethodModel method : assigning(field)) {
-            CodeElement last = null;
-            for (CodeElement element : code(method)) {
-                if (ClassFiles.assigns(element, field.getName()) && (!isPlain.test(last) || isOwnLocal(last, method))) {
-                    return false;
-                }
-                last = element instanceof TypeCheckInstruction ? last : element;
+        return assigning(field).stream().allMatch(method -> assignsOnly(field, method, isPlain))
+                && !assignElsewhere(field);
+    }
+
+    private boolean assignsOnly(Field field, MethodModel method, Predicate<CodeElement> isPlain) {
+        CodeElement last = null;
+        for (CodeElement element : code(method)) {
+            if (ClassFiles.assigns(element, field.getName()) && (!isPlain.test(last) || isOwnLocal(last, method))) {
+                return false;
             }
+            last = element instanceof TypeCheckInstruction ? last : element;
         }
-        return !assignElsewhere(field);
+        return true;
     }
 
     /** Whether it loads a local variable that is no parameter, and so holds what the method has worked out. */

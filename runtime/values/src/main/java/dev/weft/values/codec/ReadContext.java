@@ -1,5 +1,8 @@
 package dev.weft.values.codec;
 
+import dev.weft.values.format.TypeLayout;
+import java.util.Set;
+
 /** What a {@link TypeCodec} may ask of the reader that calls it. */
 public interface ReadContext {
     /** Whether the graph is a shared object's state. */
@@ -24,6 +27,14 @@ public interface ReadContext {
 
     /** Returns the saved capacity of an ArrayBlockingQueue, unless the graph's queues would be too large. */
     int queueCapacity(int saved);
+
+    /** The saved types of all that only this value of a removed field leads to, as far as that has been read. */
+    default Set<TypeLayout> layoutsIn(Object carried) {
+        return Set.of();
+    }
+
+    /** Says that an object has been laid out anew for today's classes, so that a load saves the state. */
+    default void mended() {}
 
     /** Keeps the values of removed fields alive for as long as the body whose state is being read. */
     void hold(Object values);

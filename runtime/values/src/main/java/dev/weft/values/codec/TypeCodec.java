@@ -48,6 +48,9 @@ public abstract class TypeCodec {
     /** It is a lambda or an inner object, and so may be a callback. */
     public static final int INNER = 1 << 16;
 
+    /** In a state, its head ends with sums of the keys in its arrays and lists. */
+    public static final int KEY_ARRAYS = 1 << 15;
+
     private final TypeLayout layout;
     private final byte[] descriptor;
     private final boolean hasIdentity;

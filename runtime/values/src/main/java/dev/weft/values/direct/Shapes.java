@@ -28,6 +28,7 @@ final class Shapes {
             | TypeCodec.REBUILDS
             | TypeCodec.RESOLVES
             | TypeCodec.TABLE
+            | TypeCodec.KEY_ARRAYS
             | TypeCodec.CONSTANT
             | TypeCodec.INNER;
 

@@ -146,6 +146,13 @@ public record TypeLayout(
         return superclasses.isEmpty() ? jdkClass : jdkClass + "<" + Integer.toHexString(superclasses.hashCode());
     }
 
+    /** What follows the primitive fields in an object's head, which stays where it is. */
+    public In afterFields(In head) {
+        In rest = new In(head.array(), head.position(), head.remaining());
+        rest.skip(fields.stream().mapToInt(field -> field.primitive.width()).sum());
+        return rest;
+    }
+
     /** The first part of {@link #base}. */
     public String jdkBase() {
         return base.split("<", -1)[0];

@@ -8,12 +8,14 @@ import dev.weft.values.codec.TypeCodec;
 import dev.weft.values.format.Scalars;
 import dev.weft.values.format.SizeLimits;
 import dev.weft.values.format.Tag;
+import dev.weft.values.format.TypeLayout;
 import dev.weft.values.format.ValueException;
 import dev.weft.values.identity.IdentityHashes;
 import dev.weft.values.identity.StringLiterals;
 import dev.weft.values.keys.StaleTables;
 import dev.weft.values.object.ContentsCheck;
 import dev.weft.values.object.EvolvedCodec;
+import dev.weft.values.object.KeyArrays;
 import dev.weft.values.object.ObjectCodec;
 import dev.weft.values.object.StoredHashCheck;
 import dev.weft.values.reflect.WeakIdentityMap;
@@ -99,6 +101,9 @@ final class GraphReader implements Settling.Graph {
     /** Null while the graph has neither a table nor anything that could break one. */
     private @Nullable StaleTables tables;
 
+    /** What the heads of the objects with {@link KeyArrays} have recorded, by their numbers. */
+    private final Map<Integer, In> keySums = new HashMap<>();
+
     private @Nullable Reuse reuse;
 
     /** The objects that today's classes can reach. Worked out only if a removed field holds an object. */
@@ -136,6 +141,7 @@ final class GraphReader implements Settling.Graph {
         hasAddedFields = false;
         narrowed = null;
         tables = null;
+        keySums.clear();
         reading = Reading.CALL;
         carried = null;
         body = null;
@@ -173,6 +179,7 @@ final class GraphReader implements Settling.Graph {
         if (tables != null) {
             mendAll(tables);
         }
+        keySums.forEach(this::checkKeys);
         if (narrowed != null) {
             checkHolders(narrowed);
         }
@@ -180,6 +187,17 @@ final class GraphReader implements Settling.Graph {
             finishCallbacks(callbacks, Arrays.asList(roots), version < Tag.VERSION);
         }
         return roots;
+    }
+
+    private void checkKeys(int number, In sums) {
+        Object holder = objects.get(number);
+        if (holder == body || codecs.of(holder.getClass()).is(TypeCodec.KEY_ARRAYS)) { // or it was resolved to another
+            ValueException moved =
+                    codecs.withoutCalls(() -> KeyArrays.of(holder).maybeRefusal(holder, sums));
+            if (moved != null) {
+                throw refusal(moved, root);
+            }
+        }
     }
 
     private void finishCallbacks(ReadCallbacks read, List<?> roots, boolean isOlder) {
@@ -422,6 +440,12 @@ final class GraphReader implements Settling.Graph {
                 || parent.codec().is(TypeCodec.CONSTANT)) {
             noteChanges(parent, codec, type, value, node.head());
         }
+        if (codec.is(TypeCodec.KEY_ARRAYS) && reading == Reading.LOAD && live == null) {
+            In sums = type.opaque().layout().afterFields(node.head());
+            if (sums.remaining() > 0) {
+                keySums.put(number, sums);
+            }
+        }
         if (codec.is(TypeCodec.INNER) && codecs.isCallbackWithData(value)) {
             callbacks().add(number);
         }
@@ -652,6 +676,16 @@ final class GraphReader implements Settling.Graph {
             throw new IllegalArgumentException("malformed input: queues of " + queuePlaces + " places");
         }
         return saved;
+    }
+
+    @Override
+    public Set<TypeLayout> layoutsIn(Object value) {
+        return OpaqueValue.layoutsIn(value);
+    }
+
+    @Override
+    public void mended() {
+        hasAddedFields = true;
     }
 
     @Override

@@ -11,6 +11,7 @@ import dev.weft.values.format.TypeLayout;
 import dev.weft.values.format.ValueException;
 import dev.weft.values.keys.DistinctKeys;
 import dev.weft.values.keys.TableChecksum;
+import dev.weft.values.object.KeyArrays;
 import dev.weft.values.object.ObjectCodec;
 import dev.weft.values.object.ScalaEnums;
 import dev.weft.values.registry.CodecRegistry;
@@ -475,6 +476,12 @@ final class GraphWriter implements WriteContext {
             TableChecksum.Sums sums = codecs.withoutCalls(() -> maybeSums(value));
             if (sums != null) {
                 sums.write(out);
+            }
+        }
+        if (codec.is(TypeCodec.KEY_ARRAYS) && isState() && !codecs.partsMayBeLocked()) {
+            byte[] sums = codecs.withoutCalls(() -> KeyArrays.of(value).record(value));
+            if (sums != null) {
+                out.raw(sums, 0, sums.length);
             }
         }
         Heads.end(out, headAt);

@@ -82,13 +82,7 @@ public final class StaleTables {
 
     /** Takes a table's saved layout and head, and the hash of today's application, which is zero if it is unknown. */
     public void add(int number, TypeLayout saved, In head, int now) {
-        int fields = 0;
-        for (TypeLayout.FieldEntry field : saved.fields()) {
-            fields += field.primitive().width();
-        }
-        In rest = new In(head.array(), head.position(), head.remaining());
-        rest.skip(fields);
-        Sums sums = Sums.maybeRead(rest);
+        Sums sums = Sums.maybeRead(saved.afterFields(head));
         if (sums != null) {
             checksums.put(number, sums);
         }

@@ -29,6 +29,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -66,6 +67,12 @@ public final class EvolvedCodec extends TypeCodec {
     /** For a saved field, the added fields that may be the same one under a new name. */
     private final Map<String, List<String>> lookalikes = new TreeMap<>();
 
+    /** The added fields whose types name a class that may have been renamed. */
+    private final List<Field> ofOwnTypes = new ArrayList<>();
+
+    /** The lost fields that have been found to be no renames, each with the types that it held. */
+    private final Set<Map.Entry<String, Set<TypeLayout>>> merelyLost = ConcurrentHashMap.newKeySet();
+
     /** The saved fields that today's class declares transient or static. */
     private final Set<String> unwanted;
 
@@ -80,7 +87,7 @@ public final class EvolvedCodec extends TypeCodec {
             TypeLayout savedLayout, ObjectCodec today, SortedMap<String, FieldEntry> written, Set<String> unwanted) {
         super(
                 today.layout().withFields(written.values()),
-                REBUILDS | today.traitsAmong(SETTLES | ORDERED | HOOKED | RESOLVES | TABLE | INNER));
+                REBUILDS | today.traitsAmong(SETTLES | ORDERED | HOOKED | RESOLVES | TABLE | KEY_ARRAYS | INNER));
         this.today = today;
         this.unwanted = unwanted;
         this.isLibrarysCollection =
@@ -121,6 +128,9 @@ public final class EvolvedCodec extends TypeCodec {
                 FieldSlot slot = Objects.requireNonNull(today.slots().get(name));
                 if (slot.field().equals(field)) {
                     addedFields.add(field);
+                    if (GoneNames.mayBeIn(field)) {
+                        ofOwnTypes.add(field);
+                    }
                     LibraryFields.requireAddable(field, today.type(), constructors);
                     Optional.ofNullable(Initialisers.maybeOfAdded(
                                     constructors,
@@ -272,6 +282,9 @@ public final class EvolvedCodec extends TypeCodec {
                 if (others != null && value != null && (isReference || Primitive.bits(value) != 0)) {
                     throw renamed(field.name(), others.getLast());
                 }
+                if (isReference && value != null && !ofOwnTypes.isEmpty() && isLost(field)) {
+                    requireNoRename(field, reader.layoutsIn(value));
+                }
                 extra.put(field.name(), value);
             }
         }
@@ -283,6 +296,21 @@ public final class EvolvedCodec extends TypeCodec {
             today.carried().put(node.value(), this, extra);
         }
         today.fillRest(node, part, reader);
+    }
+
+    /** Refuses a lost field that would have an added one's type, if the classes that it holds had been renamed. */
+    private void requireNoRename(FieldEntry lost, Set<TypeLayout> held) {
+        if (merelyLost.contains(Map.entry(lost.name(), held))) {
+            return;
+        }
+        GoneNames names = new GoneNames(held, today.type().getClassLoader());
+        for (Field added : ofOwnTypes) {
+            if (names.explain(added, lost.typeHash())) {
+                throw new ValueException(renamed(lost.name(), added.getName()).getMessage()
+                        + ". A class that it holds has gone too. If that was renamed, give it @RenamedFrom");
+            }
+        }
+        merelyLost.add(Map.entry(lost.name(), held));
     }
 
     private void markLazyVals(Object value, Set<String> unevaluated) {

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** All that one transient field led to at some moment in a constructor. */
@@ -28,6 +29,13 @@ final class FieldContents {
                     .toList();
         }
     };
+
+    /** The types of the parts to which the JDK's objects pass on their settings and contents. */
+    private static final Set<String> OWN_PARTS = Set.of(
+            "java.text.DecimalFormatSymbols",
+            "java.net.CookieStore",
+            "javax.net.ssl.SSLContextSpi",
+            "java.awt.image.WritableRaster");
 
     /** The other classes change only in what they cache, or belong to the process or the cluster. */
     private static final ClassValue<Boolean> HOLDS_DATA = new ClassValue<>() {
@@ -68,7 +76,10 @@ final class FieldContents {
     private static boolean isUnsavedData(Field field) {
         Class<?> declarer = field.getDeclaringClass();
         return Classes.isJdk(declarer)
-                ? declarer.getPackageName().equals("java.beans") || declarer == StringWriter.class
+                ? declarer.getPackageName().equals("java.beans")
+                        || declarer == StringWriter.class
+                        || OWN_PARTS.contains(field.getType().getName())
+                        || "java.xml".equals(declarer.getModule().getName())
                 : Modifier.isTransient(field.getModifiers()) && !field.isSynthetic();
     }
 

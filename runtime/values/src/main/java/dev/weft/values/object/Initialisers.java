@@ -7,6 +7,7 @@ import dev.weft.values.bytecode.ConstructorAnalysis;
 import dev.weft.values.bytecode.DefaultArguments;
 import dev.weft.values.bytecode.FieldReads;
 import dev.weft.values.bytecode.Fingerprints;
+import dev.weft.values.bytecode.SuperCalls;
 import dev.weft.values.bytecode.Weaving;
 import dev.weft.values.codec.GraphNode;
 import dev.weft.values.codec.Step;
@@ -82,6 +83,12 @@ final class Initialisers {
         if (statement == null && mayBeUnset) {
             return null;
         }
+        if (field.getDeclaringClass() != constructors.type() && !mayBeUnset) {
+            statement = maybeInherited(constructors, field, statement);
+            if (statement != null && statement.isEmpty() && !constructors.assignElsewhere(field)) {
+                return null;
+            }
+        }
         if (statement == null && constructors.onlyPassOn(field)) {
             if (DefaultArguments.hasScalaDefault(constructors, field)) {
                 throw new ValueException(
@@ -111,6 +118,53 @@ final class Initialisers {
         }
         return assignment(
                 Step.Kind.ADDED_FIELD, field, define(statement, field, constructors), statement, constructors);
+    }
+
+    /** What the constructors that the subclass runs give the field; empty for nothing. Where they leave that to their caller, it gets its default. */
+    private static @Nullable List<CodeElement> maybeInherited(
+            ConstructorAnalysis constructors, Field field, @Nullable List<CodeElement> byDefault) {
+        SuperCalls calls = new SuperCalls(constructors.type());
+        List<MethodModel> run =
+                constructors.assigning(field).stream().filter(calls::runs).toList();
+        List<CodeElement> statement = maybeStatement(constructors, field, run);
+        if (statement != null) {
+            return statement;
+        }
+        if (run.isEmpty()
+                && calls.reaches(field.getDeclaringClass())
+                && byDefault != null
+                && constructors.assigning(field).stream().allMatch(ClassFiles::isConstructor)) {
+            return List.of();
+        }
+        Map<Long, CodeElement> sources = new HashMap<>();
+        for (MethodModel method : run) {
+            List<CodeElement> code = constructors.code(method);
+            for (int at = 1; at < code.size(); at++) {
+                if (ClassFiles.assigns(code.get(at), field.getName())) {
+                    boolean isSure = constructors.onlyPassOn(field, method) && isAlwaysRun(code, at - 1, at - 1);
+                    CodeElement value = code.subList(0, at).reversed().stream()
+                            .filter(element -> isSure && element instanceof LoadInstruction)
+                            .findFirst()
+                            .orElse(code.get(at));
+                    calls.sources(method, value)
+                            .forEach(one -> sources.put(
+                                    Fingerprints.of(
+                                            List.of(one), method.parent().orElseThrow()),
+                                    one));
+                }
+            }
+        }
+        if (sources.size() == 1 && sources.values().stream().allMatch(SuperCalls::isFixed)) {
+            return List.of(
+                    LoadInstruction.of(TypeKind.REFERENCE, 0),
+                    sources.values().iterator().next());
+        }
+        if (byDefault != null && !sources.values().stream().allMatch(LoadInstruction.class::isInstance)) {
+            throw new ValueException("the new field " + Fields.name(field) + " gets its value through a constructor of "
+                    + constructors.type().getName() + ", and none runs for a saved object. Give that class a"
+                    + " constructor without arguments that passes a constant, or nothing");
+        }
+        return byDefault;
     }
 
     /** Whether code that has a value of this type could change what is saved of it. */
@@ -255,8 +309,12 @@ final class Initialisers {
 
     /** The value that the constructor without arguments assigns, or else that all agree on which assign one of their own. */
     private static @Nullable List<CodeElement> maybeStatement(ConstructorAnalysis constructors, Field field) {
+        return maybeStatement(constructors, field, constructors.assigning(field));
+    }
+
+    private static @Nullable List<CodeElement> maybeStatement(
+            ConstructorAnalysis constructors, Field field, List<MethodModel> assigning) {
         Map<Long, List<CodeElement>> statements = new HashMap<>();
-        List<MethodModel> assigning = constructors.assigning(field);
         // A trait's value holds only if nothing else replaces it while the object is made.
         if (assigning.stream().anyMatch(ConstructorAnalysis::isOfTrait)
                 && (assigning.size() > 1 || (constructors.overwrite(field) && !constructors.isLazy(field)))) {

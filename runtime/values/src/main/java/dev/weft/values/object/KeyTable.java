@@ -103,7 +103,7 @@ public final class KeyTable {
                         || Arrays.stream(type.getInterfaces()).anyMatch(parent -> hasInterface(parent, name)));
     }
 
-    private static @Nullable MethodHandle maybeMethod(Class<?> type, String name, Class<?>... parameters) {
+    static @Nullable MethodHandle maybeMethod(Class<?> type, String name, Class<?>... parameters) {
         try {
             Method method = type.getMethod(name, parameters);
             return Modifier.isStatic(method.getModifiers()) ? null : JdkAccess.LOOKUP.unreflect(method);
@@ -262,7 +262,7 @@ public final class KeyTable {
                 || ((Comparable<Object>) natural).compareTo(key) == 0;
     }
 
-    private static @Nullable Object call(@Nullable MethodHandle method, Object target) {
+    static @Nullable Object call(@Nullable MethodHandle method, Object target) {
         try {
             return Objects.requireNonNull(method).invoke(target);
         } catch (Throwable e) {

@@ -42,6 +42,7 @@ public final class ObjectCodec extends TypeCodec {
     private final SortedMap<String, FieldSlot> slots;
 
     private final FieldSlot[] references;
+    private final int[] viewCaches;
     private final boolean mayBeSentinel;
 
     private final boolean mayBeFixed;
@@ -80,6 +81,7 @@ public final class ObjectCodec extends TypeCodec {
         this.slots = slots;
         references = slots.values().stream().filter(FieldSlot::isReference).toArray(FieldSlot[]::new);
         primitives = slots.values().stream().filter(slot -> !slot.isReference()).toArray(FieldSlot[]::new);
+        viewCaches = CachedViews.among(references);
         isBody = layout.form() == TypeLayout.Form.BODY;
         mayBeSentinel = base == null && mayBeSentinel(type, slots.values());
         mayBeFixed = base == null && mayBeFixed(type, slots.values());
@@ -102,6 +104,7 @@ public final class ObjectCodec extends TypeCodec {
         isOnlyFields = base == null
                 && specialCase == null
                 && hashCache == null
+                && viewCaches.length == 0
                 && !dropsFields
                 && !is(HOOKED)
                 && layout().origin().isEmpty()
@@ -193,6 +196,7 @@ public final class ObjectCodec extends TypeCodec {
                 | (hooked ? HOOKED : 0)
                 | (resolves ? RESOLVES : 0)
                 | (isTable(type, base, form) ? TABLE : 0)
+                | (base == null && KeyArrays.maybeOf(type) != null ? KEY_ARRAYS : 0)
                 | (transients.steps().isEmpty() ? 0 : REBUILDS)
                 | (base == null ? 0 : base.codec.traitsAmong(SETTLES | ORDERED));
     }
@@ -386,6 +390,9 @@ public final class ObjectCodec extends TypeCodec {
         for (int i = 0; i < parts.length; i++) {
             parts[i] = references[i].get(value);
         }
+        for (int at : viewCaches) {
+            parts[at] = CachedViews.isOne(parts[at]) ? null : parts[at];
+        }
         if (specialCase != null) {
             specialCase.beforeWrite(value, parts);
         }
@@ -435,7 +442,7 @@ public final class ObjectCodec extends TypeCodec {
             base.fill(node, ownParts, reader);
         }
         if (specialCase != null) {
-            specialCase.afterFill(node.value());
+            specialCase.afterFill(node.value(), reader);
         }
     }
 

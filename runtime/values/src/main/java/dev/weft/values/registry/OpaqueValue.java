@@ -9,7 +9,9 @@ import dev.weft.wire.In;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A value that only removed fields reach. It is written as it was read, or as a callback that knows those fields has left it. */
@@ -23,6 +25,8 @@ public final class OpaqueValue {
 
     /** For a kept callback, the objects that its graph has listed as copies. */
     private transient List<Object> copies = List.of();
+
+    private transient @Nullable Set<TypeLayout> layouts;
 
     private OpaqueValue(Verbatim codec, byte[] head, int number) {
         this.codec = codec;
@@ -47,6 +51,26 @@ public final class OpaqueValue {
         codec = copy.codec;
         head = copy.head;
         parts = newParts;
+    }
+
+    /** The types of the opaque values that this one leads to, itself included. Many holders may share it, so it is walked once. */
+    public static Set<TypeLayout> layoutsIn(Object root) {
+        if (!(root instanceof OpaqueValue first)) {
+            return Set.of();
+        }
+        if (first.layouts == null) {
+            Set<Verbatim> codecs = new HashSet<>();
+            Set<OpaqueValue> seen = new HashSet<>();
+            List<@Nullable Object> due = new ArrayList<>(List.of(first));
+            while (!due.isEmpty()) {
+                if (due.removeLast() instanceof OpaqueValue value && seen.add(value)) {
+                    codecs.add(value.codec);
+                    due.addAll(Arrays.asList(value.parts));
+                }
+            }
+            first.layouts = Set.copyOf(codecs.stream().map(Verbatim::layout).toList());
+        }
+        return first.layouts;
     }
 
     /** In a graph that is all opaque, the numbers of the objects that are reached without a removed field. */

@@ -10,10 +10,20 @@ import dev.weft.tests.harness.KnownBug;
 import java.io.IOException;
 import java.io.ObjectOutputStream;
 import java.io.Serializable;
+import java.nio.charset.StandardCharsets;
+import java.text.NumberFormat;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Currency;
+import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32;
+import java.util.zip.Deflater;
 import javax.xml.XMLConstants;
 import javax.xml.parsers.ParserConfigurationException;
 import javax.xml.parsers.SAXParser;
@@ -69,11 +79,71 @@ public final class HiddenState {
         }
     }
 
-    @KnownBug(value = "cached-view-is-refused", failsWith = "cannot save .*Depot.visits.elementSet.*live view")
     public static Object aReadThatCachesAView(Run run) {
         Depot depot = run.get(Depot.class);
         depot.visit("truck " + run.round());
-        return depot.trucks();
+        int before = depot.trucks();
+        depot.visit("van " + run.round());
+        return List.of(before, depot.trucks());
+    }
+
+    static final class Slot implements Comparable<Slot> {
+        int hour;
+
+        Slot(int hour) {
+            this.hour = hour;
+        }
+
+        @Override
+        public int compareTo(Slot other) {
+            return Integer.compare(hour, other.hour);
+        }
+    }
+
+    record Lane(String name) {
+        @Override
+        public int hashCode() {
+            CRC32 sum = new CRC32();
+            sum.update(name.getBytes(StandardCharsets.UTF_8));
+            return (int) sum.getValue();
+        }
+
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof Lane lane && lane.name.equals(name);
+        }
+    }
+
+    /** Each of its saves hashes its lanes and compares its slots. */
+    @Shared
+    static class Yard {
+        private final Lane[] lanes = new Lane[8];
+        private final List<Slot> slots = new ArrayList<>();
+        volatile int looks;
+
+        synchronized void book(String name, int hour) {
+            lanes[new Lane(name).hashCode() & 7] = new Lane(name);
+            slots.add(-1 - Collections.binarySearch(slots, new Slot(hour)), new Slot(hour));
+        }
+
+        synchronized String delay() {
+            slots.forEach(slot -> slot.hour++);
+            return Arrays.toString(lanes)
+                    + slots.stream().map(slot -> slot.hour).toList();
+        }
+
+        int look() {
+            looks = lanes.length;
+            return looks;
+        }
+    }
+
+    public static Object aHomeMadeTableAndASortedList(Run run) {
+        Yard yard = run.get(Yard.class);
+        for (int i = 3; i > 0; i--) {
+            yard.book("lane " + i, 100 * run.round() + 10 * i);
+        }
+        return yard.look() + yard.delay();
     }
 
     private static DateTime opening(int month) {
@@ -128,12 +198,71 @@ public final class HiddenState {
     }
 
     /** The setting must outlast a load, unless the class is refused from the start. */
-    @KnownBug(value = "constructors-setting-is-lost", failsWith = "but was: \"allowed: \\[all]\"")
     public static Object aSettingThatAConstructorMakesInATransientObject(Run run) throws SAXException {
         try {
             return "allowed: [" + run.get(Inbox.class).protocols() + "]";
         } catch (RefusedError e) {
             return Weft.exists(Inbox.class, run.key(0)) ? "locked out" : "allowed: []";
         }
+    }
+
+    @Shared
+    static class Till {
+        private final transient NumberFormat prices = NumberFormat.getCurrencyInstance(Locale.US);
+
+        Till() {
+            prices.setCurrency(Currency.getInstance("NOK"));
+        }
+
+        synchronized String currency() {
+            return prices.getCurrency().getCurrencyCode();
+        }
+    }
+
+    public static Object aSettingThatATransientObjectPassesOnToItsPart(Run run) {
+        try {
+            return run.get(Till.class).currency();
+        } catch (RefusedError e) {
+            return Weft.exists(Till.class, run.key(0)) ? "locked out" : "NOK";
+        }
+    }
+
+    @Shared
+    static class Packer {
+        private final transient Deflater zip = new Deflater();
+
+        Packer() {
+            zip.setDictionary(new byte[] {7});
+        }
+
+        synchronized boolean hasDictionary() {
+            return zip.getAdler() != 1;
+        }
+    }
+
+    @KnownBug(value = "constructors-setting-is-lost", failsWith = "but was: \"dictionary: false\"")
+    public static Object aSettingInNativeMemory(Run run) {
+        try {
+            return "dictionary: " + run.get(Packer.class).hasDictionary();
+        } catch (RefusedError e) {
+            return Weft.exists(Packer.class, run.key(0)) ? "locked out" : "dictionary: true";
+        }
+    }
+
+    @Shared
+    static class Reader {
+        private final transient SAXParser xml = parser();
+        private final boolean validates = xml.isValidating();
+        private final transient NumberFormat prices = NumberFormat.getCurrencyInstance(Locale.US);
+        private final String code = prices.getCurrency().getCurrencyCode();
+
+        synchronized boolean agrees() {
+            return validates == xml.isValidating()
+                    && code.equals(prices.getCurrency().getCurrencyCode());
+        }
+    }
+
+    public static Object aConstructorThatOnlyReadsASetting(Run run) {
+        return run.get(Reader.class).agrees();
     }
 }

@@ -18,6 +18,8 @@ import org.junit.jupiter.api.Test;
 /** A change to a callback's copy must reach the original or be refused, and a refusal must cost no other write. */
 @OnCluster(nodes = 1)
 class CallbackCopiesTest {
+    private static volatile Booking leftOver;
+
     private final String key = UUID.randomUUID().toString();
 
     static final class Booking {
@@ -32,6 +34,14 @@ class CallbackCopiesTest {
 
         synchronized void withBooking(Consumer<Booking> action) {
             action.accept(booking);
+        }
+
+        void withANewBooking(Consumer<Booking> action) {
+            action.accept(new Booking());
+        }
+
+        void withBookingOf(Dock other, Consumer<Booking> action) {
+            other.withBooking(action);
         }
 
         synchronized void withVisits(Consumer<AtomicInteger> action) {
@@ -53,6 +63,7 @@ class CallbackCopiesTest {
 
     @Shared
     static class Carrier {
+        private final List<Booking> own = new ArrayList<>();
         private int calls;
 
         private final class Signer implements Runnable {
@@ -83,6 +94,39 @@ class CallbackCopiesTest {
                 }
             }
             return dock.carrier();
+        }
+
+        String collectAndSign(Dock dock, String way) {
+            List<Booking> collected = new ArrayList<>();
+            switch (way) {
+                case "in the carrier" -> dock.withBooking(booking -> collected.add(calls, booking));
+                case "by way of another dock" -> Weft.get(Dock.class, "other").withBookingOf(dock, collected::add);
+                case "a new one" -> dock.withANewBooking(collected::add);
+                default -> dock.withBooking(collected::add);
+            }
+            if (way.startsWith("kept")) {
+                own.addAll(collected);
+            }
+            if (!way.equals("kept for later")) {
+                collected.getFirst().carrier = dock.carrier().replace("nobody", name());
+            }
+            return collected.removeFirst().carrier;
+        }
+
+        String signWhatAStaticHas(Dock dock) {
+            dock.withBooking(booking -> leftOver = calls == 0 ? booking : null);
+            try {
+                leftOver.carrier = name();
+            } catch (RefusedError e) {
+                return "refused";
+            }
+            return dock.carrier();
+        }
+
+        synchronized String takeOutAndSign() {
+            Booking booking = own.removeLast();
+            booking.carrier = name();
+            return booking.carrier;
         }
 
         String signByAKeptListener(Dock dock) {
@@ -119,9 +163,33 @@ class CallbackCopiesTest {
     }
 
     @Test
-    @KnownBug(value = "kept-argument", failsWith = "\\[the dock's booking].*\"nobody\"")
     void aChangeToAKeptArgumentThatNoStateHasTakenInIsNotLost() {
         assertThat(carrier().signWhatACallbackHasCollected(dock()))
+                .as("the dock's booking")
+                .isIn("Kestrel", "refused");
+    }
+
+    @Test
+    void aCollectedPartIsGuardedWhereverTheCallbackHasRun() {
+        for (String way : List.of("in the dock", "in the carrier", "by way of another dock")) {
+            assertThatThrownBy(() -> carrier().collectAndSign(dock(), way), way)
+                    .isInstanceOf(RefusedError.class)
+                    .hasMessageContainingAll("Booking.carrier", "only a copy");
+        }
+    }
+
+    @Test
+    void aCollectedValueThatIsTheCallersOwnMayBeChanged() {
+        assertThat(carrier().collectAndSign(dock(), "a new one")).isEqualTo("Kestrel");
+        assertThat(carrier().collectAndSign(dock(), "kept")).isEqualTo("Kestrel");
+        assertThat(carrier().collectAndSign(dock(), "kept for later")).isEqualTo("nobody");
+        assertThat(carrier().takeOutAndSign()).isEqualTo("Kestrel");
+    }
+
+    @Test
+    @KnownBug(value = "kept-argument", failsWith = "\\[the dock's booking].*\"nobody\"")
+    void aChangeToAnArgumentThatAStaticHasKeptIsNotLost() {
+        assertThat(carrier().signWhatAStaticHas(dock()))
                 .as("the dock's booking")
                 .isIn("Kestrel", "refused");
     }
@@ -135,7 +203,6 @@ class CallbackCopiesTest {
     }
 
     @Test
-    @KnownBug(value = "refused-callback-is-undone", failsWith = "\\[the callback's other write].*but was: 0")
     void aRefusedChangeLeavesTheOtherWritesOfASynchronizedCallback() {
         assertThatThrownBy(() -> carrier().visit(dock())).isInstanceOf(RefusedError.class);
         assertThat(carrier().calls()).as("the callback's other write").isOne();

@@ -250,8 +250,9 @@ final class Invoker implements Invoking {
 
     private byte @Nullable [] maybeGiveBack(
             Frame frame, Throwable thrown, Operation operation, BorrowedValues borrowed) {
+        boolean hasChanges = borrowed.findChanges(operation.name);
         try {
-            return messages.maybeThrew(ClassInits.refusalBehind(thrown), operation, borrowed);
+            return messages.maybeThrew(ClassInits.refusalBehind(thrown), operation, borrowed, hasChanges);
         } catch (Throwable e) {
             frame.refuseResult();
             throw e;
@@ -261,10 +262,12 @@ final class Invoker implements Invoking {
     private byte[] returned(
             Frame frame, Operation operation, @Nullable BorrowedValues borrowed, @Nullable Object result) {
         Deletion.refuseLateChanges(frame);
+        // A change that is refused here leaves the callback's other writes, as one that the lender turns down does.
+        boolean hasChanges = borrowed != null && borrowed.findChanges(operation.name);
         try {
             return borrowed == null
                     ? messages.returned(result, operation.resultName)
-                    : messages.returned(result, operation, borrowed);
+                    : messages.returned(result, operation, borrowed, hasChanges);
         } catch (Throwable e) {
             frame.refuseResult();
             throw e;

@@ -2,6 +2,7 @@ package dev.weft.objects;
 
 import dev.weft.model.Ref;
 import dev.weft.objects.barrier.BorrowedStores;
+import dev.weft.objects.barrier.CollectedCopies;
 import dev.weft.objects.barrier.LateStores;
 import dev.weft.objects.barrier.Stores;
 import dev.weft.objects.shared.Identity;
@@ -107,6 +108,11 @@ final class LendingCall implements LentValues.Lender {
     @Override
     public void storedAgain(Object original) {
         BorrowedStores.storedElsewhere(original);
+    }
+
+    @Override
+    public void collected(List<Object> copies, Predicate<Object> hasTravelled) {
+        CollectedCopies.mark(copies, hasTravelled, frame, operation.name);
     }
 
     /** Does what woven code does around a change. A collection calls its keys while it is half filled, and no save may see that. */

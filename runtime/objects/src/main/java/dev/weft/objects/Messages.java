@@ -208,15 +208,14 @@ final class Messages {
     }
 
     /** The reply of a call that has borrowed values and returned. */
-    byte[] returned(@Nullable Object value, Operation operation, BorrowedValues borrowed) {
-        return borrowed.findChanges(operation.name) || (value != null && !Immutables.isAtom(value))
+    byte[] returned(@Nullable Object value, Operation operation, BorrowedValues borrowed, boolean hasChanges) {
+        return hasChanges || (value != null && !Immutables.isAtom(value))
                 ? giveBack(RETURNED_AND_GAVE_BACK, Borrowed.unwrap(value), operation.resultName, borrowed)
                 : returned(value, operation.resultName);
     }
 
     /** The reply of one that has thrown. Null if the throwable cannot travel and nothing has changed, so that an ordinary reply will do. */
-    byte @Nullable [] maybeThrew(Throwable thrown, Operation operation, BorrowedValues borrowed) {
-        boolean hasChanges = borrowed.findChanges(operation.name);
+    byte @Nullable [] maybeThrew(Throwable thrown, Operation operation, BorrowedValues borrowed, boolean hasChanges) {
         OutOfMemory.inApplication(thrown);
         traces.trim(thrown);
         try {

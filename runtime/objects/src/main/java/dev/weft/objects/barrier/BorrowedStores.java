@@ -87,6 +87,11 @@ public final class BorrowedStores implements StoreWatch {
         return mark != null && mark.isStored && mark.callee != null;
     }
 
+    @Override
+    public List<Object> stayingBehind(List<Object> attached) {
+        return CollectedCopies.withOriginalsAmong(attached);
+    }
+
     /** An entry or an iterator changes what lies inside its collection. */
     private static void markInside(Object collection) {
         Mark whole = MARKS.get(collection);

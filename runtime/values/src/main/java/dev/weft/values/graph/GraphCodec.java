@@ -99,8 +99,9 @@ public final class GraphCodec {
     }
 
     /** Reads what {@link #writeAfter} has written. The objects in {@code reuse} are filled in place of new ones. The {@code opaqueRoots} stay as bytes, like the values of removed fields. */
-    public @Nullable Object[] readAfter(List<Object> known, BitSet opaqueRoots, @Nullable Reuse reuse, In in) {
-        return newReader().readAfter(known, opaqueRoots, reuse, in);
+    public Numbered readAfter(List<Object> known, BitSet opaqueRoots, @Nullable Reuse reuse, In in) {
+        GraphReader reader = newReader();
+        return new Numbered(reader.readAfter(known, opaqueRoots, reuse, in), reader.table(), reader.withDefaults());
     }
 
     /** A call's values, all their objects, and those that have been given defaults for added fields. */

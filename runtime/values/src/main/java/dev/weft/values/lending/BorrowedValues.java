@@ -223,5 +223,26 @@ public final class BorrowedValues {
         }
         out.raw(graph.array(), 0, graph.size());
         rewritten.forEach(number -> out.varint(number));
+        if (stores != null && changed.size() > 0) {
+            for (Object part : stores.stayingBehind(attachedAmong(numbersInReply))) {
+                out.varint((long) received.size() + numbersInReply.find(part));
+            }
+        }
+    }
+
+    /** The new objects that the changed ones lead to. What only the outcome has is a result, and so a copy as any is. */
+    private List<Object> attachedAmong(IdentityIndex inReply) {
+        List<Object> attached = new ArrayList<>();
+        Reachable.walk(changed.toArray(), one -> {
+            if (shadow.maybeEntry(one) != null) {
+                return changed.find(one) >= 0;
+            }
+            if (inReply.find(one) >= 0) {
+                return attached.add(one);
+            }
+            // The tables and nodes of the JDK's collections have no numbers.
+            return one.getClass().isArray() || one.getClass().getPackageName().startsWith("java.util");
+        });
+        return attached;
     }
 }

@@ -32,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  * objects, the count of the changed ones, each one's numbers in the request and in the reply, the count and the names of
  * the shared monitors that the callback has taken, and a graph. That graph's numbers
  * go on from the request's, and its roots are the outcome and the changed objects. From level 2 on, the reply ends with the
- * numbers of the objects that the callback has stored into and left as they were.
+ * numbers of the objects that the callback has stored into and left as they were, and those of the new objects that are
+ * collected copies: the callback has put them into a lent value, and their originals stay behind.
  */
 public final class LentValues {
     /** What the layer that keeps shared objects has to say and do when originals change. */
@@ -56,6 +57,9 @@ public final class LentValues {
 
         /** The callback has stored what this original holds already. That may be borrowed in its turn. */
         default void storedAgain(Object original) {}
+
+        /** These collected copies have come back. The test tells all the objects of the request and the reply. */
+        default void collected(List<Object> copies, Predicate<Object> hasTravelled) {}
     }
 
     /** Why a kept callback may not make a change, and what to do instead. */
@@ -179,9 +183,15 @@ public final class LentValues {
         for (int i = 0; i < changed.size(); i++) {
             opaque.set(i + 1, changed.get(i) instanceof OpaqueValue);
         }
-        @Nullable Object[] roots = graphs.readAfter(sent, opaque, null, in);
+        @Nullable Object[] roots = graphs.readAfter(sent, opaque, null, in).values();
+        List<Integer> collected = new ArrayList<>();
         while (in.remaining() > 0) {
-            requireAsLent(sent.get(in.count()), lender);
+            int number = in.count();
+            if (number < sent.size()) {
+                requireAsLent(sent.get(number), lender);
+            } else {
+                collected.add(number);
+            }
         }
         if (changed.isEmpty()) {
             return roots[0];
@@ -204,13 +214,23 @@ public final class LentValues {
             }
             lender.change(changed.stream().map(this::carrierOf).toList(), () -> {
                 StaleCaches.clearAbove(changed, shadow, codecs);
-                roots[0] = graphs.readAfter(sent, opaque, reuse, in)[0];
+                GraphCodec.Numbered read = graphs.readAfter(sent, opaque, reuse, in);
+                roots[0] = read.values()[0];
+                reportCollected(collected, read.table().objects(), lender);
             });
         } finally {
             stored.run();
         }
         finish(patches, lender);
         return roots[0];
+    }
+
+    private static void reportCollected(List<Integer> numbers, List<Object> objects, Lender lender) {
+        if (!numbers.isEmpty()) {
+            IdentityIndex travelled = new IdentityIndex();
+            objects.forEach(travelled::numberOrAdd);
+            lender.collected(numbers.stream().map(objects::get).toList(), one -> travelled.find(one) >= 0);
+        }
     }
 
     /** The original itself, or for an opaque one the object that carries it. No field leads from that to the value. */

@@ -14,4 +14,7 @@ public interface StoreWatch {
 
     /** Whether it is one of the arguments, and has been stored into, but by no callback. */
     boolean isChangedOnlyByCallee(Object copy);
+
+    /** Of the new objects that have been stored into copies, those that stay behind as a shared object's parts. */
+    List<Object> stayingBehind(List<Object> attached);
 }

@@ -161,5 +161,13 @@ class MisleadingEditsTest extends EditedValues {
                 .isEqualTo("true[DRY, FROZEN]");
         assertThat(read(before, before.replace("DRY, ", "FROZEN, DRY, "), "pallets.add(Cargo.FROZEN) + pallets"))
                 .isEqualTo("true[FROZEN, DRY]");
+
+        Class<?> edited = version(before.replace("CHILLED", "CHILLED, FROZEN"));
+        Holder holder = new Holder();
+        holder.held = version(before).getConstructor().newInstance();
+        values(edited).load(holder, values(holder.held.getClass()).save(holder));
+        assertThat(saveAndLoad(holder.held, before, "pallets"))
+                .as("back under the older code")
+                .isEqualTo("[DRY]");
     }
 }

@@ -83,6 +83,42 @@ class MisreadingTest {
         return assertThatThrownBy(() -> next.load(state), after).isInstanceOf(RefusedError.class);
     }
 
+    @Test
+    void onlyTheKeysOfAHomeMadeTableMustHashAsBefore() throws Exception {
+        String types = "record Key(int id) {} record Price(int cents) {} ";
+        String file = "{ file(new Key(1), new Price(2)); }";
+        for (String table : new String[] {"""
+            Object[] keys = new Object[8], values = new Object[8];
+            int slot(Object key) { int at = key.hashCode() & 7; while (keys[at] != null && !keys[at].equals(key)) at = at + 1 & 7; return at; }
+            void file(Object key, Object value) { int at = slot(key); keys[at] = key; values[at] = value; }
+            """, """
+            record Entry(Object key, Object value, Entry next) { boolean isOf(Object other) { return Objects.equals(key, other); } }
+            Entry[] chains = new Entry[8];
+            Entry find(int hash, Object key) { Entry e = chains[hash & 7]; while (e != null && !e.isOf(key)) e = e.next(); return e; }
+            void file(Object key, Object value) { if (find(key.hashCode(), key) == null) chains[key.hashCode() & 7] = new Entry(key, value, null); }
+            """, """
+            List<List<Object>> buckets = new ArrayList<>(Collections.nCopies(8, null)); Object[] latest = new Object[4]; int n;
+            boolean has(Object key) { return buckets.get(Math.floorMod(Objects.hashCode(key), 8)).contains(key); }
+            void file(Object key, Object value) { buckets.set(key.hashCode() & 7, new ArrayList<>(List.of(key))); latest[n++ & 3] = value; }
+            """}) {
+            String before = types + table + file;
+            assertThat(opened(before, types.replace("cents", "cents, int tax") + table, "true"))
+                    .isEqualTo("true");
+            refused(before, types.replace("id", "id, int site") + table)
+                    .hasMessageContainingAll("Key", "hashes otherwise");
+        }
+    }
+
+    @Test
+    void theElementsOfAnArrayThatNoHashIndexesMayGainAField() throws Exception {
+        String ring = "Price[] latest = new Price[8]; int n; int tag() { return Objects.hash(\"ring\", n); } ";
+        assertThat(opened(
+                        ring + "record Price(int cents) {} { latest[n++ & 7] = new Price(2); }",
+                        ring + "record Price(int cents, int tax) {}",
+                        "latest[0]"))
+                .isEqualTo("Price[cents=2, tax=0]");
+    }
+
     /** Shows tools/04. */
     @Test
     void aRenamedFieldAtZeroDoesNotGetItsDefault() throws Exception {
@@ -345,7 +381,7 @@ class MisreadingTest {
 
     /** Shows connect5/02. */
     @Test
-    void butOnlyIfItsSubclassTakesTheDefault() throws Exception {
+    void aSubclassGetsTheValueThatItPassesOrIsRefused() throws Exception {
         assertThat(opened(BARE_VEHICLE, VEHICLE, "kept.axles")).isEqualTo("2");
         assertThat(opened(BARE_VEHICLE, VEHICLE.replace("0, 2, null", "5"), "kept.axles"))
                 .isEqualTo("5");

@@ -2,9 +2,9 @@ package dev.weft.weave.analysis;
 
 import dev.weft.OnLoad;
 import dev.weft.OnTimer;
+import dev.weft.values.bytecode.Operands;
 import dev.weft.weave.analysis.Methods.Code;
 import dev.weft.weave.code.Names;
-import dev.weft.weave.code.Operands;
 import dev.weft.weave.hierarchy.ClassInfo;
 import dev.weft.weave.hierarchy.ClassInfo.FieldInfo;
 import dev.weft.weave.hierarchy.Hierarchy;

@@ -1,6 +1,6 @@
 package dev.weft.weave.analysis;
 
-import dev.weft.weave.code.Listing;
+import dev.weft.values.bytecode.Listing;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.IncrementInstruction;

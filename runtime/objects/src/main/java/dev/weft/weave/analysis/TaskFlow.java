@@ -3,10 +3,10 @@ package dev.weft.weave.analysis;
 import static dev.weft.weave.analysis.AbstractHeap.CONTENTS;
 import static dev.weft.weave.analysis.AbstractHeap.anyInState;
 
+import dev.weft.values.bytecode.Operands;
 import dev.weft.weave.analysis.AbstractHeap.Node;
 import dev.weft.weave.analysis.Methods.Code;
 import dev.weft.weave.code.Names;
-import dev.weft.weave.code.Operands;
 import dev.weft.weave.hierarchy.ClassInfo.FieldInfo;
 import dev.weft.weave.hierarchy.Hierarchy;
 import java.lang.classfile.ClassFile;

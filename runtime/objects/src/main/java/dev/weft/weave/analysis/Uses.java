@@ -1,9 +1,9 @@
 package dev.weft.weave.analysis;
 
 import dev.weft.objects.shared.Use;
-import dev.weft.weave.code.Listing;
+import dev.weft.values.bytecode.Listing;
+import dev.weft.values.bytecode.Operands;
 import dev.weft.weave.code.Names;
-import dev.weft.weave.code.Operands;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;

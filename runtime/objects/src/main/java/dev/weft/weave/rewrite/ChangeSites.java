@@ -1,12 +1,12 @@
 package dev.weft.weave.rewrite;
 
+import dev.weft.values.bytecode.Listing;
+import dev.weft.values.bytecode.Operands;
 import dev.weft.weave.analysis.CacheStores;
 import dev.weft.weave.analysis.Constructors;
 import dev.weft.weave.analysis.HandOvers;
 import dev.weft.weave.analysis.JdkEffects;
-import dev.weft.weave.code.Listing;
 import dev.weft.weave.code.Names;
-import dev.weft.weave.code.Operands;
 import dev.weft.weave.hierarchy.ClassInfo.FieldInfo;
 import dev.weft.weave.hierarchy.Hierarchy;
 import java.lang.classfile.ClassFile;

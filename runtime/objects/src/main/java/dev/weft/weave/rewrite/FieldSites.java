@@ -2,10 +2,10 @@ package dev.weft.weave.rewrite;
 
 import dev.weft.objects.shared.Operation;
 import dev.weft.objects.shared.Use;
+import dev.weft.values.bytecode.Operands;
 import dev.weft.weave.analysis.Uses;
 import dev.weft.weave.code.Boxing;
 import dev.weft.weave.code.Names;
-import dev.weft.weave.code.Operands;
 import dev.weft.weave.hierarchy.ClassInfo.FieldInfo;
 import dev.weft.weave.hierarchy.Hierarchy;
 import java.lang.classfile.ClassFile;

@@ -1,9 +1,9 @@
 package dev.weft.weave.rewrite;
 
 import dev.weft.objects.shared.WasSynchronized;
+import dev.weft.values.bytecode.Listing;
 import dev.weft.weave.analysis.ClassDefining;
 import dev.weft.weave.analysis.Polls;
-import dev.weft.weave.code.Listing;
 import dev.weft.weave.code.Names;
 import java.lang.classfile.AccessFlags;
 import java.lang.classfile.Annotation;

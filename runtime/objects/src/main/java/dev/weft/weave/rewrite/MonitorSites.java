@@ -1,8 +1,8 @@
 package dev.weft.weave.rewrite;
 
 import dev.weft.objects.hooks.MonitorHooks;
-import dev.weft.weave.code.Listing;
-import dev.weft.weave.code.Operands;
+import dev.weft.values.bytecode.Listing;
+import dev.weft.values.bytecode.Operands;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;

@@ -1,8 +1,8 @@
 package dev.weft.weave.rewrite;
 
+import dev.weft.values.bytecode.Operands;
 import dev.weft.weave.analysis.Uses;
 import dev.weft.weave.code.Names;
-import dev.weft.weave.code.Operands;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;

@@ -1,7 +1,7 @@
 package dev.weft.weave.rewrite;
 
+import dev.weft.values.bytecode.Operands;
 import dev.weft.weave.code.Names;
-import dev.weft.weave.code.Operands;
 import dev.weft.weave.hierarchy.ClassInfo;
 import dev.weft.weave.hierarchy.ClassInfo.FieldInfo;
 import dev.weft.weave.hierarchy.Hierarchy;

@@ -2,9 +2,9 @@ package dev.weft.weave.rewrite;
 
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FramePath;
+import dev.weft.values.bytecode.Listing;
 import dev.weft.weave.analysis.LiveLocals;
 import dev.weft.weave.code.Boxing;
-import dev.weft.weave.code.Listing;
 import dev.weft.weave.code.Names;
 import dev.weft.weave.hierarchy.ClassInfo;
 import dev.weft.weave.hierarchy.Hierarchy;

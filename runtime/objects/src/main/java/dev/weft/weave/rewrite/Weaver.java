@@ -1,10 +1,10 @@
 package dev.weft.weave.rewrite;
 
 import dev.weft.objects.task.StreamPieces;
+import dev.weft.values.bytecode.Listing;
 import dev.weft.values.identity.IdentityHashes;
 import dev.weft.weave.analysis.Polls;
 import dev.weft.weave.analysis.SharedRules;
-import dev.weft.weave.code.Listing;
 import dev.weft.weave.code.Names;
 import dev.weft.weave.hierarchy.Hierarchy;
 import java.lang.classfile.ClassBuilder;

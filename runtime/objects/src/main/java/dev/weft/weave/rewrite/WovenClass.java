@@ -1,9 +1,9 @@
 package dev.weft.weave.rewrite;
 
+import dev.weft.values.bytecode.Listing;
 import dev.weft.weave.analysis.Polls;
 import dev.weft.weave.analysis.Purity;
 import dev.weft.weave.analysis.SharedRules;
-import dev.weft.weave.code.Listing;
 import dev.weft.weave.code.Names;
 import dev.weft.weave.hierarchy.ClassInfo;
 import dev.weft.weave.hierarchy.ClassInfo.FieldInfo;

@@ -1,9 +1,9 @@
 package dev.weft.weave.rewrite;
 
+import dev.weft.values.bytecode.Listing;
+import dev.weft.values.bytecode.Operands;
 import dev.weft.weave.analysis.PrivateLocals;
-import dev.weft.weave.code.Listing;
 import dev.weft.weave.code.Names;
-import dev.weft.weave.code.Operands;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeModel;

@@ -2,8 +2,8 @@ package dev.weft.weave.analysis;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weft.weave.code.Listing;
-import dev.weft.weave.code.Operands;
+import dev.weft.values.bytecode.Listing;
+import dev.weft.values.bytecode.Operands;
 import dev.weft.weave.hierarchy.Hierarchy;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;

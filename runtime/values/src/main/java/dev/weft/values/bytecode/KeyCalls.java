@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** What the instance methods of a class hash and compare, by themselves or through static methods. */
 public final class KeyCalls {
     /** These hash or compare the object's parts to answer for the object, and not to find a part. */
-    private static final Set<String> OWN_VALUE = Set.of("hashCode", "equals", "compareTo", "compare", "toString");
+    static final Set<String> OWN_VALUE = Set.of("hashCode", "equals", "compareTo", "compare", "toString");
 
     private static final Set<Opcode> EFFECTS = Set.of(Opcode.PUTFIELD, Opcode.PUTSTATIC, Opcode.MONITORENTER);
 

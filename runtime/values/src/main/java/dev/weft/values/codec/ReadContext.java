@@ -33,9 +33,6 @@ public interface ReadContext {
         return Set.of();
     }
 
-    /** Says that an object has been laid out anew for today's classes, so that a load saves the state. */
-    default void mended() {}
-
     /** Keeps the values of removed fields alive for as long as the body whose state is being read. */
     void hold(Object values);
 }

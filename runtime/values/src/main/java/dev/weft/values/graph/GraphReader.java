@@ -684,11 +684,6 @@ final class GraphReader implements Settling.Graph {
     }
 
     @Override
-    public void mended() {
-        hasAddedFields = true;
-    }
-
-    @Override
     public void hold(Object values) {
         if (carried == null) {
             carried = new ArrayList<>();

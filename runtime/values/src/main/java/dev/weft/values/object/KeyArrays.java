@@ -3,6 +3,7 @@ package dev.weft.values.object;
 import dev.weft.RefusedError;
 import dev.weft.values.bytecode.CodeHashes;
 import dev.weft.values.bytecode.KeyCalls;
+import dev.weft.values.bytecode.KeyFields;
 import dev.weft.values.format.ValueException;
 import dev.weft.values.identity.IdentityHashes;
 import dev.weft.values.naming.FormerNames;
@@ -81,20 +82,22 @@ public final class KeyArrays {
         }
     };
 
-    /** An object beneath a field, with a hash of the names of the fields that lead to it. */
-    private record Place(Object value, int path, int depth, boolean isSpread) {}
+    /** An object beneath a field, with a hash of the names of the fields that lead to it, and the last of those. */
+    private record Place(Object value, int path, String field, int depth, boolean isSpread) {}
 
     /** The keys of one class on one path. Only those in an array, or in a list of lists or with gaps, are spread by a hash. */
-    private record Group(FieldSlot field, boolean isSpread, List<Object> keys) {}
+    private record Group(FieldSlot field, boolean mayBeHashed, List<Object> keys) {}
 
     private record Sum(int value, Group group, String verb) {}
 
     private final KeyCalls calls;
+    private final KeyFields.Found keyFields;
     private final List<FieldSlot> rows;
     private final boolean isHeap;
 
-    private KeyArrays(KeyCalls calls, List<FieldSlot> rows, boolean isHeap) {
+    private KeyArrays(KeyCalls calls, KeyFields.Found keyFields, List<FieldSlot> rows, boolean isHeap) {
         this.calls = calls;
+        this.keyFields = keyFields;
         this.rows = rows;
         this.isHeap = isHeap;
     }
@@ -117,7 +120,7 @@ public final class KeyArrays {
         }
         boolean isHeap = Queue.class.isAssignableFrom(type) && KeyTable.maybeMethod(type, "comparator") != null;
         KeyCalls calls = KeyCalls.of(type);
-        return isHeap || calls.mayReachApplication() ? new KeyArrays(calls, rows, isHeap) : null;
+        return isHeap || calls.mayReachApplication() ? new KeyArrays(calls, KeyFields.of(type), rows, isHeap) : null;
     }
 
     private static Stream<FieldSlot> saved(Class<?> type) {
@@ -189,7 +192,7 @@ public final class KeyArrays {
             Object first = group.keys.getFirst();
             Predicate<Boolean> mayAsk =
                     byHash -> !isSave || group.keys.stream().allMatch(key -> isPlain(key, DEPTH, byHash));
-            if (group.isSpread && calls.mayHash(first) && (!isSave || kindOf(first).hashes) && mayAsk.test(true)) {
+            if (group.mayBeHashed && calls.mayHash(first) && (!isSave || kindOf(first).hashes) && mayAsk.test(true)) {
                 Optional.ofNullable(maybeAnswer(group.keys::hashCode))
                         .ifPresent(sum -> sums.put(name, new Sum(sum, group, "hashes")));
             }
@@ -253,18 +256,19 @@ public final class KeyArrays {
         for (FieldSlot row : rows) {
             Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
             ArrayDeque<Place> due = new ArrayDeque<>();
-            addElements(row.get(holder), row.field().getName().hashCode(), 0, seen, due);
+            String name = row.field().getName();
+            addElements(row.get(holder), name.hashCode(), name, 0, seen, due);
             for (Place place; (place = due.poll()) != null; ) {
                 Kind kind = kindOf(place.value);
                 if (kind.isOwn) {
-                    boolean isSpread = place.isSpread;
+                    boolean mayBeHashed = place.isSpread && keyFields.mayBeKeys(name, place.field);
                     groups.computeIfAbsent(
-                                    31 * place.path + kind.name, _ -> new Group(row, isSpread, new ArrayList<>()))
+                                    31 * place.path + kind.name, _ -> new Group(row, mayBeHashed, new ArrayList<>()))
                             .keys
                             .add(place.value);
                 }
                 if (!kind.isOwn) {
-                    addElements(place.value, place.path, place.depth, seen, due);
+                    addElements(place.value, place.path, place.field, place.depth, seen, due);
                 } else if (!kind.references.isEmpty()
                         && maybeOf(place.value.getClass()) == null
                         && seen.add(place.value)) {
@@ -275,7 +279,8 @@ public final class KeyArrays {
         return groups;
     }
 
-    private static void addElements(@Nullable Object row, int path, int depth, Set<Object> seen, Queue<Place> due) {
+    private static void addElements(
+            @Nullable Object row, int path, String field, int depth, Set<Object> seen, Queue<Place> due) {
         boolean isList = row != null && (row.getClass() == ArrayList.class || row.getClass() == LinkedList.class);
         if (row == null || !(isList || row instanceof Object[]) || depth >= DEPTH || !seen.add(row)) {
             return;
@@ -284,7 +289,7 @@ public final class KeyArrays {
         boolean isSpread = !isList || depth > 0 || Arrays.asList(elements).contains(null);
         for (Object element : elements) {
             if (element != null) {
-                due.add(new Place(element, path, depth + 1, isSpread));
+                due.add(new Place(element, path, field, depth + 1, isSpread));
             }
         }
     }
@@ -294,9 +299,10 @@ public final class KeyArrays {
         for (FieldSlot slot : entry.depth < DEPTH ? kind.references : List.<FieldSlot>of()) {
             Object part = slot.get(entry.value);
             if (part != null && part.getClass() == entry.value.getClass()) {
-                due.add(new Place(part, entry.path, entry.depth, entry.isSpread));
+                due.add(new Place(part, entry.path, entry.field, entry.depth, entry.isSpread));
             } else if (part != null) {
-                due.add(new Place(part, 31 * entry.path + slot.field().getName().hashCode(), DEPTH, entry.isSpread));
+                String name = slot.field().getName();
+                due.add(new Place(part, 31 * entry.path + name.hashCode(), name, DEPTH, entry.isSpread));
             }
         }
     }

@@ -1,4 +1,4 @@
-package dev.weft.weave.code;
+package dev.weft.values.bytecode;
 
 import java.lang.classfile.Attributes;
 import java.lang.classfile.ClassFile;
@@ -72,6 +72,10 @@ public final class Operands {
             this.isThis = isThis;
         }
 
+        int producer() {
+            return producer;
+        }
+
         /** Whether it also goes somewhere that was not followed. */
         public boolean isLost() {
             return lost;
@@ -128,8 +132,9 @@ public final class Operands {
         return inputs[instruction][slot];
     }
 
+    /** Empty for an instruction that only rearranges the stack. */
     public List<Value> inputs(int instruction) {
-        return Arrays.asList(inputs[instruction]);
+        return inputs[instruction] == null ? List.of() : Arrays.asList(inputs[instruction]);
     }
 
     /** The instruction that gives that value, or -1 if it is not known. */

@@ -1,4 +1,4 @@
-package dev.weft.weave.code;
+package dev.weft.values.bytecode;
 
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeModel;

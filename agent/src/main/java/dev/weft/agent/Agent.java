@@ -17,6 +17,7 @@ import dev.weft.weave.Transformer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.instrument.Instrumentation;
+import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.URISyntaxException;
 import java.net.URL;
@@ -45,18 +46,37 @@ public final class Agent {
         // The build renames this property with the library, so the user's own logging is untouched.
         System.getProperties().putIfAbsent("org.slf4j.simpleLogger.defaultLogLevel", "warn");
         URL jar = Agent.class.getProtectionDomain().getCodeSource().getLocation();
-        instrumentation.addTransformer(new Transformer(Path.of(jar.toURI())));
+        Transformer transformer = new Transformer(Path.of(jar.toURI()));
+        refuseCachedClasses(transformer, instrumentation);
+        instrumentation.addTransformer(transformer);
         Backends.provide(Agent::connect, () -> InProcessSession.start(callersCode()));
     }
 
-    /** An exception that left {@code premain} would abort the JVM, and bury the reason in its report. */
     private static void requireJdk() {
         try {
             JdkInternals.requireAll();
         } catch (IllegalStateException e) {
-            System.err.println(e.getMessage());
-            System.exit(1);
+            exit(e.getMessage());
         }
+    }
+
+    /** The JVM loads the linked classes of such a cache before any agent, and a loaded class cannot gain members. */
+    private static void refuseCachedClasses(Transformer transformer, Instrumentation instrumentation) {
+        if (ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+                .anyMatch(option -> option.contains("AOTCache=") || option.contains("SharedArchiveFile="))) {
+            transformer
+                    .firstMissed(instrumentation.getAllLoadedClasses())
+                    .ifPresent(
+                            name -> exit(
+                                    "Weft cannot adapt " + name + ", which was loaded before its agent began, so"
+                                            + " its writes to shared objects would be lost. Start the JVM without the AOT cache or class archive."));
+        }
+    }
+
+    /** An exception that left {@code premain} would abort the JVM, and bury the reason in its report. */
+    private static void exit(@Nullable String reason) {
+        System.err.println(reason);
+        System.exit(1);
     }
 
     private static Session connect(Path clusterDir) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.local.ClusterSpec;
 import dev.weft.tests.harness.Command;
-import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.Programs;
 import dev.weft.tests.harness.TestCluster;
 import java.net.URLClassLoader;
@@ -46,7 +45,6 @@ class NamedLoaderTest {
             """;
 
     @Test
-    @KnownBug(value = "unwoven-plug-in", failsWith = "the rate is 1")
     void thePlugInsWriteReachesTheObject(@TempDir Path dir) throws Exception {
         Path app = Programs.compile(dir.resolve("app"), "Tariff", APP);
         Path plugIn = Programs.compile(dir.resolve("plug-in"), "Raise", PLUG_IN, app);

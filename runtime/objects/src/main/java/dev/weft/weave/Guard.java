@@ -6,6 +6,7 @@ import static java.lang.constant.ConstantDescs.CD_void;
 import dev.weft.RefusedError;
 import dev.weft.objects.shared.Identity;
 import dev.weft.weave.code.Names;
+import dev.weft.weave.code.Targets;
 import java.lang.classfile.Attributes;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
@@ -15,7 +16,6 @@ import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeModel;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
-import java.lang.classfile.TypeKind;
 import java.lang.classfile.attribute.StackMapTableAttribute;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.MonitorInstruction;
@@ -103,13 +103,7 @@ final class Guard {
     private static void copy(CodeModel body, CodeBuilder code, String home) {
         for (CodeElement element : body) {
             if (isGuarded(element, home)) {
-                if (!(element instanceof FieldInstruction store) || store.opcode() != Opcode.PUTFIELD) {
-                    code.dup();
-                } else if (TypeKind.from(store.typeSymbol()).slotSize() == 1) {
-                    code.dup2().pop();
-                } else {
-                    code.dup2_x1().pop2().dup_x2();
-                }
+                Targets.copy(code, element);
                 code.invokestatic(BRIDGE, CHECK, SHAPE);
             }
             if (!(element instanceof StackMapTableAttribute)) {

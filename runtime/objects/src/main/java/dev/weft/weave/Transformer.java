@@ -3,6 +3,7 @@ package dev.weft.weave;
 import dev.weft.RefusedError;
 import dev.weft.loop.CompleterPatch;
 import dev.weft.loop.SocketPatch;
+import dev.weft.thread.jvm.ClassInits;
 import dev.weft.values.bytecode.Weaving;
 import dev.weft.weave.code.Names;
 import dev.weft.weave.hierarchy.Ancestors;
@@ -30,6 +31,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.stream.Stream;
@@ -197,13 +199,38 @@ public final class Transformer implements ClassFileTransformer {
             if (!isWoven(own) || (loader instanceof AppLoader app && app.isDefining(own))) {
                 return null;
             }
-            byte[] woven = loader instanceof AppLoader app ? app.weave(bytes) : weave(loader, own, bytes);
-            return Arrays.equals(woven, bytes) ? null : woven;
+            return maybeChanged(loader, own, bytes);
         } catch (RuntimeException | Error e) {
             LoggerFactory.getLogger(Transformer.class)
                     .error("The class {} could not be woven, so it will not load", name, e);
             return new byte[1];
         }
+    }
+
+    /** The weaver reads through the loader, which may be woven. A thread's death in there would ruin the class for all. */
+    private byte @Nullable [] maybeChanged(ClassLoader loader, String name, byte[] bytes) {
+        ClassInits.begin(Names.dotted(name));
+        try {
+            byte[] woven = loader instanceof AppLoader app ? app.weave(bytes) : weave(loader, name, bytes);
+            return Arrays.equals(woven, bytes) ? null : woven;
+        } finally {
+            ClassInits.end();
+        }
+    }
+
+    /** One of these classes, all loaded before the agent began, that is the application's and needed weaving. */
+    public Optional<String> firstMissed(Class<?>[] loaded) {
+        Set<String> ofAgents = new ClassPath(agentsJars()).names();
+        return Stream.of(loaded)
+                .filter(type -> type.getClassLoader() == SYSTEM && !type.isArray() && !type.isHidden())
+                .map(type -> type.getName().replace('.', '/'))
+                .filter(name -> isWoven(name) && !ofAgents.contains(name))
+                .filter(name -> {
+                    byte[] bytes = Hierarchy.classFile(SYSTEM, name);
+                    return bytes != null && maybeChanged(SYSTEM, name, bytes) != null;
+                })
+                .map(Names::dotted)
+                .findFirst();
     }
 
     private byte[] weave(ClassLoader loader, byte[] hiddenClass) {
@@ -218,16 +245,40 @@ public final class Transformer implements ClassFileTransformer {
         if (root == null) {
             return Guard.add(bytes);
         }
-        Weaver weaver;
+        Weaver weaver = weaverOf(loader, root);
         CachingWeaver caching;
         synchronized (weavers) {
-            weaver = weavers.computeIfAbsent(
-                    loader,
-                    _ -> newWeaver(
-                            loader, hierarchy(loader, root instanceof AppLoader app ? app.ancestors() : ancestors)));
             caching = cachingWeavers.get(loader);
         }
         return caching == null || name == null ? weaver.weave(bytes) : caching.weave(name, bytes);
+    }
+
+    /** A scan runs the loader's own code, so it holds no lock. Threads that meet a new loader together each scan it. */
+    private Weaver weaverOf(ClassLoader loader, ClassLoader root) {
+        synchronized (weavers) {
+            Weaver known = weavers.get(loader);
+            if (known != null) {
+                return known;
+            }
+        }
+        Hierarchy hierarchy = hierarchy(loader, root instanceof AppLoader app ? app.ancestors() : ancestors);
+        if (weavesSystem && loader instanceof URLClassLoader withUrls) {
+            scan(withUrls, hierarchy);
+        }
+        synchronized (weavers) {
+            return weavers.computeIfAbsent(loader, _ -> newWeaver(loader, hierarchy));
+        }
+    }
+
+    private void scan(URLClassLoader loader, Hierarchy hierarchy) {
+        ClassPath classPath = ClassPath.ofLoader(loader);
+        String name = maybeCachedName(loader);
+        if (cache == null || name == null) {
+            hierarchy.scan(classPath);
+        } else {
+            hierarchy.scanNested(classPath, cache, name);
+        }
+        hierarchy.declareRenames(loader);
     }
 
     private Hierarchy hierarchy(ClassLoader loader, Ancestors known) {

@@ -16,6 +16,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A client whose classes the JDK's own loaders define sees what the nodes see, however it is started. */
 class PlainClientsTest {
@@ -110,15 +112,31 @@ class PlainClientsTest {
     }
 
     @Test
-    @KnownBug(value = "source-file-client", failsWith = "the released bookings.*saved 0")
     void aClientThatStartsFromItsSourceFileSavesItsWritesOrIsRefused() throws Exception {
         Files.writeString(dir.resolve("Dock.java"), DOCK);
         Path main = Files.writeString(dir.resolve("Book.java"), BOOK);
         assertBooksOrIsRefused("source", List.of(Programs.agent(), "-cp", Programs.classPath(), main.toString()));
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "class Base {}, extends, its superclass Base has no class file",
+        "interface Base { default void book() {} }, implements, its interface Base has default methods"
+    })
+    void aSharedClassIsRefusedIfItsSupertypeCannotBeWovenForIt(String base, String relation, String refusal)
+            throws Exception {
+        Files.writeString(dir.resolve("Base.java"), base);
+        Files.writeString(dir.resolve("Dock.java"), DOCK.replace("class Dock", "class Dock " + relation + " Base"));
+        String loadsFirst = relation.equals("implements") ? "Base.class.getName();" : "";
+        Path main = Files.writeString(dir.resolve("Book.java"), BOOK.replace("try (", loadsFirst + "try ("));
+        List<String> launch = List.of(Programs.agent(), "-cp", Programs.classPath(), main.toString());
+        try (Command client = Programs.java(launch, cluster.dir().toString(), relation)) {
+            client.awaitExit();
+            assertThat(client.output()).contains("RefusedError", refusal);
+        }
+    }
+
     @Test
-    @KnownBug(value = "aot-cache-client", failsWith = "the released bookings.*saved 0")
     void aClientWhoseClassesComeFromAnAotCacheSavesItsWritesOrIsRefused() throws Exception {
         Path jar = dir.resolve("book.jar");
         ToolProvider.findFirst("jar")

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weft.local.ClusterSpec;
 import dev.weft.local.Signals;
 import dev.weft.tests.harness.Command;
-import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.Programs;
 import dev.weft.tests.harness.Promises;
 import dev.weft.tests.harness.TestCluster;
@@ -175,14 +174,12 @@ class SpringBootJarTest {
     }
 
     @Test
-    @KnownBug(value = "nested-jar-default-method", failsWith = "the bookings.*\\[1, 1, 1\\] \\[\\]")
     void aDefaultMethodRunsOnTheOwnerThoughItsInterfaceLoadsFirst() throws Exception {
-        assertThat(outcome("Booking")).as("the bookings").isIn("outcome: [1, 2, 3] [a, b, c]", "outcome: refused");
+        assertThat(outcome("Booking")).as("the bookings").isEqualTo("outcome: [1, 2, 3] [a, b, c]");
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"get", "result"})
-    @KnownBug(value = "nested-jar-unscanned", failsWith = "the use of a renamed class.*BOOT-INF.classes.Pier")
     void aRenamedClassCanBeUsed(String way) throws Exception {
         try (Command client = launch("Renaming", way)) {
             client.awaitExit();
@@ -191,7 +188,6 @@ class SpringBootJarTest {
     }
 
     @Test
-    @KnownBug(value = "nested-jar-unscanned", failsWith = "differs from itself.*outcome: true true")
     void aConstantStaysItselfThoughItsClassLoadsFirst() throws Exception {
         assertThat(outcome("Planning"))
                 .as("whether the constant differs from itself, in the client and on the node")
@@ -200,7 +196,6 @@ class SpringBootJarTest {
 
     @Test
     @Tag("long")
-    @KnownBug(value = "death-in-class-loading", failsWith = "the later requests.*ClassFormatError", racy = true)
     void aThreadThatFailsWhileItLoadsAClassLeavesThatClassUsable() throws Exception {
         Programs.compile(dir.resolve("Serving"), "Gate", GATE);
         pack("Serving", SERVING + endpoints(16, 250));

@@ -52,17 +52,32 @@ public final class SharedRules {
         return null;
     }
 
+    /** Declares the supertypes of a shareable type. Returns the cause and the fix if it is too late for one. */
+    public static @Nullable String lateAncestor(Hierarchy hierarchy, String name) {
+        String late = hierarchy.addAncestors(name);
+        if (late == null) {
+            return null;
+        }
+        return hierarchy.info(late).isInterface()
+                ? "its interface " + Names.dotted(late) + " has default methods, and was in use before Weft saw that a"
+                        + " shared class implements it. Put the compiled shared class on the JVM's class path."
+                : "its superclass " + Names.dotted(late) + " was in use before Weft saw that a shared class extends it."
+                        + " Annotate the superclass with @Shared, or put this class on the JVM's class path.";
+    }
+
     /** For a shared class: the cause and the fix, or null if it is fine. */
     public static @Nullable String refusal(Hierarchy hierarchy, ClassModel model, Map<MethodModel, Listing> methods) {
         String name = model.thisClass().asInternalName();
-        String late = hierarchy.addAncestors(name);
+        String late = lateAncestor(hierarchy, name);
         if (late != null) {
-            return "its superclass " + Names.dotted(late)
-                    + " was in use before Weft saw that a shared class extends it."
-                    + " Annotate the superclass with @Shared, or put this class on the JVM's class path.";
+            return late;
         }
         String base =
                 Objects.requireNonNull(hierarchy.wovenChain(name).getLast().superclass());
+        if (hierarchy.info(base).isMissing()) {
+            return "its superclass " + Names.dotted(base) + " has no class file that Weft could read."
+                    + " Compile both classes first, and put them on the JVM's class path.";
+        }
         if (!hierarchy.isStateless(base)) {
             return "it extends " + Names.dotted(base)
                     + ", whose fields and methods Weft cannot move to the object's node."

@@ -40,7 +40,8 @@ public record ClassInfo(
         Set<String> finalGetters,
         boolean woven,
         boolean annotated,
-        boolean writesItself) {
+        boolean writesItself,
+        boolean hasInstanceCode) {
 
     /** A load of this, a read of its field and a return. */
     private static final int GETTER_BYTES = 5;
@@ -94,7 +95,10 @@ public record ClassInfo(
                 hasAnnotation(model, Shared.class),
                 model.methods().stream()
                         .anyMatch(method ->
-                                WRITE_HOOKS.contains(method.methodName().stringValue())));
+                                WRITE_HOOKS.contains(method.methodName().stringValue())),
+                model.methods().stream()
+                        .anyMatch(method ->
+                                (method.flags().flagsMask() & (ClassFile.ACC_STATIC | ClassFile.ACC_ABSTRACT)) == 0));
     }
 
     private static Set<String> finalGetters(ClassModel model) {
@@ -117,7 +121,7 @@ public record ClassInfo(
     /** Stands in for a class that is not there, such as a library's optional dependency. */
     static ClassInfo missing(String name) {
         return new ClassInfo(
-                name, 0, Names.OBJECT, List.of(), List.of(), Set.of(), Set.of(), Set.of(), false, false, false);
+                name, 0, Names.OBJECT, List.of(), List.of(), Set.of(), Set.of(), Set.of(), false, false, false, false);
     }
 
     public static boolean hasAnnotation(AttributedElement element, Class<?> annotation) {

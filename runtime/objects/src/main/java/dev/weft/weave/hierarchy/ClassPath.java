@@ -2,8 +2,13 @@ package dev.weft.weave.hierarchy;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.JarURLConnection;
 import java.net.URI;
 import java.net.URL;
+import java.net.URLClassLoader;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -78,6 +83,32 @@ public final class ClassPath {
                     + " folder of them, or a folder of compiled classes.");
         }
         return classPath;
+    }
+
+    /** What a loader finds on this machine, also in nested jars. Like the loader, it passes over what cannot be opened. */
+    public static ClassPath ofLoader(URLClassLoader loader) {
+        ClassPath classPath = new ClassPath(List.of());
+        for (URL url : loader.getURLs()) {
+            try {
+                classPath.add(url);
+            } catch (IOException | UncheckedIOException | IllegalArgumentException _) {
+                // A shared class that no scan has seen is still checked when it loads.
+            }
+        }
+        return classPath;
+    }
+
+    private void add(URL url) throws IOException {
+        if (url.getProtocol().equals("file")) {
+            // The JDK's loader also takes a URL with spaces, which is no URI.
+            add(Path.of(URLDecoder.decode(url.getPath().replace("+", "%2B"), StandardCharsets.UTF_8)));
+        } else if (url.toString().matches("jar:(file|nested):.*")
+                && url.openConnection() instanceof JarURLConnection connection) {
+            JarFile jar = connection.getJarFile();
+            index(
+                    new Root(Path.of(jar.getName()), url, jar, null),
+                    jar.versionedStream().map(JarEntry::getName));
+        }
     }
 
     /** The fewest jars and folders that hold all of it, in their order. They need none of the manifests' paths. */

@@ -25,7 +25,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -73,15 +72,23 @@ public final class Hierarchy implements ClassHierarchyResolver {
 
     /** The same, but reads only the classes that mattered when an earlier JVM scanned this class path. */
     public void scan(ClassPath classPath, WovenCache cache) {
-        Function<String, byte @Nullable []> files = name -> cache.checked(name, classPath.read(name));
-        byte[] known = cache.get(SCAN);
+        scan(name -> cache.checked(name, classPath.read(name)), classPath, cache, SCAN);
+    }
+
+    /** The same for the loader of that name, whose jars are nested in the cache's inputs. */
+    public void scanNested(ClassPath classPath, WovenCache cache, String loaderName) {
+        scan(name -> cache.checked(name, classPath.read(name), true), classPath, cache, SCAN + " " + loaderName);
+    }
+
+    private void scan(Function<String, byte @Nullable []> files, ClassPath classPath, WovenCache cache, String key) {
+        byte[] known = cache.get(key);
         if (known != null) {
             scan(files, new String(known, StandardCharsets.UTF_8).lines().toList());
             return;
         }
         Set<String> found = new TreeSet<>(scan(files, classPath.names()));
         formerNames.keySet().forEach(name -> found.add(name.replace('.', '/')));
-        cache.put(SCAN, String.join("\n", found).getBytes(StandardCharsets.UTF_8));
+        cache.put(key, String.join("\n", found).getBytes(StandardCharsets.UTF_8));
     }
 
     private List<String> scan(Function<String, byte @Nullable []> files, Collection<String> names) {
@@ -90,7 +97,13 @@ public final class Hierarchy implements ClassHierarchyResolver {
         for (String name : names) {
             byte[] bytes = Objects.requireNonNull(files.apply(name));
             String text = new String(bytes, StandardCharsets.ISO_8859_1);
-            maybeSuperclass(bytes).ifPresent(parent -> superclasses.put(name, parent));
+            String parent = maybeSuperclass(name, bytes);
+            if (parent == null) {
+                continue;
+            }
+            if (!parent.startsWith("java/")) {
+                superclasses.put(name, parent);
+            }
             if (text.contains(RENAMED)) {
                 formerNames.put(Names.dotted(name), formerNames(ClassFile.of().parse(bytes)));
             }
@@ -124,16 +137,16 @@ public final class Hierarchy implements ClassHierarchyResolver {
         }
     }
 
-    /** A file that is no class is refused when it is loaded, if it ever is. */
-    private static Optional<String> maybeSuperclass(byte[] bytes) {
+    /** Null for a file that is not the class of that name, such as one that is nested for another loader to find. */
+    private static @Nullable String maybeSuperclass(String name, byte[] bytes) {
         try {
-            return ClassFile.of()
-                    .parse(bytes)
-                    .superclass()
+            ClassModel model = ClassFile.of().parse(bytes);
+            return model.superclass()
+                    .filter(_ -> model.thisClass().name().equalsString(name))
                     .map(ClassEntry::asInternalName)
-                    .filter(name -> !name.startsWith("java/"));
+                    .orElse(null);
         } catch (IllegalArgumentException e) {
-            return Optional.empty();
+            return null;
         }
     }
 
@@ -153,18 +166,22 @@ public final class Hierarchy implements ClassHierarchyResolver {
                 .toList();
     }
 
-    /** Returns a superclass for which it is too late, if there is one. */
+    /** Returns a superclass, or an interface with code for its instances, for which it is too late, if there is one. */
     public @Nullable String addAncestors(String name) {
         String late = null;
         for (String parent : parents(info(name))) {
             ClassInfo info = info(parent);
-            if (info.woven()) {
+            if (info.woven() || info.isMissing()) {
                 boolean added = isShared(parent) || ancestors.add(parent);
                 String above = addAncestors(parent);
-                late = !added && !info.isInterface() ? parent : above != null ? above : late;
+                late = !added && !isBareInterface(info) ? parent : above != null ? above : late;
             }
         }
         return late;
+    }
+
+    private static boolean isBareInterface(ClassInfo info) {
+        return info.isInterface() && !info.hasInstanceCode();
     }
 
     /** Takes the class in hand as it is, since it may have no class file. */
@@ -177,8 +194,8 @@ public final class Hierarchy implements ClassHierarchyResolver {
     public ClassInfo info(String name) {
         ClassInfo info = infos.get(name);
         if (info == null) {
-            info = read(name);
-            infos.put(name, info);
+            ClassInfo read = read(name);
+            info = Objects.requireNonNullElse(infos.putIfAbsent(name, read), read);
         }
         return info;
     }

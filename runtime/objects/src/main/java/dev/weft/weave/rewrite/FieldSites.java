@@ -6,6 +6,7 @@ import dev.weft.values.bytecode.Operands;
 import dev.weft.weave.analysis.Uses;
 import dev.weft.weave.code.Boxing;
 import dev.weft.weave.code.Names;
+import dev.weft.weave.code.Targets;
 import dev.weft.weave.hierarchy.ClassInfo.FieldInfo;
 import dev.weft.weave.hierarchy.Hierarchy;
 import java.lang.classfile.ClassFile;
@@ -36,6 +37,10 @@ final class FieldSites {
     }
 
     static void weave(WovenMethod site, int index, FieldInstruction access) {
+        if (isUnknown(site, access)) {
+            Targets.copy(site.code, access);
+            site.hook("usingUnknownField");
+        }
         long searched = isPut(access) || !site.readsNoted ? note(site, index, access, true) : 0;
         TransientSites.before(site, index, access);
         if (setsConstant(site, access)) {
@@ -74,6 +79,18 @@ final class FieldSites {
                     new Uses(site.listing, site.operands).of(index));
         }
         TransientSites.after(site, index, access);
+    }
+
+    /** Whether no class file declares this instance field. Its class may yet be made, and be shared. */
+    private static boolean isUnknown(WovenMethod site, FieldInstruction access) {
+        String owner = access.owner().asInternalName();
+        // A constructor may set its own field before any hook can be given its object, and hidden classes share names.
+        boolean isOwn = owner.equals(site.owner.info.name())
+                && site.owner.model.fields().stream()
+                        .anyMatch(field -> field.fieldName().equals(access.name()));
+        return !isStatic(access)
+                && !isOwn
+                && site.owner.hierarchy.field(owner, access.name().stringValue()) == null;
     }
 
     /** Whether the value may be a sentinel. A class file older than Java 5 cannot name its own class. */

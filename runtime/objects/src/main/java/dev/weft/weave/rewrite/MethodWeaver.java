@@ -148,6 +148,10 @@ final class MethodWeaver {
             }
             updates.after(i);
             guards.after(i);
+            if (ClassDefining.mayGiveLoader(owner.hierarchy, listing.at(i))) {
+                site.code.dup();
+                site.hook("mayBeLoader");
+            }
             changes.after(i);
             if (diverted != null) {
                 code.labelBinding(diverted);

@@ -93,6 +93,9 @@ public final class Weaver {
 
     private byte[] build(ClassModel model, boolean castsAtMerges) {
         WovenClass owner = new WovenClass(hierarchy, model, castsAtMerges);
+        if (owner.refusal != null && hierarchy.info(owner.superclass()).isMissing()) {
+            return refusing(model, owner.refusal); // Its members could clash with those that the superclass will get.
+        }
         List<ClassDesc> merged = new ArrayList<>();
         byte[] woven = classFile
                 .withOptions(ClassFile.ClassHierarchyResolverOption.of(type -> {

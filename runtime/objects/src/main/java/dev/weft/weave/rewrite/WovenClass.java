@@ -62,6 +62,10 @@ final class WovenClass {
         this.desc = model.thisClass().asSymbol();
         this.shared = hierarchy.isShared(info.name());
         this.shareable = hierarchy.isShareable(info.name());
+        if (shareable && info.isInterface()) {
+            // It may have had no class file when the shared class was woven, so that its own parents were unknown.
+            hierarchy.addAncestors(info.name());
+        }
         this.root = shareable && !info.isInterface() && !hierarchy.isWoven(superclass());
         this.pathToOuter =
                 shareable || model.majorVersion() < ClassFile.JAVA_7_VERSION ? List.of() : pathToOuter(hierarchy, info);

@@ -5,6 +5,7 @@ import static dev.weft.tests.harness.Promises.retrying;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junit.jupiter.api.Tag;
 import dev.weft.LogicalThread;
 import dev.weft.Shared;
 import dev.weft.Weft;
@@ -127,6 +128,8 @@ class UnlockedCallsTest {
         FUTURE,
         LATCH,
         QUEUE,
+        STATIC,
+        UNREAD_LATCH,
         LOCK
     }
 
@@ -135,6 +138,9 @@ class UnlockedCallsTest {
         static final CompletableFuture<Integer> FUTURE = new CompletableFuture<>();
         static final CountDownLatch LATCH = new CountDownLatch(1);
         static final Queue<Integer> QUEUE = new LinkedBlockingQueue<>();
+        static final CountDownLatch UNREAD_LATCH = new CountDownLatch(1);
+        static volatile boolean done;
+        static volatile int round;
     }
 
     @Shared
@@ -152,6 +158,8 @@ class UnlockedCallsTest {
                 case FUTURE -> Local.FUTURE.complete(42);
                 case LATCH -> Local.LATCH.countDown();
                 case QUEUE -> Local.QUEUE.add(42);
+                case STATIC -> Local.done = true;
+                case UNREAD_LATCH -> Local.UNREAD_LATCH.countDown();
                 case LOCK -> {
                     lock.lock();
                     try {
@@ -171,9 +179,22 @@ class UnlockedCallsTest {
                 case FUTURE -> Local.FUTURE.isDone();
                 case LATCH -> Local.LATCH.getCount() == 0;
                 case QUEUE -> Local.QUEUE.poll() != null;
+                case STATIC -> Local.done;
+                case UNREAD_LATCH -> Local.UNREAD_LATCH.getCount() == 0;
                 case VOLATILE, LOCK -> found;
             };
-            return signalled ? best : 0;
+            return signalled ? best : -1;
+        }
+
+        void improve(int rounds) throws InterruptedException {
+            while (best < rounds) {
+                Local.round = ++best;
+            }
+            Thread.sleep(600_000);
+        }
+
+        int round() {
+            return Local.round;
         }
 
         int best() {
@@ -185,15 +206,15 @@ class UnlockedCallsTest {
         return Weft.get(Solver.class, "{solvers}" + signal);
     }
 
-    /** A lock does keep the write, so the mark does not cover its loss. */
     @Test
-    @KnownBug(
-            value = "call-signals-before-its-save",
-            failsWith = "signals whose write was lost.*but was: \\[((VOLATILE|MAP|FUTURE|LATCH|QUEUE)(, )?)+]")
     void aWriteThatARunningCallHasSignalledOutlivesTheNode() throws Exception {
         for (Signal signal : Signal.values()) {
             Weft.start(() -> solver(signal).solve(signal));
-            while (solver(signal).bestIfSignalled(signal) != 42) {
+            // These two are heard in another object, so no reader saves for the solver.
+            Solver listener = signal == Signal.STATIC || signal == Signal.UNREAD_LATCH
+                    ? Weft.get(Solver.class, "{solvers}listener")
+                    : solver(signal);
+            while (listener.bestIfSignalled(signal) < 0) {
                 Thread.sleep(20);
             }
         }
@@ -205,5 +226,21 @@ class UnlockedCallsTest {
             }
         }
         assertThat(lost).as("signals whose write was lost").isEmpty();
+    }
+
+    @Test
+    @Tag("long")
+    @KnownBug(value = "call-signals-before-its-save", failsWith = "the last round that was heard of")
+    void soDoesOneThatItHasToldOfInAStaticAfterManyOthers() throws Exception {
+        Solver solver = Weft.get(Solver.class, "{rounds}solver");
+        Weft.start(() -> {
+            solver.improve(100);
+            return null;
+        });
+        while (Weft.get(Solver.class, "{rounds}listener").round() != 100) {
+            Thread.sleep(20);
+        }
+        Faults.kill(Weft.get(Box.class, "{rounds}").node());
+        assertThat(retrying(solver::best)).as("the last round that was heard of").isEqualTo(100);
     }
 }

@@ -98,6 +98,19 @@ interface LockingFacade extends Locking, Calling, Facade {
     }
 
     @Override
+    default void saveBeforeSignal() {
+        ThreadSegment segment = process().segment();
+        if (segment.death() == null && segment.snapshots() == 0 && !ClassInits.isRunning(Thread.currentThread())) {
+            try {
+                CallParts.of(segment).unlocked().signalling(Objects.requireNonNull(segment.frame()));
+                segment.resume();
+            } catch (ThreadFailedError e) {
+                Objects.requireNonNull(segment.death()).postponeError(); // the signal may be a handler's clean-up
+            }
+        }
+    }
+
+    @Override
     default void checkpoint() {
         ThreadSegment segment = process().segments().get();
         if (segment != null && segment.frame() != null) {

@@ -137,8 +137,8 @@ public final class BarrierHooks {
 
     /** As {@link #changingByCall}, for an argument. The JDK may signal through that, as {@code Collections.addAll} does. */
     public static @Nullable Object changingArgument(@Nullable Object target) {
-        if (TaskSignals.any() && target instanceof Collection) {
-            TaskSignals.publishing(target);
+        if (target instanceof Collection) {
+            ThreadHooks.publishing(target);
         }
         return changingByCall(target);
     }

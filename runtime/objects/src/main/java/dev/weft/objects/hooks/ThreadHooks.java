@@ -24,7 +24,7 @@ public final class ThreadHooks {
     /** Before a call on that object, or some other step, may tell another thread or the outside that this went on. */
     public static void publishing(@Nullable Object via) {
         boolean isSilent = via != null && (via.getClass() == ArrayList.class || via.getClass() == HashMap.class);
-        if (!isSilent && TaskSignals.any()) {
+        if (!isSilent) {
             TaskSignals.publishing(via);
         }
     }
@@ -41,9 +41,7 @@ public final class ThreadHooks {
 
     /** Before a store into a volatile field of that object. */
     public static void publishingIn(@Nullable Object target) {
-        if (TaskSignals.any()) {
-            TaskSignals.publishingIn(target);
-        }
+        TaskSignals.publishingIn(target);
     }
 
     public static void poll() {

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Has a task's changes saved before it lets anyone know that it went on. The save at its end is not enough, since a
- * worker may never end.
+ * worker may never end. A call's signals go on to {@link CallSignals}.
  */
 public final class TaskSignals {
     private static final Set<Class<?>> IN_MEMORY = Set.of(
@@ -59,7 +59,7 @@ public final class TaskSignals {
 
     /** Before the thread signals by a call on that object, or in a way that is not known. */
     public static void publishing(@Nullable Object via) {
-        if (!FrameMemo.isInNoTask() && (via == null || SIGNALS.get(via.getClass()))) {
+        if (!FrameMemo.isInNoFrame() && (via == null || SIGNALS.get(via.getClass()))) {
             publishingIn(via);
         }
     }
@@ -67,14 +67,15 @@ public final class TaskSignals {
     /** As {@link #publishing}, whatever the object's class. A change to a part is saved by whoever reads it. */
     public static void publishingIn(@Nullable Object via) {
         Threads threads = CurrentThreads.maybe();
-        if (threads == null || FrameMemo.isInNoTask()) {
+        if (threads == null || FrameMemo.isInNoFrame()) {
             return;
         }
         Frame frame = threads.frame();
-        if (via != null
-                && frame != null
-                && frame.tasks().isVisiting()
-                && (Identity.of(via) != null || Parts.isClaimed(via))) {
+        if (frame != null && !frame.tasks().isVisiting()) {
+            CallSignals.publishing(threads, frame, via);
+            return;
+        }
+        if (via != null && frame != null && isInState(via)) {
             FrameTasks.publish(frame);
             if (HandedParts.canBeAwaited(via)) {
                 FrameTasks.wake(frame);
@@ -89,6 +90,10 @@ public final class TaskSignals {
                 FrameTasks.failWaitersIfLost(frame);
             }
         }
+    }
+
+    static boolean isInState(Object via) {
+        return Identity.of(via) != null || Parts.isClaimed(via);
     }
 
     /** Before the thread leaves a private lock. That signal cannot be stopped, since an error leaves the lock too. */

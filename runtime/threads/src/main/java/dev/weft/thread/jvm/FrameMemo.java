@@ -8,7 +8,7 @@ import dev.weft.loop.ThreadMemo;
  */
 public final class FrameMemo {
     private static final ThreadMemo EXPOSED = new ThreadMemo();
-    private static final ThreadMemo IN_NO_TASK = new ThreadMemo();
+    private static final ThreadMemo IN_NO_FRAME = new ThreadMemo();
 
     private FrameMemo() {}
 
@@ -17,22 +17,22 @@ public final class FrameMemo {
         return EXPOSED.has(0);
     }
 
-    /** True only if the calling thread has no frame, or that of a call. */
-    public static boolean isInNoTask() {
-        return IN_NO_TASK.has(0);
+    /** True only if the calling thread has no frame. */
+    public static boolean isInNoFrame() {
+        return IN_NO_FRAME.has(0);
     }
 
-    public static void note(boolean isExposed, boolean isInNoTask) {
+    public static void note(boolean isExposed, boolean isInNoFrame) {
         if (isExposed) {
             EXPOSED.note(0);
         }
-        if (isInNoTask) {
-            IN_NO_TASK.note(0);
+        if (isInNoFrame) {
+            IN_NO_FRAME.note(0);
         }
     }
 
     public static void forget(Thread thread) {
         EXPOSED.forget(thread);
-        IN_NO_TASK.forget(thread);
+        IN_NO_FRAME.forget(thread);
     }
 }

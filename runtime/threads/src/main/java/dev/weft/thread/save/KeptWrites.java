@@ -49,7 +49,7 @@ public final class KeptWrites {
     }
 
     /** A save would wait for the update, which waits for the frame. */
-    private static boolean isInUpdate(Frame reader) {
+    static boolean isInUpdate(Frame reader) {
         for (Frame frame = reader;
                 frame != null;
                 frame = frame.tasks().parent() != null ? frame.tasks().parent() : frame.outer) {

@@ -254,6 +254,13 @@ public final class Saves {
         }
     }
 
+    /** As {@link #save}, but it throws where that would wait for a transaction or an update. */
+    void saveOrGiveUp(ThreadSegment segment, ResidentObject resident, Kind kind) {
+        ResidentRefusal.refuseAgain(resident, segment);
+        restorer.lateChanges.saving(resident);
+        saveOnce(segment, resident, kind);
+    }
+
     /** A save of that kind which cannot be made. */
     private record Refused(Kind kind, RefusedError error) implements Kind {
         @Override

@@ -164,6 +164,7 @@ public final class UnlockedWrites {
         Frame frame = segment.frame();
         if (frame != null && !frame.isPaused()) {
             kept.saveIfSeenBy(frame);
+            saveSignalled(frame);
             pause(frame);
         }
     }
@@ -232,6 +233,17 @@ public final class UnlockedWrites {
         }
     }
 
+    /** The call is about to signal outside its object. */
+    public void signalling(Frame call) {
+        if (call.isPaused() || !call.savesForItself() || KeptWrites.isInUpdate(call) || !needsSave(call)) {
+            return;
+        }
+        if (new ForCall(call).tryBy(call.segment)) {
+            call.markSaved();
+            entered(call);
+        }
+    }
+
     public void returning(Frame frame) {
         kept.saveIfSeenBy(frame);
         if (frame.tasks().hasForked()) {
@@ -240,10 +252,63 @@ public final class UnlockedWrites {
             }
         }
         if (!frame.isInHold() && !leavesSaveToCaller(frame)) {
-            save(frame);
-            if (frame.resident.frames.anyPublished()
-                    && ((frame.read | frame.readOnly | frame.reachable()) != 0 || isAwaitingPutOffTask(frame))) {
+            if (!save(frame)) {
+                saveSignalled(frame);
+            }
+            if (frame.resident.frames.anyPublished() && (hasRead(frame) || isAwaitingPutOffTask(frame))) {
                 savePublished(frame);
+            }
+        } else if (frame.isInHold()) {
+            saveSignalled(frame);
+        }
+    }
+
+    private static boolean hasRead(Frame frame) {
+        return (frame.read | frame.readOnly | frame.reachable()) != 0;
+    }
+
+    /** The frame may tell of what it has read, and so of the writes of running calls that have signalled. */
+    private void saveSignalled(Frame reader) {
+        ResidentObject resident = reader.resident;
+        if (!resident.frames.anyPublished()
+                || !(hasRead(reader) || reader.hasReadUnmarked)
+                || KeptWrites.isInUpdate(reader)) {
+            return;
+        }
+        List<Frame> calls;
+        try (var _ = local.loop.lock()) {
+            calls = resident.frames.unsettled();
+            calls.removeIf(call -> !call.hasSignalled()
+                    || call.segment == FrameTasks.callOf(reader).segment
+                    || !call.savesForItself()
+                    || !mayHaveChanges(call));
+        }
+        for (Frame call : calls) {
+            ForCall save = new ForCall(call);
+            if (!reader.isDead() && resident.maySave(reader) && save.tryBy(reader.segment)) {
+                try (var _ = local.loop.lock()) {
+                    Causality.exchangeDepsOnExit(reader.segment, resident);
+                }
+                if (save.rule.wasWhole) {
+                    return;
+                }
+            }
+        }
+    }
+
+    /** Saves a running call's changes. The call may yet put right what cannot be saved, so nobody is refused for that, and nobody waits for it. */
+    private final class ForCall extends ForTask {
+        ForCall(Frame call) {
+            super(call);
+            rule.maySaveHold = false;
+        }
+
+        boolean tryBy(ThreadSegment saver) {
+            try {
+                saves.saveOrGiveUp(saver, rule.frame.resident, this);
+                return true;
+            } catch (RefusedError | RuntimeException _) {
+                return false;
             }
         }
     }
@@ -278,10 +343,12 @@ public final class UnlockedWrites {
     }
 
     /** Saves the changes of a task outside any hold, in its stead. */
-    private final class ForTask implements Saves.Kind {
+    private class ForTask implements Saves.Kind {
         private final Frame task;
+        final WithoutMonitor rule;
 
         ForTask(Frame task) {
+            this.rule = new WithoutMonitor(task, true);
             this.task = task;
         }
 
@@ -293,7 +360,7 @@ public final class UnlockedWrites {
                     return Objects.requireNonNull(resident.state());
                 }
             }
-            return new WithoutMonitor(task, true).byTheRule(saver, resident);
+            return rule.byTheRule(saver, resident);
         }
 
         @Override
@@ -341,25 +408,33 @@ public final class UnlockedWrites {
         }
     }
 
-    private void save(Frame frame) {
-        save(frame, true);
+    /** True if it has saved the whole object. */
+    private boolean save(Frame frame) {
+        return save(frame, true);
     }
 
-    private void save(Frame frame, boolean awaitsCommit) {
+    private boolean save(Frame frame, boolean awaitsCommit) {
+        if (!needsSave(frame)) {
+            return false;
+        }
+        WithoutMonitor rule = new WithoutMonitor(frame, awaitsCommit);
+        FrameSaves.awaitSave(frame, true);
+        try {
+            saves.save(frame.segment, frame.resident, rule);
+        } catch (ThreadFailedError failure) {
+            throw lost(frame, failure);
+        } finally {
+            FrameSaves.awaitSave(frame, false);
+        }
+        frame.markSaved();
+        return rule.wasWhole;
+    }
+
+    private static boolean needsSave(Frame frame) {
         boolean clean = frame.saves().log() != null
                 ? isSurelyClean(frame)
                 : (frame.touched() | frame.saves().saving()) == 0;
-        if (!clean && frame.segment.death() == null && frame.resident.maySave(frame)) {
-            FrameSaves.awaitSave(frame, true);
-            try {
-                saves.save(frame.segment, frame.resident, new WithoutMonitor(frame, awaitsCommit));
-            } catch (ThreadFailedError failure) {
-                throw lost(frame, failure);
-            } finally {
-                FrameSaves.awaitSave(frame, false);
-            }
-            frame.markSaved();
-        }
+        return !clean && frame.segment.death() == null && frame.resident.maySave(frame);
     }
 
     private static Error lost(Frame frame, Error error) {
@@ -371,6 +446,12 @@ public final class UnlockedWrites {
     private final class WithoutMonitor implements Saves.Kind {
         private final Frame frame;
         private final boolean awaitsCommit;
+
+        /** Whether the changes of all other calls have been saved with the frame's. */
+        boolean wasWhole;
+
+        /** False if it is refused where it would save half a hold. */
+        boolean maySaveHold = true;
 
         WithoutMonitor(Frame frame, boolean awaitsCommit) {
             this.frame = frame;
@@ -412,7 +493,9 @@ public final class UnlockedWrites {
 
         @Override
         public boolean isNeedless() {
-            return frame.saves().wasSavedByAnother();
+            boolean isSaved = frame.saves().wasSavedByAnother();
+            wasWhole = isSaved && frame.saves().log() == null && frame.resident.holder() == null;
+            return isSaved;
         }
 
         byte[] byTheRule(ThreadSegment saver, ResidentObject resident) {
@@ -423,7 +506,9 @@ public final class UnlockedWrites {
             }
             if (unreleased == 0) {
                 try {
-                    return saves.whole(saver, resident);
+                    byte[] state = saves.whole(saver, resident);
+                    wasWhole = true;
+                    return state;
                 } catch (RefusedError refusal) {
                     if (!mayBeAnothersFault(resident)) {
                         throw refusal;
@@ -497,7 +582,11 @@ public final class UnlockedWrites {
             UnsavedChanges changes = new UnsavedChanges(
                     resident, app.encoding().compare(frame.body(), Objects.requireNonNull(resident.state())));
             UnsavedChanges.Unsaved own = changes.withNeighbours(changes.of(frame));
-            byte[] state = encodeOwn(saver, resident, changes, own, own.all() == 0 ? 0 : changes.byHolder());
+            long holders = own.all() == 0 ? 0 : changes.byHolder();
+            if (!maySaveHold && ((holders & own.fields()) != 0 || own.buildsOnHolder())) {
+                throw new RefusedError("The call has changed what the holder of " + resident.ref + " has changed.");
+            }
+            byte[] state = encodeOwn(saver, resident, changes, own, holders);
             if (frame.segment == saver) {
                 stopWatchingHolder(changes);
             }

@@ -47,6 +47,11 @@ public abstract sealed class FrameMarks extends FrameTimes permits FramePath {
     /** The body's parts were claimed before the call ran, and the barrier has seen all that it did, so {@link #changed} is exact. */
     private boolean exact;
 
+    /** Since it last saved, the call may have told another thread of its writes. Other threads read this. */
+    private volatile boolean signalled;
+
+    private byte countedSignals;
+
     /** The object's {@link FrameSet#saves} when the call began. */
     private final int savesBefore;
 
@@ -102,6 +107,23 @@ public abstract sealed class FrameMarks extends FrameTimes permits FramePath {
         this.exact = exact;
     }
 
+    /** The call is about to signal. Another thread's save does not clear this, since it may come before the signal's own store. */
+    public final void markSignalled() {
+        if (!signalled && frame().resident != null) {
+            frame().resident.frames.markPublished();
+            signalled = true;
+        }
+    }
+
+    /** False once the call has counted that many, which must fit a byte. */
+    public final boolean countSignal(int most) {
+        if (countedSignals >= most) {
+            return false;
+        }
+        countedSignals++;
+        return true;
+    }
+
     // Clearing them
 
     /** The call has exchanged dependencies with its object, which covers all that it has read. */
@@ -117,10 +139,17 @@ public abstract sealed class FrameMarks extends FrameTimes permits FramePath {
         reached = 0;
         filled = 0;
         admitted = 0;
+        if (signalled) {
+            signalled = false;
+        }
         frame().tasks().saved();
     }
 
     // Reading them
+
+    public final boolean hasSignalled() {
+        return signalled;
+    }
 
     /** The fields that the call may have changed and not saved. */
     public final long touched() {

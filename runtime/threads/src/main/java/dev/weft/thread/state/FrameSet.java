@@ -49,8 +49,14 @@ public final class FrameSet {
     /** The save under way has the changes of some frames; see {@link #cover}. */
     boolean covering;
 
-    /** Whether a task's frame has ever {@linkplain FrameTasks#publish published} a change. It is set without the lock. */
-    volatile boolean anyPublished;
+    /** Whether a task has ever {@linkplain FrameTasks#publish published} a change, or a call has signalled. It is set without the lock. */
+    private volatile boolean anyPublished;
+
+    void markPublished() {
+        if (!anyPublished) {
+            anyPublished = true;
+        }
+    }
 
     public boolean anyPublished() {
         return anyPublished;

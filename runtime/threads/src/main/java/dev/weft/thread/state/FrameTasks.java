@@ -145,7 +145,7 @@ public final class FrameTasks {
     /** The frame runs a task, which is about to store into a volatile field or a concurrent part of the state. */
     public static void publish(Frame frame) {
         if (!frame.tasks().published) {
-            frame.resident.frames.anyPublished = true;
+            frame.resident.frames.markPublished();
             inflate(frame).published = true;
         }
     }

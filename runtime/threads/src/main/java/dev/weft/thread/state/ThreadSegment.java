@@ -212,7 +212,7 @@ public final class ThreadSegment extends SegmentHead {
         isFrameMemoised = true;
         FrameMemo.note(
                 frame == null || frame.isExposed(),
-                frame == null || !frame.tasks().isVisiting());
+                frame == null);
     }
 
     void setFrame(@Nullable Frame top) {

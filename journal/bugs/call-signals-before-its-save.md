@@ -1,0 +1,17 @@
+# A running call signalled a write, and a crash lost it
+
+Find `frames/02`, by a model's test.
+
+**How it showed.** A second call saw the signal and returned 42. After a kill the field was 0.
+
+**Cause.** Only a task's signals caused a save.
+
+**Fix.** `CallSignals` marks the call, and a reader of the object saves for it. Before a signal outside the state, the call saves by itself. Nobody is refused for such a save.
+
+**Test.** `UnlockedCallsTest.aWriteThatARunningCallHasSignalledOutlivesTheNode`.
+
+**Cost.** Not measured. Each signal in a call looks its frame up. A reader beside a running call that has signalled stops the object for a save.
+
+**What failed.** A save that took the holder's writes along broke `OverlapTest.aCallWhoseChangeIsUndoneUnderItFails`, and would spread `half-a-hold`. A store into a static was missed at first, since its hook comes before the call is exposed.
+
+**Left.** A write to a holder's field, and a state that cannot be saved just then. Signals that wake nobody cause only 16 saves by one call, or a loop that draws IDs from a static would take quadratic time.

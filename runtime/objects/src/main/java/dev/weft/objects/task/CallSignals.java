@@ -1,0 +1,42 @@
+package dev.weft.objects.task;
+
+import dev.weft.thread.api.Threads;
+import dev.weft.thread.state.Frame;
+import java.util.concurrent.CyclicBarrier;
+import java.util.concurrent.Exchanger;
+import java.util.concurrent.Future;
+import java.util.concurrent.Phaser;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Has the writes of a running call without the monitor saved once it signals. Whoever reads the object afterwards saves for it. A signal
+ * outside the state may reach a thread that reads nothing there, so the call also saves before that.
+ */
+final class CallSignals {
+    /** A loop may count in a static or draw an ID in each round, and each save is a pass over the state. */
+    private static final int MOST_SAVES_THAT_WAKE_NOBODY = 16;
+
+    private CallSignals() {}
+
+    /** Before the call signals by that object, or in a way that is not known. */
+    static void publishing(Threads threads, Frame call, @Nullable Object via) {
+        if (call.isInHold()) {
+            return;
+        }
+        // Only an exposed call can have anything from outside its object in hand.
+        if (call.touched() != 0
+                && (via == null || (call.isExposed() && !TaskSignals.isInState(via)))
+                && ((via != null && wakes(via)) || call.countSignal(MOST_SAVES_THAT_WAKE_NOBODY))) {
+            threads.saveBeforeSignal();
+        }
+        call.markSignalled();
+    }
+
+    private static boolean wakes(Object via) {
+        return HandedParts.canBeAwaited(via)
+                || via instanceof Future
+                || via instanceof Phaser
+                || via instanceof CyclicBarrier
+                || via instanceof Exchanger;
+    }
+}

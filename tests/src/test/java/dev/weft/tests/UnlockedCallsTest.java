@@ -5,7 +5,6 @@ import static dev.weft.tests.harness.Promises.retrying;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.junit.jupiter.api.Tag;
 import dev.weft.LogicalThread;
 import dev.weft.Shared;
 import dev.weft.Weft;
@@ -27,6 +26,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A call without the monitor must save all that it has told of, and none of another thread's hold. */
@@ -100,7 +100,6 @@ class UnlockedCallsTest {
     }
 
     @Test
-    @KnownBug(value = "store-taken-for-a-cache", failsWith = "\\[the ticket's second code]")
     void aHashCodeThatACallHasDrawnOutlastsAnUndoneTransaction() throws Exception {
         Desk desk = Weft.get(Desk.class, "desk");
         desk.visit();
@@ -241,6 +240,8 @@ class UnlockedCallsTest {
             Thread.sleep(20);
         }
         Faults.kill(Weft.get(Box.class, "{rounds}").node());
-        assertThat(retrying(solver::best)).as("the last round that was heard of").isEqualTo(100);
+        assertThat(retrying(solver::best))
+                .as("the last round that was heard of")
+                .isEqualTo(100);
     }
 }

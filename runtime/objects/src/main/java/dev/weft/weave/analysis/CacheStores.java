@@ -1,5 +1,6 @@
 package dev.weft.weave.analysis;
 
+import dev.weft.values.bytecode.Draws;
 import dev.weft.weave.code.Names;
 import dev.weft.weave.hierarchy.ClassInfo.FieldInfo;
 import dev.weft.weave.hierarchy.Hierarchy;
@@ -42,7 +43,9 @@ public final class CacheStores {
         return isGetterOf(hierarchy, method, field)
                 && (isMarked(owner, field)
                         || (method.methodName().equalsString("hashCode")
-                                && (field.is(ClassFile.ACC_TRANSIENT) || isHashOfValue(owner, field))));
+                                && (field.is(ClassFile.ACC_TRANSIENT)
+                                        || (isHashOfValue(owner, field)
+                                                && !Draws.anyIn(method, hierarchy::wovenModel)))));
     }
 
     /** Whether such a store fills a cache if it finds the field null. The method must test for null somewhere. */
@@ -80,7 +83,7 @@ public final class CacheStores {
                         && hierarchy.isSubtype(Names.of(field), Names.of(result)));
     }
 
-    /** Equal objects must have equal hash codes, so a class with its own {@code equals} can always work one out again. */
+    /** Equal objects must have equal hash codes, so a class with its own {@code equals} can work one out again, unless it draws it. */
     private static boolean isHashOfValue(ClassModel owner, FieldInfo field) {
         return field.name().toLowerCase(Locale.ROOT).contains("hash")
                 && owner.methods().stream()

@@ -210,9 +210,7 @@ public final class ThreadSegment extends SegmentHead {
     /** For its own thread, which is loading no object; see {@link FrameMemo}. */
     public void memoiseFrame() {
         isFrameMemoised = true;
-        FrameMemo.note(
-                frame == null || frame.isExposed(),
-                frame == null);
+        FrameMemo.note(frame == null || frame.isExposed(), frame == null);
     }
 
     void setFrame(@Nullable Frame top) {

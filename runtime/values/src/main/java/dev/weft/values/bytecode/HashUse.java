@@ -67,7 +67,8 @@ public record HashUse(
         List<ClassModel> chain = ClassFiles.chain(type);
         List<MethodModel> methods =
                 chain.stream().flatMap(model -> model.methods().stream()).toList();
-        String cache = Classes.overrides(type, "equals", Object.class) ? maybeCache(methods) : null;
+        String kept = Classes.overrides(type, "equals", Object.class) ? maybeCache(methods) : null;
+        String cache = kept == null || drawsItsHash(type, methods) ? null : kept;
         List<String> called = methods.stream()
                 .filter(method -> !isHashCode(method)
                         || (cache == null && !assigned(method).isEmpty()))
@@ -87,6 +88,12 @@ public record HashUse(
                 hasField || !called.isEmpty(),
                 isTable && called.contains("identityHashCode"),
                 cache);
+    }
+
+    private static boolean drawsItsHash(Class<?> type, List<MethodModel> methods) {
+        return methods.stream()
+                .filter(HashUse::isHashCode)
+                .anyMatch(method -> Draws.anyIn(method, name -> ClassFiles.maybeOf(name, type.getClassLoader())));
     }
 
     /** Whether it has a number worked out by another class's method that asks for a hash, as a table may for a key's place. */

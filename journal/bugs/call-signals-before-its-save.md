@@ -12,6 +12,6 @@ Find `frames/02`, by a model's test.
 
 **Cost.** Not measured. Each signal in a call looks its frame up. A reader beside a running call that has signalled stops the object for a save.
 
-**What failed.** A save that took the holder's writes along broke `OverlapTest.aCallWhoseChangeIsUndoneUnderItFails`, and would spread `half-a-hold`. A store into a static was missed at first, since its hook comes before the call is exposed.
+**What failed.** A save that took the holder's writes along broke `OverlapTest.aCallWhoseChangeIsUndoneUnderItFails`, and would spread `half-a-hold`. A call that only fed a queue from its state saved before each element; it now asks the barrier (`aCallThatOnlyGoesOnSignallingDoesNotSaveEachTime`). A store into a static was missed at first, since its hook comes before the call is exposed.
 
 **Left.** A write to a holder's field, and a state that cannot be saved just then. Signals that wake nobody cause only 16 saves by one call, or a loop that draws IDs from a static would take quadratic time.

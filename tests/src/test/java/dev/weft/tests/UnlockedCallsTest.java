@@ -138,12 +138,14 @@ class UnlockedCallsTest {
         static final CountDownLatch LATCH = new CountDownLatch(1);
         static final Queue<Integer> QUEUE = new LinkedBlockingQueue<>();
         static final CountDownLatch UNREAD_LATCH = new CountDownLatch(1);
+        static final Queue<Integer> FED = new LinkedBlockingQueue<>();
         static volatile boolean done;
         static volatile int round;
     }
 
     @Shared
     static class Solver {
+        private final List<Integer> lines = new ArrayList<>();
         private final Map<String, Integer> results = new ConcurrentHashMap<>();
         private final Lock lock = new ReentrantLock();
         private volatile boolean found;
@@ -192,6 +194,17 @@ class UnlockedCallsTest {
             Thread.sleep(600_000);
         }
 
+        /** Returns how many of its lines it has queued. Only the first signal has a change to tell of. */
+        int feed(int count) {
+            List<Integer> own = lines;
+            for (int i = 0; i < count; i++) {
+                own.add(i);
+            }
+            Local.FED.clear();
+            own.forEach(Local.FED::add);
+            return Local.FED.size();
+        }
+
         int round() {
             return Local.round;
         }
@@ -225,6 +238,12 @@ class UnlockedCallsTest {
             }
         }
         assertThat(lost).as("signals whose write was lost").isEmpty();
+    }
+
+    @Test
+    void aCallThatOnlyGoesOnSignallingDoesNotSaveEachTime() throws Exception {
+        Solver solver = Weft.get(Solver.class, "feeder");
+        assertThat(Weft.start(() -> solver.feed(200_000)).join(EVENTUALLY)).isEqualTo(200_000);
     }
 
     @Test

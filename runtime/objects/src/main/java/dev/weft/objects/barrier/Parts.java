@@ -239,8 +239,9 @@ public final class Parts {
     public static void changingUnseen() {
         Frame frame = any ? CurrentThreads.frame() : null;
         Owner owner = frame == null || !frame.hasBody() ? null : ownerOf(Identity.require(frame.body()));
-        if (owner != null) {
+        if (frame != null && owner != null) {
             owner.changed = true;
+            frame.changingUnseen();
         }
     }
 

@@ -181,6 +181,7 @@ public final class BarrierHooks {
     /** Before and after a call that may change any array. */
     public static void changingUnknown() {
         if (WriteBarrier.isOnNow()) {
+            Parts.changingUnseen();
             ChangeReports.changingUnseen();
             ChangeReports.changingUnknown();
         }

@@ -24,7 +24,7 @@ final class CallSignals {
             return;
         }
         // Only an exposed call can have anything from outside its object in hand.
-        if (call.touched() != 0
+        if (call.hasNewsForSignal()
                 && (via == null || (call.isExposed() && !TaskSignals.isInState(via)))
                 && ((via != null && wakes(via)) || call.countSignal(MOST_SAVES_THAT_WAKE_NOBODY))) {
             threads.saveBeforeSignal();

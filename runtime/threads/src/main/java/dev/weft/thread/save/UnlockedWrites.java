@@ -179,7 +179,8 @@ public final class UnlockedWrites {
             return;
         }
         boolean saved = frame.isInHold();
-        if (!saved && !ContainerUpdates.isMidway(frame) && (frame.fresh() != 0 || resident.holder() != null)) {
+        boolean mayHaveChanged = frame.fresh() != 0 || frame.hasSignalled(); // a signal's save ages its marks
+        if (!saved && !ContainerUpdates.isMidway(frame) && (mayHaveChanged || resident.holder() != null)) {
             save(frame);
             saved = true;
         }
@@ -239,7 +240,7 @@ public final class UnlockedWrites {
             return;
         }
         if (new ForCall(call).tryBy(call.segment)) {
-            call.markSaved();
+            call.markSavedForSignal();
             entered(call);
         }
     }

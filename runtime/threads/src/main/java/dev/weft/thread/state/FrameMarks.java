@@ -52,6 +52,9 @@ public abstract sealed class FrameMarks extends FrameTimes permits FramePath {
 
     private byte countedSignals;
 
+    /** The call has saved before a signal, and the barrier has seen all that it has changed since. */
+    private boolean seenSinceSignal;
+
     /** The object's {@link FrameSet#saves} when the call began. */
     private final int savesBefore;
 
@@ -113,6 +116,23 @@ public abstract sealed class FrameMarks extends FrameTimes permits FramePath {
             frame().resident.frames.markPublished();
             signalled = true;
         }
+    }
+
+    /** The call may change a part that no hook names. */
+    public final void changingUnseen() {
+        seenSinceSignal = false;
+    }
+
+    /** The call has saved before a signal. Its parts are claimed if it is exposed, and the barrier then sees its changes. */
+    public final void markSavedForSignal() {
+        markSaved();
+        seenSinceSignal = frame().isExposed();
+    }
+
+    /** Whether the call may have a change that its next signal would tell of. One that only goes on reading has none. */
+    public final boolean hasNewsForSignal() {
+        FrameSaves saves = frame().saves();
+        return (seenSinceSignal ? changed() | saves.owed() | saves.hidden() : touched()) != 0;
     }
 
     /** False once the call has counted that many, which must fit a byte. */

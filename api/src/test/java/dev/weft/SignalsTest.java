@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -46,6 +49,22 @@ class SignalsTest {
             return sleep();
         }));
         assertThatThrownBy(plan::join).hasCauseInstanceOf(InterruptedException.class);
+    }
+
+    @Test
+    void anInterruptEndsAnExecutorsCloseAfterADeadline() throws Exception {
+        CountDownLatch isLate = new CountDownLatch(1);
+        LogicalThread<Integer> plan = Weft.start(() -> Weft.within(Duration.ZERO, () -> {
+            try (ExecutorService pool = Executors.newVirtualThreadPerTaskExecutor()) {
+                assertThatThrownBy(pool.submit(SignalsTest::sleep)::get).isInstanceOf(InterruptedException.class);
+                isLate.countDown();
+            }
+            return 1;
+        }));
+        isLate.await();
+        assertThatThrownBy(() -> plan.join(Duration.ofMillis(200))).isInstanceOf(TimeoutException.class);
+        plan.interrupt();
+        assertThat(plan.join(LONG.dividedBy(2))).isEqualTo(1);
     }
 
     @Test

@@ -1,6 +1,7 @@
 package dev.weft.spi;
 
 import dev.weft.RefusedError;
+import dev.weft.spi.UninterruptibleWaits.Wait;
 import java.nio.LongBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -353,7 +354,10 @@ public abstract class Signals {
         return locked(() -> update(status(shown), action));
     }
 
-    /** For any thread. While the status is off but may be put back, nothing says whether a signal is used up, and so new ones wait. */
+    /**
+     * For any thread. While the status is off but may be put back, nothing says whether a signal is used up. New ones then wait, unless
+     * they could end the wait.
+     */
     private void deliver(Runnable arrival) {
         var _ = locked(() -> {
             arrival.run();
@@ -361,15 +365,28 @@ public abstract class Signals {
             boolean areAllInterrupts = scopes.isEmpty() && !cancelled && !cancelArrived;
             if (shown && !status && !areAllInterrupts) {
                 Thread thread = threadOutsideRuntime();
-                if (thread != null && UninterruptibleWaits.has(thread)) {
+                Wait wait = thread == null ? Wait.NONE : UninterruptibleWaits.of(thread);
+                if (wait == Wait.DEAF) {
                     cancelChildrenIfDue();
                     refreshAt(nowNanos() + LOOK_NANOS);
                     return false;
+                } else if (wait == Wait.CAUGHT) {
+                    return deliverBesideHidden();
                 }
                 status = status(shown); // it may just have been put back
             }
             return update(status, () -> true);
         });
+    }
+
+    /** The earlier signal stays pending, and a new one sets the status again. */
+    private boolean deliverBesideHidden() {
+        int earlier = count();
+        boolean isNew = interruptArrived || (cancelArrived && visible().size() == scopes.size());
+        if (update(true, this::count) > earlier || isNew) {
+            setStatus(true);
+        }
+        return true;
     }
 
     private <T> T update(boolean status, Supplier<T> action) {

@@ -1,24 +1,69 @@
 package dev.weft.spi;
 
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 
 /** Finds a thread in one of the JDK's waits that take its interrupt status off, and set it again when they end. */
 final class UninterruptibleWaits {
-    private static final Pattern METHODS = Pattern.compile("""
+    enum Wait {
+        /** Nothing in the JDK is going to put the status back. */
+        NONE,
+        /** An interrupt has no effect on this wait, which then ends with the status set. */
+        DEAF,
+        /** The JDK's own code catches the {@link InterruptedException} of this wait. It may act on that, and may put the status back. */
+        CAUGHT
+    }
+
+    private static final Pattern DEAF_METHODS = Pattern.compile("""
             java[.]util[.]concurrent[.](
-                CompletableFuture[.]join | Phaser[.](arriveAndAwait|await)Advance | .*[.]close
+                CompletableFuture[.]join | Phaser[.](arriveAndAwait|await)Advance
                 | ForkJoinTask[.](join|invoke|invokeAll|quietlyInvoke) | ForkJoinPool[.]invoke
+                | StructuredTaskScope.*[.]close
                 | locks[.].*[.](lock|readLock|writeLock) | .*Uninterruptibly)""", Pattern.COMMENTS);
+
+    /** Whether each of the JDK's methods that has been met declares {@link InterruptedException}. */
+    private static final Map<String, Boolean> INTERRUPTIBLE = new ConcurrentHashMap<>();
 
     private UninterruptibleWaits() {}
 
     /** This reads the thread's stack. Other code that such a method has called, as a fork-join task, does not count. */
-    static boolean has(Thread thread) {
-        return !thread.equals(Thread.currentThread())
-                && Arrays.stream(thread.getStackTrace())
-                        .takeWhile(frame -> "java.base".equals(frame.getModuleName()))
-                        .anyMatch(frame -> METHODS.matcher(frame.getClassName() + "." + frame.getMethodName())
-                                .matches());
+    static Wait of(Thread thread) {
+        if (thread.equals(Thread.currentThread())) {
+            return Wait.NONE;
+        }
+        List<StackTraceElement> inJdk = Arrays.stream(thread.getStackTrace())
+                .takeWhile(UninterruptibleWaits::isJdks)
+                .toList();
+        if (inJdk.stream().anyMatch(frame -> DEAF_METHODS.matcher(nameOf(frame)).matches())) {
+            return Wait.DEAF;
+        }
+        return inJdk.stream().anyMatch(UninterruptibleWaits::isInterruptible) && !isInterruptible(inJdk.getLast())
+                ? Wait.CAUGHT
+                : Wait.NONE;
+    }
+
+    private static boolean isJdks(StackTraceElement frame) {
+        String module = frame.getModuleName();
+        return module != null && (module.startsWith("java.") || module.startsWith("jdk."));
+    }
+
+    private static String nameOf(StackTraceElement frame) {
+        return frame.getClassName() + "." + frame.getMethodName();
+    }
+
+    /** A frame does not say which overload it is of, so any one counts. */
+    private static boolean isInterruptible(StackTraceElement frame) {
+        return INTERRUPTIBLE.computeIfAbsent(
+                nameOf(frame),
+                _ -> ModuleLayer.boot()
+                        .findModule(frame.getModuleName())
+                        .map(module -> Class.forName(module, frame.getClassName()))
+                        .stream()
+                        .flatMap(type -> Arrays.stream(type.getDeclaredMethods()))
+                        .anyMatch(method -> method.getName().equals(frame.getMethodName())
+                                && List.of(method.getExceptionTypes()).contains(InterruptedException.class)));
     }
 }

@@ -31,12 +31,12 @@ class JdkNamesTest {
     private static final String LOOK_UP = "java/lang/Class\\.(forName|getDeclared(Field|Method|Constructor))"
             + "|java/lang/invoke/MethodHandles\\$Lookup\\.find\\w+";
 
-    /** These look up only public names, or those of the application, of a library or of Weft. */
+    /** These look up only public names, those that a stack shows, or those of the application, of a library or of Weft. */
     private static final String MAY_LOOK_UP = """
             AppClasses AppLambdas Attention CallbackTypes CallSites Catalog Classes CompleterPatch ConstructorAnalysis Death DefaultArguments ExposedMethod Gateway GoneNames Guard
             GuardedThreads IdentitySites IndirectCalls Initialisers JdkSuperclass KnownClasses Loggers LookupSubstitutes LoopLock Program
             ProtocolClasses RefusedClasses RunningVersion ScalaEnums SerialHooks ShapeGenerator SharedClasses SharedType SocketPatch Staging
-            SupertypesFirst Task TimerOwner WarmUp""";
+            SupertypesFirst Task TimerOwner UninterruptibleWaits WarmUp""";
 
     /** A name may be written without its package. */
     private static final List<String> PREFIXES =

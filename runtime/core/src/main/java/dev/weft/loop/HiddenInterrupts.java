@@ -4,7 +4,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** The threads whose interrupt status is off only so that they can park for the loop lock, or until their member has joined again. No other thread may take that status for used up. */
+/** The threads whose interrupt status is off only so that they can park in one of Weft's own waits. No other thread may take that status for used up. */
 public final class HiddenInterrupts {
     private static final Set<Thread> THREADS = ConcurrentHashMap.newKeySet();
     private static final AtomicLong RESTORED = new AtomicLong();

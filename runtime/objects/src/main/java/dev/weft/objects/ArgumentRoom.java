@@ -1,6 +1,7 @@
 package dev.weft.objects;
 
 import dev.weft.RefusedError;
+import dev.weft.loop.HiddenInterrupts;
 import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -69,7 +70,7 @@ public final class ArgumentRoom {
                             + " s. Make fewer such calls at a time, or give the process more heap.");
                 }
                 LockSupport.parkNanos(this, left);
-                interrupted |= Thread.interrupted();
+                interrupted |= HiddenInterrupts.hide();
                 poll.run();
             }
         } finally {
@@ -77,7 +78,7 @@ public final class ArgumentRoom {
             awaited.remove(thread);
             wakeTheFirst();
             if (interrupted) {
-                thread.interrupt();
+                HiddenInterrupts.restore();
             }
         }
     }

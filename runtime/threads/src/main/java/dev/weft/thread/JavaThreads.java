@@ -88,7 +88,7 @@ public final class JavaThreads {
         over.join();
     }
 
-    /** Comes before the calling thread reads its own status, which another signal may be waiting to set. */
+    /** Comes before the calling thread reads its own status, which another signal may be waiting to set, and after it has cleared that. */
     public static void refreshStatus() {
         Signals own = ownSignals();
         if (own != null && own.mayBeStale()) {

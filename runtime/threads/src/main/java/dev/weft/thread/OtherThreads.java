@@ -2,6 +2,7 @@ package dev.weft.thread;
 
 import dev.weft.RefusedError;
 import dev.weft.ThreadFailedError;
+import dev.weft.loop.HiddenInterrupts;
 import dev.weft.loop.Loop;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.base.Limits;
@@ -314,12 +315,17 @@ final class OtherThreads {
     /** As in one process, neither the limit nor the interrupt status stops the join of a thread that has ended. */
     private Reply answer(ThreadParts here, Joins.Query query, long nanos)
             throws InterruptedException, ExecutionException, TimeoutException {
-        if (Thread.interrupted()) {
-            if (!hasEnded(here, query)) {
+        if (HiddenInterrupts.hide()) {
+            Reply reply;
+            try {
+                reply = hasEnded(here, query) ? query.reply().get() : null;
+            } finally {
+                HiddenInterrupts.restore();
+            }
+            if (reply == null) {
+                var _ = Thread.interrupted();
                 throw new InterruptedException();
             }
-            Reply reply = query.reply().get();
-            Thread.currentThread().interrupt();
             runtime.poll(); // a dead thread is woken by an interrupt
             return reply;
         }

@@ -89,7 +89,6 @@ class MixedSignalsTest {
 
     @Test
     @Tag("long")
-    @KnownBug(value = "signal-lost-in-a-wait", failsWith = "bookings after the signal")
     void aCancelOutlastsADeadlineInTheWaitForRoomForArguments() throws Exception {
         Archive archive = Weft.get(Archive.class, "all");
         byte[] megabyte = new byte[1 << 20];
@@ -116,7 +115,6 @@ class MixedSignalsTest {
     }
 
     @Test
-    @KnownBug(value = "signal-lost-in-a-wait", failsWith = "bookings after the signal")
     void aCancelOutlastsADeadlineInTheWaitForAPrivateLock() throws Exception {
         Yard yard = Weft.get(Yard.class, "north");
         Box gate = Box.fresh();
@@ -126,7 +124,6 @@ class MixedSignalsTest {
     }
 
     @Test
-    @KnownBug(value = "signal-lost-in-a-wait", failsWith = "bookings after the signal")
     void aDeadlineOutlastsAnInterruptInMapConcurrent() throws Exception {
         Box bookings = Box.fresh();
         CountDownLatch asked = new CountDownLatch(1);
@@ -169,7 +166,6 @@ class MixedSignalsTest {
     }
 
     @Test
-    @KnownBug(value = "interrupt-misses-close", failsWith = "whether the interrupt has ended close")
     void anInterruptEndsAnExecutorsCloseAfterACancel() throws Exception {
         CompletableFuture<Thread> waiter = new CompletableFuture<>();
         LogicalThread<Long> plan = Weft.start(() -> awaitTask(waiter));
@@ -181,11 +177,24 @@ class MixedSignalsTest {
 
     @Test
     @Tag("long")
-    @KnownBug(value = "interrupt-misses-close", failsWith = "whether the interrupt has ended close")
     void anInterruptEndsAnExecutorsCloseAfterADeadline() throws Exception {
         CompletableFuture<Thread> waiter = new CompletableFuture<>();
         LogicalThread<Long> plan = Weft.start(() -> Weft.within(LIMIT, () -> awaitTask(waiter)));
         assertAnInterruptEndsClose(plan, waiter.get());
+    }
+
+    @Test
+    void aCancelThatWasUsedUpBeforeThatCloseDoesNotComeBack() throws Exception {
+        Box cleanUps = Box.fresh();
+        CompletableFuture<Thread> waiter = new CompletableFuture<>();
+        LogicalThread<Long> plan = Weft.start(() -> {
+            assertThatThrownBy(() -> awaitTask(waiter)).isInstanceOf(InterruptedException.class);
+            return cleanUps.add(1);
+        });
+        Thread thread = waiter.get();
+        plan.cancel();
+        assertAnInterruptEndsClose(plan, thread);
+        assertThat(outcomeOf(plan)).isEqualTo(1L);
     }
 
     @Test

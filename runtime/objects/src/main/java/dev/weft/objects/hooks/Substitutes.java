@@ -152,20 +152,16 @@ public final class Substitutes {
 
     /** Only an interrupt can wake a dead thread, and the holder may be dead too, so that it would never unlock. */
     private static void lockUnlessDead(Lock lock) {
-        boolean interrupted = false;
         while (true) {
             try {
-                if (!lock.tryLock(0, TimeUnit.NANOSECONDS)) {
+                if (Thread.currentThread().isInterrupted() || !lock.tryLock(0, TimeUnit.NANOSECONDS)) {
                     queueFor(lock);
                 }
-                break;
+                return;
             } catch (InterruptedException e) {
+                Thread.currentThread().interrupt(); // the segment keeps it during the wait, in sight of other signals
                 ThreadHooks.woke();
-                interrupted = true;
             }
-        }
-        if (interrupted) {
-            Thread.currentThread().interrupt();
         }
     }
 

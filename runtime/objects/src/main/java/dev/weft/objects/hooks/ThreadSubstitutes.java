@@ -21,7 +21,11 @@ public final class ThreadSubstitutes {
 
     public static boolean interrupted() {
         JavaThreads.refreshStatus();
-        return Thread.interrupted();
+        if (!Thread.interrupted()) {
+            return false;
+        }
+        JavaThreads.refreshStatus();
+        return true;
     }
 
     public static boolean isInterrupted(Thread thread) {

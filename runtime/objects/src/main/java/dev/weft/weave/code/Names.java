@@ -10,6 +10,7 @@ import dev.weft.objects.hooks.LeaseHooks;
 import dev.weft.objects.hooks.LoaderHooks;
 import dev.weft.objects.hooks.LockHooks;
 import dev.weft.objects.hooks.MonitorHooks;
+import dev.weft.objects.hooks.SignalHooks;
 import dev.weft.objects.hooks.TaskHooks;
 import dev.weft.objects.hooks.ThreadHooks;
 import dev.weft.objects.hooks.TransientHooks;
@@ -65,6 +66,7 @@ public final class Names {
                 ThreadHooks.class,
                 BarrierHooks.class,
                 LeaseHooks.class,
+                SignalHooks.class,
                 TaskHooks.class,
                 LoaderHooks.class,
                 LockHooks.class,

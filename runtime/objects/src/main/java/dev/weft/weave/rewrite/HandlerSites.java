@@ -41,7 +41,7 @@ final class HandlerSites {
         for (int i = 0; i < site.listing.size(); i++) {
             ClassEntry type = initialisedBy(site.listing.at(i));
             if (site.listing.at(i) instanceof InvokeInstruction call && isInterruptible(call)) {
-                guard(i, InterruptedException.class, () -> site.hook("woke"));
+                guard(i, InterruptedException.class, () -> site.hook("waitInterrupted"));
             } else if (waitsForOutside(i)) {
                 guard(i, IOException.class, () -> site.hook("woke"));
             } else if (type != null && isAnotherSharedClass(type)) {

@@ -1,0 +1,14 @@
+package dev.weft.objects.hooks;
+
+import dev.weft.thread.JavaThreads;
+
+/** As hooks, for keeping count of a thread's interrupts, cancels and deadlines. */
+public final class SignalHooks {
+    private SignalHooks() {}
+
+    /** A wait has thrown {@link InterruptedException}. The signal is counted as used now, since a later wait may hide whether it is. */
+    public static void waitInterrupted() {
+        ThreadHooks.woke();
+        JavaThreads.refreshStatus();
+    }
+}

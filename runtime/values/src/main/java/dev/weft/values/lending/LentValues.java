@@ -5,6 +5,7 @@ import dev.weft.values.codec.TypeCodec;
 import dev.weft.values.graph.GraphCodec;
 import dev.weft.values.graph.Reuse;
 import dev.weft.values.jdk.JdkTypes;
+import dev.weft.values.jdk.MapNodes;
 import dev.weft.values.lending.Shadow.Entry;
 import dev.weft.values.reflect.IdentityIndex;
 import dev.weft.values.registry.CodecRegistry;
@@ -216,6 +217,7 @@ public final class LentValues {
                 StaleCaches.clearAbove(changed, shadow, codecs);
                 GraphCodec.Numbered read = graphs.readAfter(sent, opaque, reuse, in);
                 roots[0] = read.values()[0];
+                patches.values().forEach(Patch::finish);
                 reportCollected(collected, read.table().objects(), lender);
             });
         } finally {
@@ -339,10 +341,12 @@ public final class LentValues {
         node.reset(codec, table, parts);
         try (var _ = new Refill(List.of(table))) {
             lender.change(List.of(table), () -> {
+                Runnable givingNodesBack = MapNodes.keeping(table, shadow::tokenOf);
                 codec.settle(node);
                 if (!codec.isIntact(node, false)) {
                     codec.keepAll(node, true);
                 }
+                givingNodesBack.run();
             });
         }
         return true;

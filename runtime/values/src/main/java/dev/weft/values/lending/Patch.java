@@ -4,6 +4,7 @@ import dev.weft.values.codec.ArrayCodec;
 import dev.weft.values.codec.GraphNode;
 import dev.weft.values.codec.ReadContext;
 import dev.weft.values.codec.TypeCodec;
+import dev.weft.values.jdk.MapNodes;
 import dev.weft.values.lending.Shadow.Entry;
 import dev.weft.values.object.ObjectCodec;
 import dev.weft.values.reflect.FieldSlot;
@@ -36,6 +37,7 @@ final class Patch {
 
     private @Nullable Object @Nullable [] newParts;
     private boolean hasCollided;
+    private Runnable finishing = () -> {};
 
     /** Comes before the original is compared with the shadow, which so vouches for the copy. */
     Patch(Shadow shadow, Entry entry, @Nullable Object changed, TypeCodec codec) {
@@ -101,10 +103,16 @@ final class Patch {
         } else if (original instanceof Map<?, ?> map && hasSameKeys(parts)) {
             storeValues((Map<?, @Nullable Object>) map, parts);
         } else {
+            finishing = MapNodes.keeping(original, shadow::tokenOf);
             return false;
         }
         newParts = parts;
         return true;
+    }
+
+    /** Comes once the whole reply is read. A map that has been filled whole gets its old entries back. */
+    void finish() {
+        finishing.run();
     }
 
     private void storeInArray(Object then, Object after) {

@@ -1,5 +1,6 @@
 package dev.weft.values.lending;
 
+import dev.weft.model.Ref;
 import dev.weft.values.codec.ArrayCodec;
 import dev.weft.values.codec.TypeCodec;
 import dev.weft.values.format.Primitive;
@@ -25,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -224,12 +226,24 @@ final class Shadow {
                         && Arrays.equals(one, other));
     }
 
-    /** Equal URIs and addresses can still differ in their text. */
     private boolean isSameValue(Object then, Object now) {
-        Class<?> type = then.getClass();
-        boolean hasExactEquals = Scalars.isScalarType(type)
+        return hasExactEquals(then.getClass()) ? then.equals(now) : codecs.isSameShared(then, now);
+    }
+
+    /** Equal URIs and addresses can still differ in their text. */
+    private static boolean hasExactEquals(Class<?> type) {
+        return Scalars.isScalarType(type)
                 || (JdkValues.contains(type.getName()) && !type.getPackageName().equals("java.net"));
-        return hasExactEquals ? then.equals(now) : codecs.isSameShared(then, now);
+    }
+
+    /** Equal for two keys of a lent map if they are {@linkplain #isSame the same}. */
+    Object tokenOf(@Nullable Object key) {
+        if (key == null || hasExactEquals(key.getClass())) {
+            return Optional.ofNullable(key);
+        }
+        Ref shared = codecs.maybeRefOf(key);
+        int number = numbers.find(key);
+        return shared != null ? shared : number >= 0 ? number : key instanceof Enum ? key : new Object();
     }
 
     /** The {@code @LazyInit} field that has this part, if it was null. To fill that is no change. */

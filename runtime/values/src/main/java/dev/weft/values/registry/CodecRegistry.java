@@ -124,6 +124,10 @@ public final class CodecRegistry {
         return ref != null && ref.equals(references.refOf(other));
     }
 
+    public @Nullable Ref maybeRefOf(Object object) {
+        return references.refOf(object);
+    }
+
     /** Whether the object itself may change, whatever its parts do. */
     public boolean isMutable(Object object) {
         return !of(object.getClass()).is(TypeCodec.IMMUTABLE);

@@ -5,11 +5,14 @@ import dev.weft.tests.differential.Differs;
 import dev.weft.tests.differential.Run;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
@@ -177,6 +180,16 @@ public final class Borrowing {
             return prices -> prices.merge(DAY, size, Integer::sum);
         }
 
+        Consumer<Map<Object, Integer>> shifter() {
+            return prices -> {
+                prices.remove(DAY);
+                prices.put("A", size);
+                for (int key = 3; key < 30; key++) {
+                    prices.put(key, size);
+                }
+            };
+        }
+
         Consumer<Berth> checker() {
             return berth -> {
                 if (berth.number < size) {
@@ -313,6 +326,23 @@ public final class Borrowing {
                 price.setValue(price.getValue() * 10);
             }
             return prices;
+        });
+    }
+
+    public static Object alsoANewKeyAndOneThatHasGone(Run run) {
+        var shifter = carrier(run).shifter();
+        return dock(run).call(_ -> {
+            List<Object> outcomes = new ArrayList<>();
+            List<Map<Object, Integer>> maps = List.of(
+                    new HashMap<>(), new LinkedHashMap<>(), new TreeMap<>(Comparator.comparingInt(Object::hashCode)));
+            for (Map<Object, Integer> prices : maps) {
+                List.of(1, new Berth(2), "A", DAY).forEach(key -> prices.put(key, 1));
+                List<Map.Entry<Object, Integer>> entries = new ArrayList<>(prices.entrySet());
+                shifter.accept(prices);
+                entries.forEach(entry -> entry.setValue(entry.getValue() * 10));
+                prices.forEach((key, price) -> outcomes.add(key.hashCode() + "=" + price + " " + prices.get(key)));
+            }
+            return outcomes;
         });
     }
 

@@ -27,9 +27,7 @@ task that had captured it. It would also fail a waiter that keeps a final list i
   (`anElementThatTheHoldAddedAgainDoesNotPassForItsOldNode`, `FieldDiffTest.aTreesEntryIsStaleEvenIfItsKeyWasPutBackAsItWas`). That would have failed every waiter with a stack that has only added its job, so the mark `walked` came back.
 - A concurrent map was replaced if a removed key was mutable, which left a static stale (`FieldDiffTest.aConcurrentMapStaysThoughAMutableKeyComesBack`).
 
-**Open: `undone-round-trip`.** A hold can take an element from a queue or a map and put it back where it was. No comparison shows that, yet the element has a new node.
-An unwound frame is failed by the empty node in its iterator. A task loses its iterator's `remove`, and so does a frame that keeps its stack if nothing else differs, as it would if the hold were released (`BesideAnUndoingTest.norDoesATask`).
-To replace every queue that an undone hold had reached would close this, and would refuse every task that holds one.
+**Left open:** [an element that the hold put back](undone-round-trip.md), and [a replaced queue in a static](queue-in-a-static.md).
 
 **Tests.** `SeededUndoingTest`, and in `BesideAnUndoingTest`: `aConsumerThatFailsLeavesTheItemThatComesBack`, `aProducerThatFailsLeavesTheRoomThatComesBack`,
 `aWaiterLosesNoWriteToAnElementThatTheHoldTookAndPutBack`, `aConsumerOutlivesTheReplacementOfAPartThatItsQueueCannotHold`, `aConcurrentMapInAStaticNeverLacksASavedKeyAndShowsLaterWrites` and `anIteratorThatCameThroughItsOwnQueueLosesNoRemoval`.

@@ -12,8 +12,7 @@ A key whose transaction is being undone answers that from its committed state (`
 **Options.** Placing the keys by their saved hashes needs no call, but would hide them all after an edit of `hashCode`. Answering from the committed state throughout a
 transaction would give the old hash to a load that comes just after a commit.
 
-**Open: `undone-hash`.** The key gives its undone hash to an object that is loaded during the transaction (`soDoesOneThatWasLoadedDuringTheRename`).
-By the code, it also gives it to an undoing on another node, if its own has not yet heard that the transaction is over.
+A load during the transaction had [the same fault](undone-hash.md).
 
 **Test.** `BesideAnUndoingTest.aSetFindsItsSharedKeyAfterAnUndoneRename`.
 

@@ -109,6 +109,8 @@ public enum JdkField {
     SKIP_LIST_MAP_DESCENDING(ConcurrentSkipListMap.class, "descendingMap", Object.class),
 
     // Sorted, immutable and other collections
+    TREE_MAP_ITERATOR_LAST("java.util.TreeMap$PrivateEntryIterator", "lastReturned", Object.class),
+    TREE_MAP_RANGE_ITERATOR_LAST("java.util.TreeMap$NavigableSubMap$SubMapIterator", "lastReturned", Object.class),
     TREE_MAP_COMPARATOR(TreeMap.class, "comparator", Comparator.class),
     TREE_SET_MAP(TreeSet.class, "m", Map.class),
     SKIP_LIST_MAP_COMPARATOR(ConcurrentSkipListMap.class, "comparator", Comparator.class),
@@ -143,6 +145,11 @@ public enum JdkField {
     LINKED_DEQUE_FIRST(LinkedBlockingDeque.class, "first", Object.class),
     LINKED_DEQUE_NODE_ITEM(JdkClass.LINKED_DEQUE_NODE, "item", Object.class),
     LINKED_DEQUE_NODE_NEXT(JdkClass.LINKED_DEQUE_NODE, "next", Object.class),
+    CONCURRENT_QUEUE_ITERATOR_LAST("java.util.concurrent.ConcurrentLinkedQueue$Itr", "lastRet", Object.class),
+    CONCURRENT_DEQUE_ITERATOR_LAST("java.util.concurrent.ConcurrentLinkedDeque$AbstractItr", "lastRet", Object.class),
+    LINKED_QUEUE_ITERATOR_LAST("java.util.concurrent.LinkedBlockingQueue$Itr", "lastRet", Object.class),
+    LINKED_DEQUE_ITERATOR_LAST("java.util.concurrent.LinkedBlockingDeque$AbstractItr", "lastRet", Object.class),
+    TRANSFER_QUEUE_ITERATOR_LAST("java.util.concurrent.LinkedTransferQueue$Itr", "lastRet", Object.class),
     SYNCHRONOUS_QUEUE_FAIR(SynchronousQueue.class, "fair", boolean.class),
 
     // Synchronizers

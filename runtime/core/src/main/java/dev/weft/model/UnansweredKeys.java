@@ -18,6 +18,11 @@ public final class UnansweredKeys {
         return new IllegalStateException(key + NEEDS_BODY);
     }
 
+    /** For a key whose answer depends on writes that may yet be undone. */
+    public static IllegalStateException unsettled(Ref key) {
+        return new IllegalStateException(key + " answers differently since a hold has changed it");
+    }
+
     public static boolean isAbsent(Throwable thrown) {
         return says(thrown, ABSENT);
     }

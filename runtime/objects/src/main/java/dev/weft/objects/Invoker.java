@@ -23,6 +23,7 @@ import dev.weft.thread.state.FrameFailure;
 import dev.weft.thread.state.FramePath;
 import dev.weft.values.Values;
 import dev.weft.values.codec.DeferredOrders;
+import dev.weft.values.codec.KeyUse;
 import dev.weft.values.lending.BorrowedValues;
 import dev.weft.wire.In;
 import java.util.List;
@@ -301,6 +302,12 @@ final class Invoker implements Invoking {
     @Override
     public boolean isProbe(byte[] request) {
         return Messages.mayBeProbe(request) && Messages.idOf(request) != TimerCalls.FIRE;
+    }
+
+    @Override
+    public boolean isOptional(byte[] request) {
+        In in = new In(request);
+        return in.i64() != TimerCalls.FIRE && Messages.keyUse(in) == KeyUse.EXISTING;
     }
 
     @Override

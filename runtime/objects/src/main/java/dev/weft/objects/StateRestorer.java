@@ -1,6 +1,7 @@
 package dev.weft.objects;
 
 import dev.weft.model.Replaced;
+import dev.weft.objects.barrier.LostPlaces;
 import dev.weft.objects.barrier.Parts;
 import dev.weft.objects.shared.Caches;
 import dev.weft.objects.shared.Identity;
@@ -24,6 +25,7 @@ final class StateRestorer implements Undoing {
 
     @Override
     public Replaced restore(Object body, byte[] state, long keep) {
+        LostPlaces.undoing(Identity.require(body));
         Parts.undoing(Identity.require(body));
         Replaced replaced = catalog.filling(body, () -> values.restore(body, state, keep));
         Parts.undone(Identity.require(body));

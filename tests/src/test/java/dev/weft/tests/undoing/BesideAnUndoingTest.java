@@ -14,6 +14,7 @@ import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Faults;
 import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
@@ -23,6 +24,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -31,10 +33,14 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingDeque;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.LinkedTransferQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.Condition;
@@ -317,13 +323,6 @@ class BesideAnUndoingTest {
             return "removed " + first;
         }
 
-        void removeByATask() {
-            String key = Weft.keyOf(this);
-            Iterator<String> each = jobs.iterator();
-            var _ = each.next();
-            Left.EVENTS.put(key + "removed", Left.event(key + "undone").thenRunAsync(() -> each.remove()));
-        }
-
         synchronized int raiseAfterWait() throws InterruptedException {
             Map.Entry<String, Integer> rate = rates.entrySet().iterator().next();
             pause();
@@ -373,20 +372,85 @@ class BesideAnUndoingTest {
         assertThat(afterARoundTrip(other, other::removeAfterWait)).isIn("removed a [b] {a=1}", "failed [a, b] {a=1}");
     }
 
-    @Test
-    @KnownBug(value = "undone-round-trip", failsWith = "removed \\[a, b]")
-    void norDoesATask() throws Exception {
-        Desk desk = fresh(Desk.class);
-        String key = Weft.keyOf(desk);
-        desk.removeByATask();
-        undone(desk::takeAndPutBack);
-        String task = nodeOf(desk).call(() -> {
+    /** What a task's change through an iterator or an entry comes to, after an undone hold has moved its element and put it back. */
+    private static String byATaskAfterARoundTrip(Class<?> type) throws Exception {
+        Rack rack = fresh(Rack.class);
+        String key = Weft.keyOf(rack);
+        rack.fill(type.getName());
+        rack.changeByATask();
+        undone(rack::takeAndPutBack);
+        String task = nodeOf(rack).call(() -> {
             Left.event(key + "undone").complete(null);
-            return Left.event(key + "removed")
-                    .handle((_, thrown) -> thrown == null ? "removed" : Undone.nameOf(thrown))
+            return Left.event(key + "changed")
+                    .handle((_, thrown) -> thrown == null ? "changed" : Undone.nameOf(thrown))
                     .join();
         });
-        assertThat(task + " " + desk.show()).isIn("removed [b] {a=1}", "refused [a, b] {a=1}");
+        return task + " " + rack.show();
+    }
+
+    @Shared
+    static class Rack {
+        private Queue<String> jobs = new ArrayDeque<>();
+        private final Map<String, Integer> rates = new TreeMap<>(Map.of("a", 1, "b", 1, "c", 1));
+
+        @SuppressWarnings("unchecked")
+        synchronized void fill(String type) throws ReflectiveOperationException {
+            Object collection = type.endsWith("ArrayBlockingQueue")
+                    ? new ArrayBlockingQueue<>(3)
+                    : Class.forName(type).getConstructor().newInstance();
+            if (collection instanceof Queue<?> queue) {
+                jobs = (Queue<String>) queue;
+                jobs.addAll(List.of("a", "b"));
+            }
+        }
+
+        void changeByATask() {
+            String key = Weft.keyOf(this);
+            Runnable change;
+            if (jobs.isEmpty()) {
+                var rate = new ArrayList<>(rates.entrySet()).get(1);
+                change = () -> rate.setValue(9);
+            } else {
+                Iterator<String> each = jobs.iterator();
+                var _ = each.next();
+                change = () -> each.remove();
+            }
+            Left.EVENTS.put(key + "changed", Left.event(key + "undone").thenRunAsync(change));
+        }
+
+        synchronized void takeAndPutBack() {
+            for (int left = jobs.size(); left > 0; left--) {
+                jobs.add(jobs.remove());
+            }
+            rates.put("b", rates.remove("b"));
+        }
+
+        synchronized String show() {
+            return jobs.isEmpty() ? rates.toString() : jobs.toString();
+        }
+    }
+
+    @Test
+    void norDoesATask() throws Exception {
+        for (Class<?> type : List.of(
+                ConcurrentLinkedDeque.class,
+                ConcurrentLinkedQueue.class,
+                LinkedBlockingQueue.class,
+                LinkedBlockingDeque.class,
+                LinkedTransferQueue.class)) {
+            assertThat(byATaskAfterARoundTrip(type)).as("%s", type).isIn("changed [b]", "refused [a, b]");
+        }
+    }
+
+    @Test
+    void norDoesItsEntryWriteToTheNextKey() throws Exception {
+        assertThat(byATaskAfterARoundTrip(TreeMap.class)).isIn("changed {a=1, b=9, c=1}", "refused {a=1, b=1, c=1}");
+    }
+
+    @Test
+    @KnownBug(value = "undone-round-trip", failsWith = "changed \\[")
+    void norDoesItInAQueueWithoutNodes() throws Exception {
+        assertThat(byATaskAfterARoundTrip(ArrayBlockingQueue.class)).isIn("changed [b]", "refused [a, b]");
     }
 
     @Shared
@@ -585,7 +649,6 @@ class BesideAnUndoingTest {
     }
 
     @Test
-    @KnownBug(value = "undone-hash", failsWith = "finds its key", racy = true)
     void soDoesOneThatWasLoadedDuringTheRename() throws Exception {
         Club club = fresh(Club.class);
         Member member = Weft.get(Member.class, Weft.keyOf(club));

@@ -9,7 +9,7 @@ import dev.weft.values.reflect.Classes;
 import java.lang.invoke.VarHandle;
 import org.jspecify.annotations.Nullable;
 
-/** What happens around a change while the write barrier is on. It serves {@link Parts}, {@link KeptCopies}, {@link CollectedCopies}, {@link BorrowedStores}, {@link LateStores} and {@link ChangeReports}. */
+/** What happens around a change while the write barrier is on. It serves {@link Parts}, {@link KeptCopies}, {@link CollectedCopies}, {@link LostPlaces}, {@link BorrowedStores}, {@link LateStores} and {@link ChangeReports}. */
 public final class Stores {
     /** Stands for a target whose change the thread has taken on, and had no need to report. */
     private static final Object ADMITTED = new Object();
@@ -75,6 +75,7 @@ public final class Stores {
                 KeptCopies.changing(target);
             }
             CollectedCopies.changing(target);
+            LostPlaces.changing(target);
             BorrowedStores.storing(target);
             checkLateStores(target);
             admitted = Parts.any() && Parts.changing(target);

@@ -34,6 +34,11 @@ public interface Invoking {
         return false;
     }
 
+    /** Whether the request is a load's question to a key, and the load can do without an answer. */
+    default boolean isOptional(byte[] request) {
+        return false;
+    }
+
     /** For one page of a scan of the objects that are stored under this class name. An empty request asks for the lines that {@code ObjectViews} gives. */
     default Viewer viewer(String type, byte[] request) {
         return (_, state) -> state;

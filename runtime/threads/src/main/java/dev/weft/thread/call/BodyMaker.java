@@ -162,6 +162,18 @@ public final class BodyMaker {
         return app.invoking().peek(resident.ref, state, request, isBusy || segment.callDepth() > DEEP_CALLS);
     }
 
+    /** What a key would tell a load if the present hold were undone. Null if no hold has changed it, or the saved state cannot say. */
+    byte @Nullable [] answerWithoutHold(ResidentObject resident, byte[] request) {
+        byte[] state;
+        try (var _ = local.loop.lock()) {
+            boolean mayDiffer = resident.kept() != null || resident.unreleased() != 0;
+            state = mayDiffer && resident.exists() ? resident.state() : null;
+        }
+        return state == null || !app.invoking().isOptional(request)
+                ? null
+                : app.invoking().peek(resident.ref, state, request, true);
+    }
+
     private Object reload(ThreadSegment segment, ResidentObject resident) {
         Transaction transaction = segment.transaction();
         return transaction == null

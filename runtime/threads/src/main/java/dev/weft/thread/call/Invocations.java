@@ -14,6 +14,7 @@ import dev.weft.thread.state.TaskGroup;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
 import dev.weft.wire.Bytes;
+import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +62,9 @@ public final class Invocations {
                 call.reply = Reply.done(reply);
                 return false;
             }
+            if (call.segment.isInsideLoad()) {
+                call.savedAnswer = bodies.answerWithoutHold(call.resident, call.payload);
+            }
             Frame frame = entries.begin(call, app.invoking().isSynchronized(call.ref, call.payload));
             Meters.entered(frame);
             call.unfinished = bodies.entering(frame);
@@ -81,11 +85,18 @@ public final class Invocations {
             if (Reply.isUnwound(reply)) {
                 return Reply.UNWOUND;
             }
-            call.reply = Reply.done(reply);
+            call.reply = Reply.done(call.savedAnswer == null ? reply : unlessUnsettled(call, reply));
         } catch (Throwable e) {
             call.thrown = e;
         }
         return leave(call);
+    }
+
+    /** A hash that a hold has changed is wrong for good if the hold is undone. With no answer, a load uses the one that it has saved. */
+    private byte[] unlessUnsettled(Route call, byte[] reply) {
+        return Arrays.equals(reply, call.savedAnswer)
+                ? reply
+                : app.invoking().failure(UnansweredKeys.unsettled(call.ref));
     }
 
     /** Gives up all that {@link #enter} has taken, and returns what the caller is to get. */

@@ -74,6 +74,9 @@ class Route extends PendingCall {
     /** What {@link BodyMaker#entering} gave. */
     byte @Nullable [] unfinished;
 
+    /** What {@link BodyMaker#answerWithoutHold} gave. */
+    byte @Nullable [] savedAnswer;
+
     /** @param delayMillis how long the operation has already been looking, on other members or for the cluster */
     Route(ThreadSegment segment, Op op, Ref ref, byte[] payload, long nowNanos, int delayMillis) {
         super(ref, nowNanos - delayMillis * Limits.MILLI, segment.pendingCall());

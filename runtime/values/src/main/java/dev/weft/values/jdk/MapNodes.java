@@ -46,7 +46,7 @@ public final class MapNodes {
     }
 
     /** Gives each key a new node, so that no entry from before is the map's. */
-    public static void renew(TreeMap<?, ?> map) {
+    public static void renew(Map<?, ?> map) {
         swap(map, node -> (Map.Entry<?, ?>) COPIERS.get(node.getClass()).blank());
     }
 

@@ -10,6 +10,7 @@ import dev.weft.values.graph.ObjectTables;
 import dev.weft.values.graph.Reuse;
 import dev.weft.values.jdk.CollectionCodec;
 import dev.weft.values.jdk.JdkTypes;
+import dev.weft.values.jdk.MapNodes;
 import dev.weft.values.jdk.Mending;
 import dev.weft.values.object.ObjectCodec;
 import dev.weft.values.reflect.FieldSlot;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +65,9 @@ final class FieldRestorer {
 
     /** The live collections in which an entry or an iterator may have lost its place. */
     private final Set<Object> renewed = Collections.newSetFromMap(new IdentityHashMap<>());
+
+    /** The live TreeMaps, with the fields that lead to each. */
+    private final IdentityHashMap<TreeMap<?, ?>, Long> trees = new IdentityHashMap<>();
 
     /** The live objects that the state was written from, by their numbers in it. Empty if they are not known. */
     private List<Object> originals = List.of();
@@ -121,6 +126,7 @@ final class FieldRestorer {
                 }
             }
         }
+        renewedFields |= renewTrees(keep);
         return new Replaced(
                 replaced,
                 renewedFields,
@@ -128,6 +134,18 @@ final class FieldRestorer {
                 FieldTypes.mayHaveLedTo(changedClasses, all, body),
                 unmarked,
                 stale::isReachedFrom);
+    }
+
+    /** A tree fills the node of a removed key with the next one, and no comparison shows that if the key was put back. Returns the trees' fields. */
+    private long renewTrees(long keep) {
+        long renewedFields = 0;
+        for (var tree : trees.entrySet()) {
+            if ((tree.getValue() & keep) == 0 && !renewed.contains(tree.getKey())) {
+                MapNodes.renew(tree.getKey());
+                renewedFields |= tree.getValue();
+            }
+        }
+        return renewedFields;
     }
 
     /** Chooses how each changed collection is put back, now that it is known which of its elements stay. */
@@ -293,6 +311,11 @@ final class FieldRestorer {
             if (field.slot.isReference()) {
                 EncodedValue then = graphs.encode(field.slot.get(saved.body()));
                 EncodedValue now = graphs.encode(field.slot.get(body));
+                for (Object part : now.objects()) {
+                    if (part instanceof TreeMap<?, ?> tree) {
+                        trees.merge(tree, field.bit, (some, more) -> some | more);
+                    }
+                }
                 if (!now.matches(then) || !pairAll(then.objects(), now.objects())) {
                     changed.put(field, List.of(then, now));
                 }

@@ -4,7 +4,6 @@ import dev.weft.values.object.Reachable;
 import dev.weft.values.reflect.Classes;
 import dev.weft.values.reflect.FieldSlot;
 import dev.weft.values.reflect.IdentityIndex;
-import java.lang.ref.Reference;
 import java.lang.reflect.Array;
 import java.util.AbstractMap;
 import java.util.ArrayDeque;
@@ -127,21 +126,8 @@ final class StaleObjects {
 
     private static boolean isAtATakenElement(Object value) {
         return isIterator(value)
-                && isOfAQueue(value)
-                && Stream.of(Reachable.linksOf(value)).anyMatch(link -> link != null && isEmptyNode(link));
-    }
-
-    /** A linked queue clears the node of an element that is taken, so that it leads only to other nodes. */
-    private static boolean isEmptyNode(Object value) {
-        return isOfAQueue(value)
-                && !(value instanceof Queue || value instanceof Reference)
-                && Stream.of(Reachable.linksOf(value))
-                        .allMatch(link -> link == null || link.getClass() == value.getClass());
-    }
-
-    private static boolean isOfAQueue(Object value) {
-        return Classes.isJdk(value.getClass())
-                && Queue.class.isAssignableFrom(value.getClass().getNestHost());
+                && QueueNodes.isOfAQueue(value)
+                && Stream.of(Reachable.linksOf(value)).anyMatch(link -> link != null && QueueNodes.isEmptyNode(link));
     }
 
     private static boolean anyIsOutside(List<Object> entries, List<Object> maps) {

@@ -1,0 +1,20 @@
+# A task lost its write after an undone hold had put an element back (partly open)
+
+A model's test of [the fix for `design/01` to `06`](undoing-refills-live-collections.md) found it. Its name is `undone-round-trip`.
+
+**How it showed.** A task had an iterator at a queue's first element. A transaction took that element, put it back and threw. The task's `remove` then returned, and the element stayed.
+In a `TreeMap`, the task's entry wrote to the next key.
+
+**Cause.** The collection compared as unchanged, so it stayed. But the element had a new node, and the barrier judged an iterator only by its collection.
+
+**Fix.** The barrier also judges the node at which an iterator stands (`LostPlaces`). A node that has left the state has its claim from before the undoing.
+A queue may go on pointing at an emptied node, so an undoing marks those. A `TreeMap` in an undone field gets new nodes (`MapNodes`).
+
+**Not chosen.** Replacing each queue that the hold had reached would refuse every worker that holds one. Failing each call that keeps its stack and has gone through such a field would spread `walker-fails` to undoings that change nothing.
+
+**Still open.** An `ArrayDeque` and an `ArrayBlockingQueue` have no nodes. And the old nodes have no claims if the object's parts were first claimed during the hold or by its undoing, which leaves calls that keep their stacks; that is by the code.
+
+**Tests.** `BesideAnUndoingTest.norDoesATask` and `norDoesItsEntryWriteToTheNextKey`. `norDoesItInAQueueWithoutNodes` is marked.
+
+**Cost.** One more walk of a claimed state at each undoing, and a copy of the nodes of each such tree. Neither was timed.
+A place in a `TreeMap` is lost even if the undone hold only went through it. A `remove` is also refused if a consumer has taken its element for good, no whole save has followed or the queue still points at the node, and there has been an undoing since.

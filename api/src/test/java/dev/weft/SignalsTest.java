@@ -68,6 +68,19 @@ class SignalsTest {
     }
 
     @Test
+    void anInterruptOfAnOrdinaryThreadOutlastsItsDeadline() throws Exception {
+        Thread own = Thread.currentThread();
+        var _ = Weft.within(Duration.ZERO, () -> {
+            Thread other = Thread.ofPlatform().start(own::interrupt);
+            while (other.isAlive()) {
+                Thread.onSpinWait();
+            }
+            return 0;
+        });
+        assertThat(Thread.interrupted()).isTrue();
+    }
+
+    @Test
     void aCancelComesBackIfItsExceptionLeavesAsATimeout() throws Exception {
         LogicalThread<Boolean> plan = Weft.start(() -> {
             assertThatThrownBy(() -> Weft.within(Duration.ZERO, () -> {

@@ -29,14 +29,21 @@ public final class Cancellation {
 
     public static <V extends @Nullable Object, X extends Exception> V within(
             Signals signals, Duration limit, Action<V, X> body) throws X, TimeoutException {
+        try (var _ = InterruptWatch.open(signals::statusWasSet)) {
+            return withinWatch(signals, limit, body);
+        }
+    }
+
+    private static <V extends @Nullable Object, X extends Exception> V withinWatch(
+            Signals signals, Duration limit, Action<V, X> body) throws X, TimeoutException {
         int scope = signals.begin(Signals.Kind.WITHIN, limit, 0);
         try {
             V result = body.run();
-            signals.requireNoneMissed(scope);
+            signals.requireNoneMerged(scope);
             return result;
         } catch (Exception e) {
-            signals.requireNoneMissed(scope);
-            if (!signals.wasUsed(scope, wrapsInterrupt(e))) {
+            signals.requireNoneMerged(scope);
+            if (!signals.wasUsed(scope, wrapsInterrupt(e)) && !signals.wasUsedUnseen(scope, e)) {
                 throw e;
             }
             signals.restoreUsedAfter(scope);
@@ -46,6 +53,7 @@ public final class Cancellation {
             throw timeout;
         } finally {
             signals.end(scope);
+            signals.requireNoneMissed();
         }
     }
 
@@ -99,6 +107,7 @@ public final class Cancellation {
             return results;
         } finally {
             signals.end(scope);
+            signals.requireNoneMissed();
         }
     }
 

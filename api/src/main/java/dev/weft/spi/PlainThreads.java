@@ -1,6 +1,7 @@
 package dev.weft.spi;
 
 import dev.weft.LogicalThread;
+import dev.weft.RefusedError;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Map;
@@ -49,6 +50,11 @@ final class PlainThreads {
             plain.thrown = thrown;
         }
         plain.signals.endAll();
+        try {
+            plain.signals.requireNoneMissed();
+        } catch (RefusedError refusal) {
+            plain.thrown = refusal;
+        }
         synchronized (ended) {
             plain.isOver = true;
             if (plain.isNamed) {
@@ -91,7 +97,7 @@ final class PlainThreads {
         return ((Plain<?>) current()).signals;
     }
 
-    private @Nullable Signals signalsOfLiving(long number) {
+    private @Nullable PlainSignals signalsOfLiving(long number) {
         Plain<?> plain = byId.get(idOf(number));
         return plain != null && plain.isAlive() ? plain.signals : null;
     }
@@ -191,11 +197,11 @@ final class PlainThreads {
         @Override
         public synchronized void cancel() {
             wasInterrupted = true;
-            signals.cancel();
+            Runnable requireEffect = signals.cancelAndWatch();
             if (standIn != null) {
                 standIn.cancel();
             }
-            signals.requireNotQueued();
+            requireEffect.run();
         }
 
         @Override

@@ -117,10 +117,28 @@ public abstract class Signals {
     /** False if that is not known. */
     protected abstract boolean hasEnded(Child child);
 
-    /** Follows the body of that {@code within}. Throws {@link RefusedError} if a signal may not have had its effect in it. */
-    void requireNoneMissed(int scope) {}
+    /** Under the lock: whether Weft itself is setting the status just now, or the status is not this member's to judge. */
+    protected abstract boolean isStatusExplained();
 
-    // Any thread may call these four.
+    // A plain JVM sees less than woven code does, and can end fewer waits. So it overrides these four.
+
+    /** Whether a status that has come on unannounced is the thread's own doing. */
+    boolean interruptsItselfUnseen() {
+        return false;
+    }
+
+    /** Follows the body of that {@code within}. Throws {@link RefusedError} if its signal may stand for another too. */
+    void requireNoneMerged(int scope) {}
+
+    /** Whether the body that threw this had used up the signal of that {@code within}, and restored it. */
+    boolean wasUsedUnseen(int scope, Exception thrown) {
+        return false;
+    }
+
+    /** Follows the end of a scope or of the thread. Throws {@link RefusedError} if a signal has not had its effect. */
+    void requireNoneMissed() {}
+
+    // Any thread may call these five.
 
     public final void interrupt() {
         deliver(() -> interruptArrived = true);
@@ -144,6 +162,18 @@ public abstract class Signals {
         deliver(() -> {});
     }
 
+    /** For an {@link InterruptWatch}. An interrupt that goes past Weft would merge with a signal that has set the status already. */
+    final void statusWasSet() {
+        var _ = locked(() -> {
+            if (!isStatusExplained() && status(false)) {
+                interrupted = true;
+                shown = true;
+                refresh();
+            }
+            return true;
+        });
+    }
+
     /** False if {@link #refresh} cannot find a signal used up. It takes no lock. */
     public final boolean mayBeStale() {
         return shown;
@@ -154,10 +184,12 @@ public abstract class Signals {
      * used up. It is an ordinary interrupt if there is none, and also if an interrupt or a cancel was used up in the scope of one.
      */
     public final void interruptSelf() {
-        change(() -> {
-            List<Scope> restored = restoreDeadlines();
-            interrupted |= restored.isEmpty() || restored.getFirst().sawInterrupt;
-        });
+        change(this::restoreUsed);
+    }
+
+    private void restoreUsed() {
+        List<Scope> restored = restoreDeadlines();
+        interrupted |= restored.isEmpty() || restored.getFirst().sawInterrupt;
     }
 
     private List<Scope> restoreDeadlines() {
@@ -219,8 +251,14 @@ public abstract class Signals {
         var _ = locked(() -> scopes.get(index).use != 0 && restoreSince(scopes.get(index).use));
     }
 
+    /** Any thread may ask. */
     final boolean hasPendingDeadline() {
-        return update(() -> visible().stream().anyMatch(scope -> scope.pending));
+        return locked(() -> visible().stream().anyMatch(scope -> scope.pending));
+    }
+
+    /** Whether the status is set for that scope's signal alone, and none has been seen to be used up in it. */
+    final boolean isOnlySignal(int index) {
+        return update(() -> scopes.get(index).pending && !scopes.get(index).sawUse && count() == 1);
     }
 
     // Monitors
@@ -251,6 +289,11 @@ public abstract class Signals {
     /** How many signals have been used up. */
     public final long uses() {
         return update(() -> uses);
+    }
+
+    /** Whether an interrupt is among the signals that are pending. */
+    public final boolean hasInterrupt() {
+        return update(() -> interrupted);
     }
 
     /** Brings back the cancel and the deadlines that have been used up since {@link #uses} gave that. Returns whether there were any. */
@@ -393,7 +436,14 @@ public abstract class Signals {
         if (shown && !status) {
             useUp();
         }
-        interrupted |= interruptArrived || (status && !shown);
+        if (status && !shown) {
+            if (interruptsItselfUnseen()) {
+                restoreUsed();
+            } else {
+                interrupted = true;
+            }
+        }
+        interrupted |= interruptArrived;
         cancelled |= cancelArrived;
         interruptArrived = false;
         cancelArrived = false;

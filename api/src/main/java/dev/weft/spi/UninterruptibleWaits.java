@@ -9,8 +9,10 @@ import java.util.regex.Pattern;
 /** Finds a thread in one of the JDK's waits that take its interrupt status off, and set it again when they end. */
 final class UninterruptibleWaits {
     enum Wait {
-        /** Nothing in the JDK is going to put the status back. */
+        /** The thread is in none of the JDK's waits that clear the status. */
         NONE,
+        /** An interrupt ends this wait, and its exception leaves the JDK. */
+        INTERRUPTIBLE,
         /** An interrupt has no effect on this wait, which then ends with the status set. */
         DEAF,
         /** The JDK's own code catches the {@link InterruptedException} of this wait. It may act on that, and may put the status back. */
@@ -40,12 +42,13 @@ final class UninterruptibleWaits {
         if (inJdk.stream().anyMatch(frame -> DEAF_METHODS.matcher(nameOf(frame)).matches())) {
             return Wait.DEAF;
         }
-        return inJdk.stream().anyMatch(UninterruptibleWaits::isInterruptible) && !isInterruptible(inJdk.getLast())
-                ? Wait.CAUGHT
-                : Wait.NONE;
+        if (inJdk.stream().noneMatch(UninterruptibleWaits::isInterruptible)) {
+            return Wait.NONE;
+        }
+        return isInterruptible(inJdk.getLast()) ? Wait.INTERRUPTIBLE : Wait.CAUGHT;
     }
 
-    private static boolean isJdks(StackTraceElement frame) {
+    static boolean isJdks(StackTraceElement frame) {
         String module = frame.getModuleName();
         return module != null && (module.startsWith("java.") || module.startsWith("jdk."));
     }

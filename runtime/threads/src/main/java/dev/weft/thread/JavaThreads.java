@@ -64,6 +64,9 @@ public final class JavaThreads {
         CompletableFuture<Void> over = new CompletableFuture<>();
         try (var _ = segment.loop().lock()) {
             Signals signals = segment.signals();
+            if (segment.transaction() != null) {
+                segment.ownInterrupts().noteDirect();
+            }
             if (signals != null && segment.hasHead() && segment.thread() == thread && !segment.isDead()) {
                 signals.interrupt();
                 return;

@@ -273,7 +273,6 @@ class MixedSignalsTest {
     }
 
     @Test
-    @KnownBug(value = "jdk-interrupt-merges", failsWith = "whether the pool's interrupt is left")
     void theInterruptOfACancelledFutureOutlastsADeadline() throws Exception {
         assertOutlastsADeadline((_, task) -> task.cancel(true));
     }

@@ -13,7 +13,6 @@ import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Command;
 import dev.weft.tests.harness.Invoke;
-import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.TestApps;
 import dev.weft.tests.harness.TestCluster;
 import java.nio.file.Path;
@@ -36,27 +35,21 @@ class SignalsWithoutTheAgentTest {
     }
 
     @Test
-    @KnownBug(value = "single-misreads-a-restored-deadline", failsWith = "the status after within")
     void aDeadlineThatTheMainThreadRestoresEndsWithItsScope() throws InterruptedException {
         runSingle("cleanUpAndRestore");
     }
 
     @Test
-    @KnownBug(
-            value = "single-misreads-a-restored-deadline",
-            failsWith = "what within throws.*IllegalStateException: stopped")
     void itTurnsAnExceptionWithNoCauseIntoATimeout() throws InterruptedException {
         runSingle("restoreAndThrowWithNoCause");
     }
 
     @Test
-    @KnownBug(value = "single-misses-a-refusal", failsWith = "bookings with no refusal")
     void aCancelThatFindsAChildQueueingIsRefused() throws InterruptedException {
         runSingle("cancelAQueueingChild");
     }
 
     @Test
-    @KnownBug(value = "single-misses-a-refusal", failsWith = "bookings with no refusal")
     void aDeadlineThatFindsAVirtualThreadQueueingIsRefused() throws InterruptedException {
         runSingle("queueOnAVirtualThread");
     }

@@ -4,7 +4,6 @@ import static dev.weft.tests.harness.Promises.EVENTUALLY;
 import static dev.weft.tests.harness.Watch.assertHeldUp;
 import static dev.weft.tests.harness.Watch.endsWithin;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.weft.LogicalThread;
 import dev.weft.Weft;
@@ -13,6 +12,10 @@ import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -22,8 +25,16 @@ import org.junit.jupiter.api.Test;
 @OnCluster(nodes = 3)
 class WaitingTransactionsTest {
     @Test
-    @KnownBug(value = "restart-loses-an-interrupt", failsWith = "the interrupted plan's bookings")
     void oneThatRunsAgainKeepsItsInterrupt() throws Exception {
+        assertRunsAgainInterrupted((plan, _) -> plan.interrupt());
+    }
+
+    @Test
+    void andOneThatTheJdkHasSent() throws Exception {
+        assertRunsAgainInterrupted((_, task) -> task.cancel(true));
+    }
+
+    private static void assertRunsAgainInterrupted(BiConsumer<LogicalThread<?>, Future<?>> interrupt) throws Exception {
         Box journal = Box.fresh();
         Box dock = Box.fresh();
         CountDownLatch hasJournal = new CountDownLatch(1);
@@ -36,7 +47,7 @@ class WaitingTransactionsTest {
         }));
         hasJournal.await();
         assertHeldUp(older);
-        LogicalThread<Boolean> plan = Weft.start(() -> Weft.atomically(() -> {
+        FutureTask<Boolean> task = new FutureTask<>(() -> Weft.atomically(() -> {
             dock.add(1);
             hasDock.countDown();
             try {
@@ -46,10 +57,11 @@ class WaitingTransactionsTest {
                 journal.add(1);
             }
         }));
+        LogicalThread<?> plan = Weft.start(Executors.callable(task));
         hasDock.await();
-        plan.interrupt();
+        interrupt.accept(plan, task);
         older.join();
-        var _ = catchThrowable(plan::join);
+        plan.join();
         assertThat(dock.count()).as("the interrupted plan's bookings").isZero();
     }
 

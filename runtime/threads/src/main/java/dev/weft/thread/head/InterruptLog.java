@@ -24,6 +24,39 @@ public final class InterruptLog {
     /** It only steers the scheduler, which reads it without the lock. */
     private long latestSender;
 
+    /** How many have come straight from a Java thread on this member, as far as that is seen. It does not travel. */
+    private int direct;
+
+    /** How far a thread's interrupts had come at some time. */
+    public static final class Mark {
+        private final long[] raised;
+        private final int direct;
+
+        private Mark(InterruptLog log) {
+            raised = log.raised;
+            direct = log.direct;
+        }
+    }
+
+    public void noteDirect() {
+        direct++;
+    }
+
+    public Mark mark() {
+        return new Mark(this);
+    }
+
+    /** Cancels do not count. A series keeps its place in the array, which is never changed once it is there. */
+    public boolean hasInterruptSince(Mark mark) {
+        for (int at = 0; at < raised.length; at += 2) {
+            boolean isNew = at >= mark.raised.length || raised[at + 1] != mark.raised[at + 1];
+            if (isNew && Interrupt.kindOf(raised[at]) == Interrupt.Kind.INTERRUPT) {
+                return true;
+            }
+        }
+        return direct != mark.direct;
+    }
+
     public long latestSender() {
         return latestSender;
     }

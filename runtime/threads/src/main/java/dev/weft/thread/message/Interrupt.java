@@ -46,6 +46,10 @@ public record Interrupt(ThreadId thread, long sender, long number, byte[] record
         return series & ((1L << SENDER_BITS) - 1);
     }
 
+    public static Kind kindOf(long series) {
+        return Kind.values()[(int) (series >>> SENDER_BITS)];
+    }
+
     public Interrupt on(Leg next) {
         return new Interrupt(thread, sender, number, records, next, kind);
     }

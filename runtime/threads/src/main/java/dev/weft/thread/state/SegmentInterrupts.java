@@ -1,6 +1,7 @@
 package dev.weft.thread.state;
 
 import dev.weft.loop.SocketWaits;
+import dev.weft.spi.InterruptWatch;
 import dev.weft.thread.head.InterruptLog;
 import dev.weft.thread.head.ReportTrail;
 import java.util.Arrays;
@@ -17,6 +18,8 @@ public abstract sealed class SegmentInterrupts extends SegmentDeps implements So
 
     /** The head has come back from a call in which it was interrupted. It only steers the scheduler. */
     private boolean hurried;
+
+    private boolean interrupting;
 
     private InterruptLog interrupts = InterruptLog.NONE;
     private ReportTrail trail = ReportTrail.NONE;
@@ -102,8 +105,18 @@ public abstract sealed class SegmentInterrupts extends SegmentDeps implements So
             wake();
             return;
         }
-        running.interrupt();
+        interrupting = true;
+        try {
+            running.interrupt();
+        } finally {
+            interrupting = false;
+        }
         segment.loop().hurry(running);
+    }
+
+    /** For an {@link InterruptWatch}, under the lock: whether the interrupt that it hears of is {@link #interruptJavaThread}'s. */
+    public final boolean isInterrupting() {
+        return interrupting;
     }
 
     public final boolean isInterrupted() {

@@ -177,6 +177,12 @@ public final class SegmentSignals extends Signals {
                 : segment.isInterrupted() || (running != null && HiddenInterrupts.isInterrupted(running));
     }
 
+    /** A status that is set while the head is elsewhere follows that as an interrupt. */
+    @Override
+    protected boolean isStatusExplained() {
+        return segment.isInterrupting() || !segment.hasHead();
+    }
+
     @Override
     protected @Nullable Thread threadOutsideRuntime() {
         return segment.isBlocked() ? null : segment.thread;

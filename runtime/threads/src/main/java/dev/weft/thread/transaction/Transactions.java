@@ -81,22 +81,19 @@ public final class Transactions {
         Transaction attempt = null;
         while (true) {
             attempt = begin(segment, attempt);
-            long uses = segment.signals() == null ? 0 : segment.signals().uses();
             V result;
-            try {
-                result = body.run();
-                commit(segment, attempt);
-            } catch (Throwable thrown) {
-                end(segment, attempt, false);
-                if (!attempt.isRestarting()) {
-                    throw thrown;
+            try (AttemptSignals signals = new AttemptSignals(segment)) {
+                try {
+                    result = body.run();
+                    commit(segment, attempt);
+                } catch (Throwable thrown) {
+                    end(segment, attempt, false);
+                    if (!attempt.isRestarting()) {
+                        throw thrown;
+                    }
+                    signals.restore(thrown);
+                    continue;
                 }
-                boolean isCancelled =
-                        segment.signals() != null && segment.signals().restoreSince(uses);
-                if (!isCancelled && thrown instanceof InterruptedException) {
-                    Thread.currentThread().interrupt(); // the next attempt is to have it
-                }
-                continue;
             }
             end(segment, attempt, true);
             return result;

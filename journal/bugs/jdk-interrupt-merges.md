@@ -1,0 +1,15 @@
+# An interrupt from the JDK's code merged with a deadline
+
+It was a known issue (K38), and a model's test showed it.
+
+**How it showed.** `Future.cancel(true)` hit a pool's thread whose limit had passed. The body returned, and `within` cleared the status.
+
+**Cause.** The JVM has one bit, and only woven calls of `Thread.interrupt` were seen.
+
+**Fix.** `Thread.interrupt` wakes the selector in which its target says that it is blocked, whatever the status was. `within` poses as one, by public methods alone (`InterruptWatch`).
+
+**Cost.** Each `within` makes a few small objects and uses a thread-local. So a node's call that has used it keeps its Java thread until it returns.
+
+**Our wrong guess.** We expected that to cover `shutdownNow` too. But `ThreadPoolExecutor` does not interrupt a worker whose status is set.
+
+**Tests.** `MixedSignalsTest.theInterruptOfACancelledFutureOutlastsADeadline` and `SignalsTest.anInterruptOfAnOrdinaryThreadOutlastsItsDeadline`.

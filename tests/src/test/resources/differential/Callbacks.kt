@@ -8,9 +8,42 @@ import java.util.function.Supplier
 
 class Booking(var note: String = "new")
 
+fun interface Inspector {
+    fun see(booking: Booking)
+}
+
+interface Gate {
+    val current: Booking
+
+    fun open(which: Booking = current) {
+        which.note = "open"
+    }
+}
+
 @Shared
-class Dock : Supplier<String> {
+class Dock : Supplier<String>, Gate {
     private val booking = Booking()
+
+    override val current get() = booking
+
+    private fun first() = booking
+
+    @Synchronized fun inspect(inspector: Inspector) = inspector.see(booking)
+
+    @Synchronized fun markByGetter(note: String, which: Booking = current) {
+        which.note = note
+    }
+
+    @Synchronized fun markByField(times: Long = 2, which: Booking = booking): Booking {
+        which.note = "marked $times"
+        return which
+    }
+
+    @Synchronized fun markAfterAHop(by: Carrier, which: Booking = first()) {
+        which.note = by.get()
+    }
+
+    @Synchronized fun perform(action: () -> Unit = { booking.note = "done" }) = action()
 
     @Synchronized fun each(action: (Booking) -> Unit) = action(booking)
 
@@ -73,6 +106,23 @@ class Carrier : BiFunction<Dock, String, Unit>, Supplier<String> {
                 name = "Osprey"
                 besideAnother(dock, dev.weft.Weft.get(Carrier::class.java, "another"))
             }
+            "referenceForAFunInterface" -> dock.inspect(::sign)
+            "referenceWithADefaultForAFunInterface" -> dock.inspect(this::stamp)
+            "referenceToALocalFunction" -> {
+                var count = 0
+                fun countAndSign(booking: Booking) {
+                    count++
+                    sign(booking)
+                }
+                dock.each(::countAndSign)
+                dock.inspect(::countAndSign)
+                name += count
+            }
+            "defaultFromAGetter" -> dock.markByGetter("marked")
+            "defaultFromAField" -> name = dock.markByField().note
+            "defaultFromAMethod" -> dock.markAfterAHop(this)
+            "defaultInAnInterface" -> dock.open()
+            "defaultThatIsALambda" -> dock.perform()
             else -> error(way)
         }
     }

@@ -36,6 +36,7 @@ public final class ObjectSpace implements AutoCloseable {
     private final ClassLoader loader;
     private final Catalog catalog;
     private final Values values;
+    private final BooleanSupplier hasSecondLevel;
 
     /** Calls nothing on {@code threads}, which may still be under construction. */
     public ObjectSpace(ClassLoader loader, Threads threads, String nodeName) {
@@ -53,6 +54,7 @@ public final class ObjectSpace implements AutoCloseable {
         this.contexts = carrier == null ? null : new Contexts(carrier, threads, nodeName);
         this.knownClasses = knownClasses;
         this.loader = loader;
+        this.hasSecondLevel = hasSecondLevel;
         this.catalog = new Catalog(loader, id -> new ThreadHandle<>(this, id, null));
         this.values = new ValueCodec(loader, catalog);
         this.threads = threads;
@@ -123,20 +125,25 @@ public final class ObjectSpace implements AutoCloseable {
         }
     }
 
-    /** What woven code calls other objects through. */
-    public static Dispatch currentDispatch() {
+    private static ObjectSpace current() {
         ObjectSpace space = installed;
         if (space == null) {
             throw CurrentThreads.closed();
         }
-        return space.calls;
+        return space;
+    }
+
+    /** What woven code calls other objects through. */
+    public static Dispatch currentDispatch() {
+        return current().calls;
     }
 
     static Messages currentMessages() {
-        ObjectSpace space = installed;
-        if (space == null) {
-            throw CurrentThreads.closed();
-        }
-        return space.messages;
+        return current().messages;
+    }
+
+    /** Whether every node has operations for Kotlin's stubs for default arguments. Those of 0.5.0 have none. */
+    public static boolean canSendStubs() {
+        return current().hasSecondLevel.getAsBoolean();
     }
 }

@@ -68,6 +68,12 @@ public final class CallHooks {
                 && ObjectSpace.currentDispatch().isAway(identity);
     }
 
+    /** Whether Kotlin's stub for default arguments must be sent to this object. */
+    public static boolean sendsDefaults(@Nullable Object self) {
+        Identity identity = Identity.of(self);
+        return identity != null && identity.frame() == null && ObjectSpace.canSendStubs();
+    }
+
     /** Runs a method of an inner object on the owner of its outer one. */
     public static @Nullable Object callInner(
             Object outer, Class<?> owner, String signature, Object inner, @Nullable Object[] arguments)

@@ -16,6 +16,7 @@ import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -74,8 +75,9 @@ public final class Operation {
         this.member = member;
         this.isMethod = member instanceof Method;
         this.writes = writes;
-        this.name = member.getDeclaringClass().getName() + "." + member.getName();
-        this.method = new MethodName(shared.getName(), member.getName());
+        String inSource = isStub(member) ? DefaultsStubs.targetOf(member.getName()) : member.getName();
+        this.name = member.getDeclaringClass().getName() + "." + inSource;
+        this.method = new MethodName(shared.getName(), inSource);
         this.signature = (member instanceof Method declared ? signatureOf(declared) : member.getName()).intern();
         this.key = methodKey(member.getDeclaringClass().getName().replace('.', '/'), signature)
                 .intern();
@@ -95,6 +97,10 @@ public final class Operation {
         }
         this.blankResult = member instanceof Method declared ? blank(declared.getReturnType()) : null;
         this.isLambda = isMethod() && Modifier.isPrivate(member.getModifiers()) && isLambda(member.getName());
+    }
+
+    private static boolean isStub(java.lang.reflect.Member member) {
+        return DefaultsStubs.isStub(member.getName(), member.getModifiers());
     }
 
     private static @Nullable Object blank(Class<?> type) {
@@ -221,23 +227,27 @@ public final class Operation {
                 .asType(SHAPE);
     }
 
-    /** A static lambda body gets the body in place of its argument for {@code this}, which has come as a handle. */
+    /** A static lambda body or stub gets the body in place of its argument for {@code this}, which has come as a handle. */
     private static MethodHandle link(MethodHandles.Lookup lookup, Method method) throws IllegalAccessException {
         Class<?> owner = method.getDeclaringClass();
         if (!Modifier.isStatic(method.getModifiers())) {
             return lookup.unreflectSpecial(method, owner).asFixedArity();
         }
         MethodHandle direct = lookup.unreflect(method).asFixedArity();
-        int self = Stream.ofNullable(ClassFiles.maybeOf(owner))
-                .flatMap(model -> model.methods().stream())
-                .filter(body -> signatureOf(method).equals("" + body.methodName() + body.methodType()))
-                .map(Captures::parameterForThis)
-                .findFirst()
-                .orElse(direct.type().parameterList().indexOf(owner));
+        int self = isStub(method) ? 0 : parameterForThis(method);
         int[] order = IntStream.range(0, method.getParameterCount())
                 .map(index -> index == self ? 0 : index + 1)
                 .toArray();
-        return MethodHandles.permuteArguments(direct, direct.type().insertParameterTypes(0, owner), order);
+        return MethodHandles.permuteArguments(direct, direct.type().insertParameterTypes(0, isStub(method) ? direct.type().parameterType(0) : owner), order);
+    }
+
+    private static int parameterForThis(Method lambda) {
+        return Stream.ofNullable(ClassFiles.maybeOf(lambda.getDeclaringClass()))
+                .flatMap(model -> model.methods().stream())
+                .filter(body -> signatureOf(lambda).equals("" + body.methodName() + body.methodType()))
+                .map(Captures::parameterForThis)
+                .findFirst()
+                .orElse(List.of(lambda.getParameterTypes()).indexOf(lambda.getDeclaringClass()));
     }
 
     @Override

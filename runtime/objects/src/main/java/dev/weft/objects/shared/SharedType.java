@@ -159,6 +159,11 @@ public final class SharedType {
                 names.add(Operation.methodKey(internal, signature), method, false, signature);
             }
         }
+        for (Method stub : DefaultsStubs.of(owner)) {
+            String signature = Operation.signatureOf(stub);
+            String holder = stub.getDeclaringClass().getName().replace('.', '/');
+            names.add(Operation.methodKey(holder, signature), stub, false, signature);
+        }
         for (Field field : owner.getDeclaredFields()) {
             if (!Modifier.isStatic(field.getModifiers()) && field.getType() != Identity.class) {
                 String signature = field.getName() + ":" + field.getType().descriptorString();

@@ -48,6 +48,13 @@ public final class PartsOfSelf {
         return parts.viaLocal(-1, slot) || parts.viaOuterObject();
     }
 
+    /** For a method that has its object in its first slot, and ends with that call on it, whose result does not count. */
+    public static boolean mayGetOneBefore(Hierarchy hierarchy, Listing listing, Operands operands, int call) {
+        PartsOfSelf parts = new PartsOfSelf(hierarchy, listing, operands, false, new HashSet<>());
+        parts.followed.set(operands.producer(call, 0));
+        return parts.viaLocal(-1, 0);
+    }
+
     private boolean viaOuterObject() {
         return IntStream.range(0, listing.size()).anyMatch(i -> CallsToSelf.givesOuter(listing, i) && viaValueOf(i));
     }

@@ -57,12 +57,18 @@ final class Guards {
 
     private static @Nullable String maybeReason(Entry entry, CodecRegistry codecs) {
         Class<?> type = entry.object().getClass();
-        if (codecs.of(type) instanceof ObjectCodec codec && codec.dropsFields()) {
+        if (codecs.of(type) instanceof ObjectCodec codec && codec.dropsFields() && !isKotlinReference(type)) {
             return type.getTypeName() + " has transient fields, which would not follow it";
         }
         return SYNCHRONIZES.get(type) || LockWatch.includes(entry.object()) || hasALock(entry)
                 ? "a lock guards the " + type.getTypeName() + ", and that of a copy excludes nobody"
                 : null;
+    }
+
+    /** Its only transient field caches the reflection of the function, which no captured value affects. */
+    private static boolean isKotlinReference(Class<?> type) {
+        return type.getSuperclass() != null
+                && type.getSuperclass().getName().equals("kotlin.jvm.internal.FunctionReferenceImpl");
     }
 
     private static boolean hasALock(Entry entry) {

@@ -42,6 +42,9 @@ public final class Captures {
     /** What the compilers of Java, Kotlin and Scala call a {@code this} that has been captured. */
     private static final Pattern THIS = Pattern.compile("(val\\$)?this\\$.*|\\$this(_.*)?|(.*\\$)?\\$outer");
 
+    /** What Kotlin calls the receiver of a reference that needs default arguments, and of one for a {@code fun interface}. */
+    private static final Pattern RECEIVER = Pattern.compile("\\$this\\$.*|\\$tmp\\d+(_.*)?");
+
     private Captures() {}
 
     /** The field is one of the type's own or inherited ones. */
@@ -80,9 +83,8 @@ public final class Captures {
                 .findFirst();
     }
 
-    /** Kotlin binds a reference that needs default arguments to a static method, whose receiver is {@code $this$name}. */
     private static Role roleOfName(String name) {
-        if (name.startsWith("$this$")) {
+        if (RECEIVER.matcher(name).matches()) {
             return Role.RECEIVER;
         }
         return THIS.matcher(name).matches() ? Role.THIS : Role.NAMED;

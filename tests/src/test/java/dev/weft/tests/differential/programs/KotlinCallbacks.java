@@ -77,4 +77,36 @@ public final class KotlinCallbacks {
     public static Object partBesideAnotherCarrier(Run run) throws ClassNotFoundException {
         return show(run, "partBesideAnotherCarrier");
     }
+
+    public static Object referenceForAFunInterface(Run run) throws ClassNotFoundException {
+        return show(run, "referenceForAFunInterface");
+    }
+
+    public static Object referenceWithADefaultForAFunInterface(Run run) throws ClassNotFoundException {
+        return show(run, "referenceWithADefaultForAFunInterface");
+    }
+
+    public static Object referenceToALocalFunction(Run run) throws ClassNotFoundException {
+        return show(run, "referenceToALocalFunction");
+    }
+
+    public static Object defaultFromAGetter(Run run) throws ClassNotFoundException {
+        return show(run, "defaultFromAGetter");
+    }
+
+    public static Object defaultFromAField(Run run) throws ClassNotFoundException {
+        return show(run, "defaultFromAField");
+    }
+
+    public static Object defaultFromAMethod(Run run) throws ClassNotFoundException {
+        return show(run, "defaultFromAMethod");
+    }
+
+    public static Object defaultInAnInterface(Run run) throws ClassNotFoundException {
+        return show(run, "defaultInAnInterface");
+    }
+
+    public static Object defaultThatIsALambda(Run run) throws ClassNotFoundException {
+        return show(run, "defaultThatIsALambda");
+    }
 }

@@ -13,6 +13,7 @@ import dev.weft.thread.api.Threads;
 import dev.weft.values.ValueCodec;
 import dev.weft.values.Values;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,7 @@ public final class ObjectSpace implements AutoCloseable {
     private final Catalog catalog;
     private final Values values;
     private final BooleanSupplier hasSecondLevel;
+    private volatile boolean isClosed;
 
     /** Calls nothing on {@code threads}, which may still be under construction. */
     public ObjectSpace(ClassLoader loader, Threads threads, String nodeName) {
@@ -113,6 +115,7 @@ public final class ObjectSpace implements AutoCloseable {
     /** Undoes {@link #install}. */
     @Override
     public void close() {
+        isClosed = true;
         Backends.remove(backend);
         removeHooks();
     }
@@ -123,6 +126,11 @@ public final class ObjectSpace implements AutoCloseable {
             CurrentThreads.set(null);
             installed = null;
         }
+    }
+
+    /** This one, unless it is closed and the process has another session. */
+    ObjectSpace orSuccessor() {
+        return isClosed ? Objects.requireNonNullElse(installed, this) : this;
     }
 
     private static ObjectSpace current() {

@@ -14,16 +14,21 @@ import org.jspecify.annotations.Nullable;
 
 /** A logical thread, as applications hold it. Handles with one ID are equal. */
 public final class ThreadHandle<V> implements LogicalThread<V> {
-    private final ObjectSpace space;
+    private final ObjectSpace madeBy;
     private final ThreadId id;
 
     /** Only in the handle that {@code Weft.start} gave, which can be joined however long ago the thread ended. */
     private final @Nullable Outcome started;
 
     ThreadHandle(ObjectSpace space, ThreadId id, @Nullable Outcome started) {
-        this.space = space;
+        this.madeBy = space;
         this.id = id;
         this.started = started;
+    }
+
+    /** A thread that this process has started ends with its session. Any other may live on, and is reached through the next. */
+    private ObjectSpace space() {
+        return started != null ? madeBy : madeBy.orSuccessor();
     }
 
     @Override
@@ -37,18 +42,18 @@ public final class ThreadHandle<V> implements LogicalThread<V> {
     @Override
     public void interrupt() {
         ScratchCopy.refuse("interrupts the thread", id);
-        space.threads.interrupt(id);
+        space().threads.interrupt(id);
     }
 
     @Override
     public void cancel() {
         ScratchCopy.refuse("cancels the thread", id);
-        space.threads.cancel(id);
+        space().threads.cancel(id);
     }
 
     @Override
     public boolean isAlive() {
-        return started != null ? !started.isDone() : space.threads.isAlive(id);
+        return started != null ? !started.isDone() : space().threads.isAlive(id);
     }
 
     @Override
@@ -71,19 +76,19 @@ public final class ThreadHandle<V> implements LogicalThread<V> {
         ScratchCopy.refuse("joins the thread", id);
         Outcome outcome = await(nanos);
         byte[] reply = outcome.encoded();
-        Throwable thrown = reply != null && Messages.isThrown(reply) ? space.messages.thrown(reply) : outcome.thrown();
+        Throwable thrown = reply != null && Messages.isThrown(reply) ? space().messages.thrown(reply) : outcome.thrown();
         if (thrown != null) {
             throw new ExecutionException(thrown);
         }
-        return (V) (reply == null ? outcome.value() : space.messages.value(reply));
+        return (V) (reply == null ? outcome.value() : space().messages.value(reply));
     }
 
     private Outcome await(long nanos) throws InterruptedException, TimeoutException {
-        Frame frame = space.threads.frame();
+        Frame frame = space().threads.frame();
         long since = frame == null ? 0 : System.nanoTime();
         try {
             if (started == null) {
-                return space.threads.join(id, nanos);
+                return space().threads.join(id, nanos);
             }
             started.await(nanos);
             return started;

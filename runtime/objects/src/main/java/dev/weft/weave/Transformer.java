@@ -48,6 +48,7 @@ public final class Transformer implements ClassFileTransformer {
     private static final List<String> MOCKING = List.of("org/mockito/", "net/bytebuddy/");
 
     private final Ancestors ancestors = new Ancestors();
+    private final ClassHashes hashes = new ClassHashes();
     private final Map<ClassLoader, Weaver> weavers = new WeakHashMap<>();
     private final Map<ClassLoader, CachingWeaver> cachingWeavers = new WeakHashMap<>();
     private final Set<String> jdkPackages = new HashSet<>();
@@ -100,6 +101,7 @@ public final class Transformer implements ClassFileTransformer {
         }
         hierarchy.declareRenames(SYSTEM);
         weavers.put(SYSTEM, newWeaver(SYSTEM, hierarchy));
+        var _ = hashes.dueIn(SYSTEM); // If this JDK does not allow it, that shows now and spoils no class.
         Weaving.byAgent(this::weave);
     }
 
@@ -199,7 +201,9 @@ public final class Transformer implements ClassFileTransformer {
             if (!isWoven(own) || (loader instanceof AppLoader app && app.isDefining(own))) {
                 return null;
             }
-            return maybeChanged(loader, own, bytes);
+            byte[] woven = maybeChanged(loader, own, bytes);
+            hashes.expect(loader, Names.dotted(own));
+            return woven;
         } catch (RuntimeException | Error e) {
             LoggerFactory.getLogger(Transformer.class)
                     .error("The class {} could not be woven, so it will not load", name, e);

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.local.ClusterSpec;
 import dev.weft.tests.harness.Command;
-import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.Programs;
 import dev.weft.tests.harness.TestCluster;
 import java.io.IOException;
@@ -158,13 +157,11 @@ class PlainClientsTest {
     }
 
     @Test
-    @KnownBug(value = "class-hash-in-a-client", failsWith = "the class's hash codes.*equal: false")
     void aClassHasTheHashCodeThatItHasOnTheNodes() throws Exception {
         assertThat(run("Hash", HASH)).as("the class's hash codes").contains("equal: true");
     }
 
     @Test
-    @KnownBug(value = "earlier-sessions-thread", failsWith = "the kept handle.*outcome: [^\n]*ThreadFailedError")
     void aThreadsHandleWorksInTheNextSession() throws Exception {
         assertThat(run("Reconnect", RECONNECT)).as("the kept handle").contains("outcome: planned");
     }

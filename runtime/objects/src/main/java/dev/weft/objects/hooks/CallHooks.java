@@ -21,6 +21,7 @@ public final class CallHooks {
 
     public static @Nullable Object call(Object target, String key, @Nullable Object[] arguments) throws Throwable {
         Identity identity = Identity.require(target);
+        Proxies.calling(target);
         return ObjectSpace.currentDispatch().call(identity, identity.type.operation(key), arguments);
     }
 

@@ -39,12 +39,15 @@ public final class MonitorHooks {
         Identity identity = Identity.of(lock);
         if (identity == null) {
             if (lock instanceof SharedObject || lock instanceof Proxy) {
-                Proxies.refuseAsLock(lock);
+                Proxies.locking(lock);
             }
             LockWatch.locking(lock);
             locking();
             ThreadSegments.entering(lock);
             LockHooks.countPlainMonitors(1);
+            if (lock instanceof Proxy proxy) {
+                Proxies.locked(proxy);
+            }
             return lock;
         }
         ScratchCopy copy = identity.scratchHere();
@@ -82,6 +85,9 @@ public final class MonitorHooks {
         } else if (locked instanceof HoldOfCopy hold) {
             hold.copy.monitor.unlock();
         } else {
+            if (locked instanceof Proxy) {
+                Proxies.unlocked();
+            }
             LockHooks.countPlainMonitors(-1);
         }
     }

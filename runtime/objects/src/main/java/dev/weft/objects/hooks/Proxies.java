@@ -5,10 +5,12 @@ import dev.weft.Shared;
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Identity;
 import dev.weft.objects.shared.SharedInterfaces;
+import dev.weft.thread.jvm.ThreadLocals;
 import dev.weft.values.object.Reachable;
 import dev.weft.values.reflect.Classes;
 import java.lang.reflect.Proxy;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stand-ins that a framework such as Spring makes at run time, as subclasses of shared classes or from their interfaces.
@@ -24,14 +26,54 @@ final class Proxies {
         }
     };
 
+    /** The proxies that the thread has locked, and that were not known to stand for a shared object. */
+    private static final ThreadLocal<@Nullable Locked> LOCKED = new ThreadLocal<>();
+
+    /** Only a thread that has set it needs to see that. */
+    private static boolean anyLocked;
+
+    private record Locked(Class<?> proxy, @Nullable Locked outer) {}
+
     private Proxies() {}
 
-    static void refuseAsLock(Object lock) {
+    /** Refuses the lock of a proxy that is known to stand for a shared object. */
+    static void locking(Object lock) {
         if (CurrentThreads.maybe() != null
                 && (lock instanceof Proxy ? standsForShared(lock) : GENERATED.get(lock.getClass()))) {
-            throw new RefusedError(lock.getClass().getName() + " is a proxy for a shared object, and locking it would"
-                    + " exclude no other process. Lock the object from Weft.get, or call a synchronized method.");
+            throw refusal(lock.getClass());
         }
+    }
+
+    static void locked(Proxy proxy) {
+        anyLocked = true;
+        LOCKED.set(new Locked(proxy.getClass(), LOCKED.get()));
+    }
+
+    static void unlocked() {
+        Locked innermost = LOCKED.get();
+        if (innermost == null || innermost.outer == null) {
+            LOCKED.remove();
+        } else {
+            LOCKED.set(innermost.outer);
+        }
+    }
+
+    /** A locked proxy may find its object only when it is called. It shows itself by a call on one that has its interface. */
+    static void calling(Object shared) {
+        if (anyLocked && ThreadLocals.areInUse()) {
+            for (Locked locked = LOCKED.get(); locked != null; locked = locked.outer) {
+                if (Stream.of(locked.proxy.getInterfaces())
+                                .anyMatch(face -> face.isInstance(shared) && SharedInterfaces.includes(face))
+                        && !Substitutes.holdsLock(shared)) {
+                    throw refusal(locked.proxy);
+                }
+            }
+        }
+    }
+
+    private static RefusedError refusal(Class<?> proxy) {
+        return new RefusedError(proxy.getName() + " is a proxy for a shared object, and locking it would"
+                + " exclude no other process. Lock the object from Weft.get, or call a synchronized method.");
     }
 
     /** A handler may find its object only when it is called, so one of the application's interfaces is reason enough. */

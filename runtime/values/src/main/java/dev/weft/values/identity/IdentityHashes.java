@@ -125,7 +125,12 @@ public final class IdentityHashes {
     }
 
     private static int hashOf(Class<?> type) {
-        return hashOf(FormerNames.first(type.getClassLoader(), type.getName()));
+        return ofClass(type.getClassLoader(), type.getName());
+    }
+
+    /** The hash that the class of that name has in every process. */
+    public static int ofClass(@Nullable ClassLoader loader, String name) {
+        return hashOf(FormerNames.first(loader, name));
     }
 
     /** Part of the stored format, since saved tables are laid out by it. */

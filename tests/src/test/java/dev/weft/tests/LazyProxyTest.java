@@ -62,15 +62,18 @@ class LazyProxyTest {
         Object bean = Proxy.newProxyInstance(
                 getClass().getClassLoader(),
                 new Class<?>[] {IntSupplier.class, IntConsumer.class},
-                (_, method, arguments) -> MethodHandles.lookup().unreflect(method).bindTo(stock()).invokeWithArguments(arguments));
+                (_, method, arguments) ->
+                        MethodHandles.lookup().unreflect(method).bindTo(stock()).invokeWithArguments(arguments));
         assertThat(addTwiceAtOnce(bean)).as("the count").isIn(2, "refused");
-        assertThatCode(((IntSupplier) bean)::getAsInt).as("a call without the lock").doesNotThrowAnyException();
+        assertThatCode(((IntSupplier) bean)::getAsInt)
+                .as("a call without the lock")
+                .doesNotThrowAnyException();
     }
 
     @Test
     void theLockOfAProxyForSomethingElseIsNotRefused() {
-        Object other = Proxy.newProxyInstance(
-                getClass().getClassLoader(), new Class<?>[] {Runnable.class}, (_, _, _) -> null);
+        Object other =
+                Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {Runnable.class}, (_, _, _) -> null);
         Stock stock = Weft.get(Stock.class, "beside");
         synchronized (other) {
             stock.add();

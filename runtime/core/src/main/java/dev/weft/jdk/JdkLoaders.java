@@ -2,6 +2,7 @@ package dev.weft.jdk;
 
 import java.lang.invoke.MethodHandle;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** Tells of each class that a loader defines, which an agent sees only as bytes. The JVM adds each to a list in the loader. */
@@ -15,7 +16,7 @@ public final class JdkLoaders {
     private static final class Watched extends ArrayList<Class<?>> {
         private final Consumer<Class<?>> listener;
 
-        Watched(ArrayList<Class<?>> earlier, Consumer<Class<?>> listener) {
+        Watched(List<Class<?>> earlier, Consumer<Class<?>> listener) {
             super(earlier);
             this.listener = listener;
         }

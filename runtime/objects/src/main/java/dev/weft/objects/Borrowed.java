@@ -9,23 +9,50 @@ import dev.weft.values.reflect.Classes;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
 import java.lang.reflect.Proxy;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.RandomAccess;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Guards the copy that comes from reading another shared object's field: a change to it would be lost. */
-final class Borrowed implements InvocationHandler {
+public final class Borrowed implements InvocationHandler {
     private final Object copy;
     private final Operation field;
 
-    private Borrowed(Object copy, Operation field) {
+    /** The copy of the field's value. It differs from {@link #copy} in the view of a key set, an iterator or the like. */
+    private final Object whole;
+
+    /** The JDK's interfaces of collections that a class has. No proxy can be both a list and a deque, so that one is left out. */
+    private static final ClassValue<Set<Class<?>>> INTERFACES = new ClassValue<>() {
+        @Override
+        protected Set<Class<?>> computeValue(Class<?> type) {
+            Set<Class<?>> all = new LinkedHashSet<>();
+            Stream.concat(Stream.ofNullable(type.getSuperclass()), Stream.of(type.getInterfaces()))
+                    .forEach(parent -> all.addAll(get(parent)));
+            if (type == RandomAccess.class || (isCollection(type) && Modifier.isPublic(type.getModifiers()))) {
+                all.add(type);
+            }
+            if (all.contains(List.class)) {
+                all.removeIf(Deque.class::isAssignableFrom);
+            }
+            return all;
+        }
+    };
+
+    private Borrowed(Object copy, Object whole, Operation field) {
         this.copy = copy;
+        this.whole = whole;
         this.field = field;
     }
 
@@ -44,7 +71,7 @@ final class Borrowed implements InvocationHandler {
         if (!isFlat || !isSafeByName(copy, use)) {
             Parts.freezeCopy(copy, () -> refusal(field));
         }
-        return use == Use.ANY ? view(copy, field.fieldType(), field) : copy;
+        return use == Use.ANY ? new Borrowed(copy, copy, field).as(field.fieldType()) : copy;
     }
 
     /** A map's entries can change it, and so can {@code get} if it keeps them in order of use. */
@@ -62,9 +89,22 @@ final class Borrowed implements InvocationHandler {
                         .anyMatch(kind -> kind.isAssignableFrom(type));
     }
 
-    private static Object view(Object copy, Class<?> type, Operation field) {
-        return Proxy.newProxyInstance(
-                Borrowed.class.getClassLoader(), new Class<?>[] {type}, new Borrowed(copy, field));
+    /** A view that answers {@code instanceof} for an interface as the copy does, also in the JDK's own code. */
+    private Object as(Class<?> type) {
+        Set<Class<?>> interfaces = INTERFACES.get(copy.getClass());
+        return interfaces.contains(type)
+                ? Proxy.newProxyInstance(Borrowed.class.getClassLoader(), interfaces.toArray(Class<?>[]::new), this)
+                : frozen();
+    }
+
+    private Object frozen() {
+        Parts.freezeCopy(whole, () -> refusal(field));
+        return copy;
+    }
+
+    /** For a cast or a test that no view could pass: the copy behind it, which the write barrier then guards. */
+    public static Object uncover(Proxy proxy) {
+        return Proxy.getInvocationHandler(proxy) instanceof Borrowed view ? view.frozen() : proxy;
     }
 
     /** The copy behind a view, for sending on; any other value as it is. */
@@ -84,7 +124,7 @@ final class Borrowed implements InvocationHandler {
             throw Objects.requireNonNull(e.getCause());
         }
         Class<?> type = result instanceof Map.Entry ? Map.Entry.class : method.getReturnType();
-        return result != null && isCollection(type) ? view(result, type, field) : result;
+        return result != null && isCollection(type) ? new Borrowed(result, whole, field).as(type) : result;
     }
 
     private static RefusedError refusal(Operation field) {

@@ -76,7 +76,8 @@ public final class ThreadHandle<V> implements LogicalThread<V> {
         ScratchCopy.refuse("joins the thread", id);
         Outcome outcome = await(nanos);
         byte[] reply = outcome.encoded();
-        Throwable thrown = reply != null && Messages.isThrown(reply) ? space().messages.thrown(reply) : outcome.thrown();
+        Throwable thrown =
+                reply != null && Messages.isThrown(reply) ? space().messages.thrown(reply) : outcome.thrown();
         if (thrown != null) {
             throw new ExecutionException(thrown);
         }

@@ -1,6 +1,7 @@
 package dev.weft.objects.hooks;
 
 import dev.weft.RefusedError;
+import dev.weft.objects.Borrowed;
 import dev.weft.objects.ObjectSpace;
 import dev.weft.objects.shared.FieldMarks;
 import dev.weft.objects.shared.Identity;
@@ -8,6 +9,7 @@ import dev.weft.objects.shared.Use;
 import dev.weft.thread.jvm.WriteBarrier;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FrameReports;
+import java.lang.reflect.Proxy;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -76,6 +78,11 @@ public final class FieldHooks {
     /** As {@link CallHooks#frameIn}, for any object. */
     public static @Nullable Frame frameOf(@Nullable Object target) {
         return CallHooks.frameIn(Identity.of(target));
+    }
+
+    /** Comes before a cast or a test for a type of collection that the view of another object's field cannot have. */
+    public static @Nullable Object uncovered(@Nullable Object value) {
+        return value instanceof Proxy proxy ? Borrowed.uncover(proxy) : value;
     }
 
     /** The method only looks things up in the field's value. */

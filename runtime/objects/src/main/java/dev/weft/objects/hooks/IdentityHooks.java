@@ -57,7 +57,7 @@ public final class IdentityHooks {
 
     /** A VarHandle's compare-and-set, or exchange, whose expected value is a handle. Gives a Boolean, or what it found. */
     public static @Nullable Object exchange(VarHandle variable, @Nullable Object[] arguments, boolean sets) {
-        return Substitutes.exchange(variable, arguments, sets);
+        return AtomicSubstitutes.exchange(variable, arguments, sets);
     }
 
     /** After a weak, soft or phantom reference has been made. */

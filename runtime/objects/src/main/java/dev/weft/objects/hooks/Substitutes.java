@@ -9,12 +9,9 @@ import dev.weft.objects.shared.Identity;
 import dev.weft.objects.shared.ScratchCopy;
 import dev.weft.objects.shared.SharedObject;
 import dev.weft.objects.task.Tasks;
-import dev.weft.spi.SharedClasses;
 import dev.weft.thread.api.Threads;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.ThreadSegment;
-import java.lang.invoke.MethodHandle;
-import java.lang.invoke.VarHandle;
 import java.lang.ref.Reference;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Type;
@@ -26,16 +23,9 @@ import java.util.Objects;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicMarkableReference;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
-import java.util.concurrent.atomic.AtomicStampedReference;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.Lock;
-import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -349,86 +339,7 @@ public final class Substitutes {
         return value.getClass().getName() + "@" + Integer.toHexString(IdentityHooks.identityHash(value));
     }
 
-    public static boolean compareAndSet(AtomicReference<Object> atomic, Object expected, Object value) {
-        return IdentityHooks.same(compareAndExchange(atomic, expected, value), expected);
-    }
-
-    public static boolean weakCompareAndSetPlain(AtomicReference<Object> atomic, Object expected, Object value) {
-        return compareAndSet(atomic, expected, value);
-    }
-
-    public static boolean weakCompareAndSetVolatile(AtomicReference<Object> atomic, Object expected, Object value) {
-        return compareAndSet(atomic, expected, value);
-    }
-
-    public static Object compareAndExchange(AtomicReference<Object> atomic, Object expected, Object value) {
-        return exchange(expected, instance -> atomic.compareAndExchange(instance, value));
-    }
-
-    public static boolean compareAndSet(
-            AtomicReferenceArray<Object> atomics, int index, Object expected, Object value) {
-        return IdentityHooks.same(compareAndExchange(atomics, index, expected, value), expected);
-    }
-
-    public static Object compareAndExchange(
-            AtomicReferenceArray<Object> atomics, int index, Object expected, Object value) {
-        return exchange(expected, instance -> atomics.compareAndExchange(index, instance, value));
-    }
-
-    public static boolean compareAndSet(
-            AtomicReferenceFieldUpdater<Object, Object> updater, Object target, Object expected, Object value) {
-        return set(expected, () -> updater.get(target), instance -> updater.compareAndSet(target, instance, value));
-    }
-
-    public static boolean compareAndSet(
-            AtomicStampedReference<Object> atomic, Object expected, Object value, int stamp, int newStamp) {
-        return set(expected, atomic::getReference, instance -> atomic.compareAndSet(instance, value, stamp, newStamp));
-    }
-
-    public static boolean compareAndSet(
-            AtomicMarkableReference<Object> atomic, Object expected, Object value, boolean mark, boolean newMark) {
-        return set(expected, atomic::getReference, instance -> atomic.compareAndSet(instance, value, mark, newMark));
-    }
-
     public static boolean refersTo(Reference<Object> reference, @Nullable Object value) {
         return WeakHandles.refersTo(reference, value);
-    }
-
-    /** The last two arguments are the expected value and the new one. */
-    static Object exchange(VarHandle variable, @Nullable Object[] arguments, boolean sets) {
-        MethodHandle exchange = variable.toMethodHandle(VarHandle.AccessMode.COMPARE_AND_EXCHANGE);
-        Object expected = Objects.requireNonNull(arguments[arguments.length - 2]);
-        Object found = exchange(expected, instance -> {
-            arguments[arguments.length - 2] = instance;
-            try {
-                return exchange.invokeWithArguments(arguments);
-            } catch (Throwable e) {
-                throw SharedClasses.rethrow(e);
-            }
-        });
-        return sets ? IdentityHooks.same(found, expected) : found;
-    }
-
-    /** Tries again while what it finds is another instance that stands for the expected object. */
-    private static Object exchange(Object expected, Function<Object, Object> attempt) {
-        Object instance = expected;
-        Object found = attempt.apply(instance);
-        while (found != instance && IdentityHooks.same(found, expected)) {
-            instance = found;
-            found = attempt.apply(instance);
-        }
-        return found;
-    }
-
-    private static boolean set(Object expected, Supplier<Object> current, Predicate<Object> attempt) {
-        Object instance = expected;
-        while (!attempt.test(instance)) {
-            Object found = current.get();
-            if (found == instance || !IdentityHooks.same(found, expected)) {
-                return false;
-            }
-            instance = found;
-        }
-        return true;
     }
 }

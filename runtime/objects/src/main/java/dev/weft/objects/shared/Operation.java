@@ -238,7 +238,11 @@ public final class Operation {
         int[] order = IntStream.range(0, method.getParameterCount())
                 .map(index -> index == self ? 0 : index + 1)
                 .toArray();
-        return MethodHandles.permuteArguments(direct, direct.type().insertParameterTypes(0, isStub(method) ? direct.type().parameterType(0) : owner), order);
+        return MethodHandles.permuteArguments(
+                direct,
+                direct.type()
+                        .insertParameterTypes(0, isStub(method) ? direct.type().parameterType(0) : owner),
+                order);
     }
 
     private static int parameterForThis(Method lambda) {

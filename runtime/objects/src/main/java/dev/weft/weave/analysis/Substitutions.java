@@ -1,5 +1,6 @@
 package dev.weft.weave.analysis;
 
+import dev.weft.objects.hooks.AtomicSubstitutes;
 import dev.weft.objects.hooks.LookupSubstitutes;
 import dev.weft.objects.hooks.Substitutes;
 import dev.weft.objects.hooks.ThreadSubstitutes;
@@ -16,6 +17,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the method of {@link Substitutes} or its kin that stands in for a JDK method. */
@@ -34,6 +37,9 @@ public final class Substitutions {
         addAll(ThreadSubstitutes.class);
         addAll(LookupSubstitutes.class);
         addAll(WaitSubstitutes.class);
+        addAll(AtomicSubstitutes.class);
+        addWeakerForms(AtomicReference.class);
+        addWeakerForms(AtomicReferenceArray.class);
     }
 
     private static void addAll(Class<?> substitutes) {
@@ -59,6 +65,25 @@ public final class Substitutions {
                                 type.dropParameterTypes(0, 1),
                                 new Substitution(holder, Names.of(type.parameterType(0)), name, type));
                 }
+            }
+        }
+    }
+
+    private static void addWeakerForms(Class<?> atomic) {
+        ClassDesc receiver = Names.desc(atomic);
+        for (Method weaker : atomic.getDeclaredMethods()) {
+            String name = weaker.getName();
+            if (Names.matches(name, "weakCompareAndSet.*|compareAndExchange.+")) {
+                MethodTypeDesc type = Names.type(weaker);
+                String strongest = name.startsWith("weak") ? "compareAndSet" : "compareAndExchange";
+                add(
+                        name,
+                        type,
+                        new Substitution(
+                                Names.desc(AtomicSubstitutes.class),
+                                Names.of(receiver),
+                                strongest,
+                                type.insertParameterTypes(0, receiver)));
             }
         }
     }

@@ -128,6 +128,7 @@ final class MethodWeaver {
             if (ClassDefining.mayBegin(owner.hierarchy, listing.at(i))) {
                 site.hook("definingClasses");
             }
+            TypeTestSites.before(site, listing.at(i));
             Label diverted = SupertypeSites.divert(site, i);
             signals.before(i);
             FieldSites.markFill(site, i);

@@ -72,7 +72,8 @@ final class Prologues {
     }
 
     private static boolean isDefaultsStub(WovenMethod site) {
-        return DefaultsStubs.isStub(site.method.methodName().stringValue(), site.method.flags().flagsMask());
+        return DefaultsStubs.isStub(
+                site.method.methodName().stringValue(), site.method.flags().flagsMask());
     }
 
     /** If a default may be a part of the object: {@code if (sendsDefaults(self)) return call(self, key, arguments);} */

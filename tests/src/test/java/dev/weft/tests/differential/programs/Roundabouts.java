@@ -8,7 +8,9 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.InvocationTargetException;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.HashSet;
+import java.util.LinkedList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -44,6 +46,8 @@ public final class Roundabouts {
     static class Depot {
         final Collection<String> carriers = new HashSet<>(List.of("a", "b"));
         final Map<Integer, Integer> rates = new TreeMap<>(Map.of(1, 10, 5, 50));
+        final List<String> route = new LinkedList<>(List.of("x", "y"));
+        final Deque<String> queue = new LinkedList<>(List.of("x", "y"));
     }
 
     private static boolean isComplete(Collection<String> carriers) {
@@ -63,12 +67,35 @@ public final class Roundabouts {
                 : 0;
     }
 
-    @KnownBug(value = "snapshot-loses-its-type", failsWith = "but was: \"false other 0\"")
     public static Object theKindOfCollectionInAnotherObjectsField(Run run) throws Throwable {
         Depot depot = run.get(Depot.class);
         return orIfRefused(
                 "true set 10",
                 () -> isComplete(depot.carriers) + " " + kind(depot.carriers) + " " + rateOn(depot.rates, 3));
+    }
+
+    private static String classOf(Object value) {
+        return switch (value) {
+            case HashSet<?> set -> "hash set of " + set.size();
+            case TreeMap<?, ?> map -> "tree from " + map.firstKey();
+            case Deque<?> deque ->
+                "deque to " + deque.peekLast() + " " + List.of("x", "y").equals(value);
+            default -> "other";
+        };
+    }
+
+    public static Object theClassOfCollectionInAnotherObjectsField(Run run) {
+        Depot depot = run.get(Depot.class);
+        return List.of(classOf(depot.carriers), classOf(depot.rates), classOf(depot.route), classOf(depot.queue));
+    }
+
+    private static boolean addByItsClass(Collection<String> carriers) {
+        return carriers instanceof HashSet<String> set && set.add("c");
+    }
+
+    public static Object aChangeAfterACastIsNotLost(Run run) throws Throwable {
+        Depot depot = run.fresh(Depot.class, 1);
+        return orIfRefused("true 3", () -> addByItsClass(depot.carriers) + " " + depot.carriers.size());
     }
 
     @Shared
@@ -113,12 +140,10 @@ public final class Roundabouts {
         return bay;
     }
 
-    @KnownBug(value = "atomics-miss-a-shared-object", failsWith = "but was: \"true false\"")
     public static Object anExchangeOfASharedObject(Run run) {
         return taken(run).handOver(run.get(Truck.class), run.get(Truck.class, 1));
     }
 
-    @KnownBug(value = "atomics-miss-a-shared-object", failsWith = "but was: \"\\[false, false, false, false, false]\"")
     public static Object theAtomicsOtherComparisons(Run run) {
         return taken(run).find(run.get(Truck.class));
     }

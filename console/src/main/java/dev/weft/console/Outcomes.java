@@ -44,7 +44,16 @@ final class Outcomes {
                         ? "cancelled"
                         : "threw",
                 thrown.getClass(),
-                thrown.getMessage());
+                maybeMessage(thrown));
+    }
+
+    /** The exception is a copy, and its own code may miss a transient field. */
+    private static @Nullable String maybeMessage(Throwable thrown) {
+        try {
+            return thrown.getMessage();
+        } catch (RuntimeException _) {
+            return null;
+        }
     }
 
     static String timedOut(@Nullable String message) {

@@ -868,13 +868,11 @@ class ObjectFailoverTest {
     }
 
     @Test
-    @KnownBug(value = "stuck-with-a-permit", failsWith = "whether the first holder was still at work")
     void aStuckThreadKeepsItsPermitThroughAFailover() throws Exception {
         assertAStuckThreadStaysTheOnlyHolder(false);
     }
 
     @Test
-    @KnownBug(value = "stuck-with-a-permit", failsWith = "whether the first holder was still at work")
     void aStuckThreadKeepsItsStampThroughAFailover() throws Exception {
         assertAStuckThreadStaysTheOnlyHolder(true);
     }

@@ -135,14 +135,12 @@ class PrivateLockFencingTest {
 
     @Test
     @Tag("long")
-    @KnownBug(value = "private-lock-two-holders", failsWith = "whether the first holder was still at work")
     void aReentrantLockStaysWithAStuckHolderThroughAFailover() throws Exception {
         killTheNodeOf(Guard.REENTRANT_LOCK);
     }
 
     @Test
     @Tag("long")
-    @KnownBug(value = "private-lock-two-holders", failsWith = "whether the first holder was still at work")
     void aPlainMonitorStaysWithAStuckHolderThroughAFailover() throws Exception {
         killTheNodeOf(Guard.PLAIN_MONITOR);
     }

@@ -73,7 +73,6 @@ class DisturbedLoadsTest {
     }
 
     @Test
-    @KnownBug(value = "deadlock-cuts-a-hook", failsWith = "the money in the till and the ledger")
     void aDeadlockOfTwoTransactionsSavesNoHalfOfAHook() throws Exception {
         Box ledger = Weft.get(Box.class, "ledger");
         Till till = fresh(Till.class);
@@ -267,7 +266,6 @@ class DisturbedLoadsTest {
     }
 
     @Test
-    @KnownBug(value = "hook-cannot-delete", failsWith = "the reason.*cannot be deleted while another thread")
     void aHookDeletesItsObjectOrIsToldWhyNot() throws Exception {
         Login login = fresh(Login.class);
         login.expire();
@@ -360,7 +358,6 @@ class DisturbedLoadsTest {
 
     @Test
     @Tag("long")
-    @KnownBug(value = "first-use-hangs", failsWith = "whether a later call has ended", racy = true)
     void aTransactionAndAPlainCallCanMakeAnObjectAtOnce() throws Exception {
         Cart last = Weft.get(Box.class, "{shop}").call(DisturbedLoadsTest::raceForNewCarts);
         LogicalThread<Integer> later = Weft.start(last::add);

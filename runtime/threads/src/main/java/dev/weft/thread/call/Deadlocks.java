@@ -19,6 +19,10 @@ import java.util.Map;
  */
 public final class Deadlocks {
     private static final long OLDEST = 1;
+
+    /** A restart would cut a load hook short, so a transaction that is in one counts as decades older than it is. */
+    private static final long LOADERS_LEAD = 1L << 50;
+
     private static final long FIRST_PAUSE_NANOS = Limits.MILLI;
     private static final long LONGEST_PAUSE_NANOS = 200 * Limits.MILLI;
 
@@ -91,7 +95,12 @@ public final class Deadlocks {
 
     private static long birthOf(ThreadSegment segment) {
         Transaction transaction = segment.transaction();
-        return transaction == null ? OLDEST : transaction.birth;
+        if (transaction == null) {
+            return OLDEST;
+        }
+        return Transaction.isSuspendedIn(segment)
+                ? Math.max(OLDEST + 1, transaction.birth - LOADERS_LEAD)
+                : transaction.birth;
     }
 
     /** See {@link Upcalls#mayDeadlock}. */

@@ -30,6 +30,11 @@ public final class Deletions {
      * no longer count.
      */
     boolean delete(ThreadSegment segment, ResidentObject resident) {
+        if (resident.maker() == segment) {
+            throw new RefusedError(
+                    resident.ref + " cannot be deleted by its own constructor or @OnLoad hook, or by a call"
+                            + " that they make. Reset its fields there, or delete it in a method or a timer.");
+        }
         if (resident.holder() == segment) {
             await(segment, resident, deadline(segment), () -> begin(segment, resident));
             return finish(segment, resident, true);

@@ -21,7 +21,7 @@ public final class AppLocks {
     private @Nullable Set<ResidentObject> pinned;
 
     /**
-     * Pairs of an anchor and 0, and of an anchor and each object pinned there. It travels with the head, so it is
+     * Pairs of an anchor and 0, and of an anchor and each object that is pinned or locked there. It travels with the head, so it is
      * current only where that is.
      */
     private long[] anchors = Baggage.NONE;
@@ -68,9 +68,12 @@ public final class AppLocks {
         anchors = brought;
     }
 
-    /** The head leaves this member, which is an anchor from now on exactly if a lock is held here. */
-    void updateAnchors(long self, MonitorNames names) {
-        if (held == 0 && anchors.length == 0) {
+    /**
+     * The head leaves this member, which is an anchor from now on exactly if a lock is held here. The objects that its open
+     * frames have locked are named too, so that a failover does not free their locks while the thread runs elsewhere.
+     */
+    void updateAnchors(long self, Set<ResidentObject> lockedIn, MonitorNames names) {
+        if (held == 0 && anchors.length == 0 && lockedIn.isEmpty()) {
             return;
         }
         LongArrayList pairs = new LongArrayList();
@@ -84,6 +87,9 @@ public final class AppLocks {
             for (ResidentObject resident : pinned == null ? Set.<ResidentObject>of() : pinned) {
                 pairs.addAll(LongList.of(self, names.ofPrivateLocks(resident.ref)));
             }
+        }
+        for (ResidentObject resident : lockedIn) {
+            pairs.addAll(LongList.of(self, names.ofPrivateLocks(resident.ref)));
         }
         anchors = pairs.toLongArray();
     }

@@ -1,6 +1,8 @@
 package dev.weft.thread.state;
 
 import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
 import org.jspecify.annotations.Nullable;
@@ -59,9 +61,28 @@ public final class FrameLocks {
         inflate(frame).plainMonitors += change;
     }
 
-    /** Under the lock, for a frame whose thread has long been stuck. Permits and stamps do not count: a failover frees them. */
+    /** For the frame's own thread, or under the lock if that is parked or has long been stuck. Permits and stamps do not count. */
     public static boolean mayHoldPrivateLock(Frame frame) {
         return frame.locks().plainMonitors > 0 || frame.segment.locks.held() > 0;
+    }
+
+    /** As {@link #mayHoldPrivateLock}, with permits and stamps. A new copy of the object would have all of those free. */
+    static boolean mayExcludeOthers(Frame frame) {
+        return mayHoldPrivateLock(frame) || frame.locks().mayHavePermitsOrStamps();
+    }
+
+    /** The objects in which the segment's open frames may hold a private lock. */
+    static Set<ResidentObject> objectsWithLocks(ThreadSegment segment) {
+        Set<ResidentObject> objects = Set.of();
+        for (Frame frame = segment.frame; frame != null; frame = frame.outer) {
+            if (mayExcludeOthers(frame)) {
+                if (objects.isEmpty()) {
+                    objects = new LinkedHashSet<>();
+                }
+                objects.add(frame.resident);
+            }
+        }
+        return objects;
     }
 
     /** The call is about to take a private lock, and will read under that what it may wait for. */

@@ -128,9 +128,7 @@ public final class ResidentObject extends ResidentSaver {
         }
         for (Frame frame = frames.first; frame != null; frame = frame.next) {
             Death death = frame.segment.death;
-            if (death == null
-                    || nowNanos - death.atNanos <= Limits.STUCK_NANOS
-                    || FrameLocks.mayHoldPrivateLock(frame)) {
+            if (death == null || nowNanos - death.atNanos <= Limits.STUCK_NANOS || FrameLocks.mayExcludeOthers(frame)) {
                 return false;
             }
         }

@@ -5,6 +5,7 @@ import dev.weft.thread.head.PendingCall;
 import dev.weft.thread.message.Baggage;
 import dev.weft.thread.message.CallChain;
 import dev.weft.wire.In;
+import java.util.Set;
 
 /**
  * Where a thread's <em>head</em> is, which is the place where it runs, and the call chain that leads there. This is a layer of every
@@ -62,7 +63,9 @@ public abstract sealed class SegmentHead extends SegmentLease permits ThreadSegm
     public final void headLeaves() {
         ThreadSegment segment = segment();
         head = outcall() == null ? Head.BEHIND : Head.AHEAD;
-        segment.locks.updateAnchors(segment.member(), segment.local.monitorNames);
+        Set<ResidentObject> lockedIn = FrameLocks.objectsWithLocks(segment);
+        (lockedIn.isEmpty() ? segment.locks : segment.ownLocks())
+                .updateAnchors(segment.member(), lockedIn, segment.local.monitorNames);
     }
 
     /** Gives each concern its share of what the head has brought. */

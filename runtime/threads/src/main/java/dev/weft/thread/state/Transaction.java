@@ -142,6 +142,12 @@ public final class Transaction {
         return part == null || part.suspended ? null : part;
     }
 
+    /** Whether the thread is in a load that its transaction has led to, whose writes a restart would not undo. */
+    public static boolean isSuspendedIn(ThreadSegment segment) {
+        Transaction part = segment.transaction;
+        return part != null && part.suspended;
+    }
+
     /** Runs an object's load, with its hook, outside the transaction. */
     public <T> T reload(ResidentObject resident, Supplier<T> load) {
         boolean wasSuspended = suspended;

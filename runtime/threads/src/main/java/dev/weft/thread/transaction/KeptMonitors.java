@@ -64,13 +64,18 @@ public final class KeptMonitors {
         if (!TransactionKeys.isId(resident.ref)) {
             transaction.countObject(resident.ref);
         }
-        awaitMaker(segment, resident); // it may need the monitor
-        monitors.enter(segment, resident);
-        try (var _ = loop.lock()) {
-            KeptHold.begin(resident);
-            segment.callChain().keep(segment.callChain().size());
+        while (true) {
+            awaitMaker(segment, resident); // it may need the monitor
+            monitors.enter(segment, resident);
+            try (var _ = loop.lock()) {
+                if (resident.maker() == null) {
+                    KeptHold.begin(resident);
+                    segment.callChain().keep(segment.callChain().size());
+                    return;
+                }
+            }
+            monitors.exit(segment, resident); // so may one that has begun meanwhile
         }
-        awaitMaker(segment, resident); // one that has begun meanwhile decides whether the object exists
     }
 
     private static void awaitMaker(ThreadSegment segment, ResidentObject resident) {

@@ -11,5 +11,3 @@ A model's test found it (`leases/02`). It was named `private-lock-two-holders`.
 **Test.** `PrivateLockFencingTest.aReentrantLockStaysWithAStuckHolderThroughAFailover`, and the same for a plain monitor.
 
 **Cost.** Each departure walks the segment's frames. A call under a private lock carries two more numbers for each such object. After a failover that whole object waits for the stuck thread.
-
-**What failed, and what is left.** `leases/01` and `leases/03` are open. Holding the error back until the `TerminationEcho` has its answers was considered for 01, and not built: with the origin gone nobody asks the later members, and the barrier would wait for the very frame that is held back.

@@ -8,6 +8,7 @@ import static dev.weft.tests.harness.Watch.endsWithin;
 import static dev.weft.tests.harness.Watch.eventually;
 import static dev.weft.tests.harness.Watch.outcomeOf;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.LogicalThread;
 import dev.weft.RefusedError;
@@ -20,10 +21,16 @@ import dev.weft.tests.harness.Faults;
 import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
 import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -36,13 +43,15 @@ class PrivateLockFencingTest {
 
     enum Guard {
         REENTRANT_LOCK,
-        PLAIN_MONITOR
+        PLAIN_MONITOR,
+        PERMIT
     }
 
     @Shared
     static class Dock {
         private final ReentrantLock lock = new ReentrantLock();
         private final Object monitor = new Object();
+        private final Semaphore permit = new Semaphore(1);
 
         String node() {
             return Weft.nodeName();
@@ -60,6 +69,14 @@ class PrivateLockFencingTest {
             if (guard == Guard.PLAIN_MONITOR) {
                 synchronized (monitor) {
                     return work.run();
+                }
+            }
+            if (guard == Guard.PERMIT) {
+                permit.acquire();
+                try {
+                    return work.run();
+                } finally {
+                    permit.release();
                 }
             }
             lock.lock();
@@ -112,7 +129,6 @@ class PrivateLockFencingTest {
     }
 
     @Test
-    @KnownBug(value = "private-lock-two-holders", failsWith = "whether the first holder was still at work")
     void aReentrantLockStaysWithAStuckHolderWhoseClientDies() throws Exception {
         Faults.spawn("holder", PrivateLockFencingTest.class, "holdAReentrantLock");
         Yard.of("client", Guard.REENTRANT_LOCK).assertOneHolderAfter(() -> Faults.killClient("holder"));
@@ -120,10 +136,84 @@ class PrivateLockFencingTest {
 
     @Test
     @Tag("long")
-    @KnownBug(value = "private-lock-two-holders", failsWith = "whether the first holder was still at work")
     void aPlainMonitorStaysWithAStuckHolderWhoseClientDies() throws Exception {
         Faults.spawn("holder", PrivateLockFencingTest.class, "holdAPlainMonitor");
         Yard.of("client", Guard.PLAIN_MONITOR).assertOneHolderAfter(() -> Faults.killClient("holder"));
+    }
+
+    private static Dock dockBeside(Box box) {
+        return Stream.generate(() -> Weft.get(Dock.class, UUID.randomUUID().toString()))
+                .filter(dock -> dock.node().equals(box.node()))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** The holder goes from the dock through the boxes, and is stuck in the last. Its caller's error must not wait for that. */
+    private static void assertOneHolder(Guard guard, Dock dock, List<Box> way, Box from, Consumer<Victim> fault)
+            throws Exception {
+        Library library = new Library();
+        Box crane = way.getLast();
+        Victim first = Victim.start(() -> from.call(() -> dock.under(guard, () -> Box.through(way, library::fetch))));
+        eventually(() -> crane.call(library::isInUseHere));
+        LogicalThread<Boolean> second =
+                Weft.start(() -> retrying(() -> dock.under(guard, () -> crane.call(library::isInUseHere))));
+        fault.accept(first);
+        assertThat(endsWithin(FAILURE_LIMIT, first.thread())).isTrue();
+        endsWithin(Duration.ofSeconds(1), second);
+        retrying(() -> crane.call(library::openHere));
+        assertThat(second.join(EVENTUALLY))
+                .as("whether the first holder was still at work")
+                .isFalse();
+    }
+
+    @Test
+    void aPermitStaysWithAHolderThatIsStuckTwoNodesFurther() throws Exception {
+        List<Box> boxes = Box.apart(3);
+        Box home = boxes.getFirst();
+        assertOneHolder(Guard.PERMIT, dockBeside(home), List.copyOf(boxes.subList(1, 3)), home, Victim::kill);
+    }
+
+    @Test
+    void aLockStaysWithAHolderThatIsStuckOnANodeThatItCameFrom() throws Exception {
+        List<Box> boxes = Box.apart(2);
+        Box first = boxes.getFirst();
+        assertOneHolder(Guard.PLAIN_MONITOR, dockBeside(boxes.getLast()), List.of(first), first, Victim::kill);
+    }
+
+    @Test
+    @Tag("long")
+    void aLockStaysWithAHolderThatIsStuckBehindALostNode() throws Exception {
+        List<Box> boxes = Box.apart(3);
+        Box home = boxes.getFirst();
+        String doomed = boxes.get(1).node();
+        assertOneHolder(
+                Guard.REENTRANT_LOCK,
+                dockBeside(home),
+                List.copyOf(boxes.subList(1, 3)),
+                home,
+                _ -> Faults.kill(doomed));
+    }
+
+    private static long lockBoth(Dock first, Dock second, Box met) throws Exception {
+        return first.under(Guard.PLAIN_MONITOR, () -> {
+            met.add(1);
+            met.awaitCount(2);
+            return second.under(Guard.PLAIN_MONITOR, () -> 1L);
+        });
+    }
+
+    @Test
+    void aFailureBreaksADeadlockOfPlainMonitorsOnTwoNodes() throws Exception {
+        List<Box> boxes = Box.apart(2);
+        Dock north = dockBeside(boxes.getFirst());
+        Dock south = dockBeside(boxes.getLast());
+        Box met = Box.fresh();
+        Victim victim = Victim.start(() -> lockBoth(north, south, met));
+        LogicalThread<Long> other = Weft.start(() -> lockBoth(south, north, met));
+        met.awaitCount(2);
+        assertHeldUp(other);
+        victim.kill();
+        assertThat(other.join(EVENTUALLY)).isOne();
     }
 
     private static void killTheNodeOf(Guard guard) throws Exception {
@@ -147,7 +237,6 @@ class PrivateLockFencingTest {
 
     @Test
     @Tag("long")
-    @KnownBug(value = "private-lock-two-holders", failsWith = "whether the first holder was still at work")
     void aLockThatIsHeldBetweenCallsStaysWithAHolderThatIsCleaningUp() throws Exception {
         Dock dock = Weft.get(Dock.class, "between calls");
         String doomed = dock.node();
@@ -177,6 +266,25 @@ class PrivateLockFencingTest {
         assertThat(steps.get() > seen)
                 .as("whether the first holder was still at work")
                 .isFalse();
+    }
+
+    /** The call that is lost could be the one that unlocks, after which the thread need never call again. */
+    @Test
+    @Tag("long")
+    void butNotForEverWithOneWhoseCallHasFailed() throws Exception {
+        Dock dock = Weft.get(Dock.class, "lost in a call");
+        String doomed = dock.node();
+        Box gate = Box.fresh();
+        ExecutorService pool = Executors.newSingleThreadExecutor();
+        Future<Long> holder = pool.submit(() -> {
+            dock.lock();
+            return dock.under(Guard.REENTRANT_LOCK, () -> gate.awaitCount(gate.add(1) + 1));
+        });
+        gate.awaitCount(1);
+        Faults.kill(doomed);
+        assertThatThrownBy(holder::get).hasCauseInstanceOf(ThreadFailedError.class);
+        assertThat(retrying(() -> dock.under(Guard.REENTRANT_LOCK, () -> 1))).isOne();
+        pool.shutdown();
     }
 
     private static void workAndCleanUp(AtomicInteger steps) throws InterruptedException {

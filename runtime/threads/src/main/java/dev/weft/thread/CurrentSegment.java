@@ -108,6 +108,7 @@ final class CurrentSegment {
     /** Others may have taken a thread whose handle is out for failed, and its interrupts miss it. So it must hear of that first. */
     private static boolean isReborn(ThreadSegment segment, Death death) {
         try (var _ = segment.loop().lock()) {
+            death.noteUse(segment);
             Lifetime lifetime = segment.lifetime();
             if (lifetime == null
                     || !lifetime.ordinary

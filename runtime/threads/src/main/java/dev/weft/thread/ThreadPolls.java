@@ -66,7 +66,7 @@ public final class ThreadPolls {
         try (var _ = segment.loop().lock()) {
             death.takeBackWakingInterrupt(segment); // it would close a channel
         }
-        if (segment.hasLeaseLapsed()) {
+        if (segment.hasLeaseLapsed() || death.hasLostLocks()) {
             stopIfDue(segment);
         } else if (death.wasThrown()) {
             requireMonitors(segment, death);
@@ -122,6 +122,9 @@ public final class ThreadPolls {
                 death.renewGrace(now);
             }
             death.forgetError();
+            if (!again && segment.pendingCall() == null) {
+                death.noteFirstErrorBetweenCalls();
+            }
             throw again ? cutShort(segment, death) : death.failure(segment);
         }
         requireMonitors(segment, death);

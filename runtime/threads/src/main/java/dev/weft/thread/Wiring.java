@@ -203,7 +203,7 @@ final class Wiring implements Upcalls {
         IncomingCalls incoming = new IncomingCalls(app, segments, owners, heads, transfers, operations, joins);
         visits = new Visits(segments, incoming, invocations, loader);
         Arrivals arrivals = new Arrivals(local, segments, heads, transfers, operations, incoming);
-        calls = new Calls(local, app, owners, heads, transfers, frames, operations, incoming);
+        calls = new Calls(local, app, owners, heads, transfers, frames, operations, incoming, fencing);
         TaskCalls taskCalls = new TaskCalls(calls);
         TaskFrames taskFrames = new TaskFrames(residents, loans, unlocked, entries, frames, keptMonitors);
         queries = new ThreadQueries(loop, segments, meters, interrupts, migration);

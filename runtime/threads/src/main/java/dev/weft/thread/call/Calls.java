@@ -8,11 +8,11 @@ import dev.weft.thread.api.ThreadContext;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.deadline.Deadlines;
+import dev.weft.thread.fencing.Fencing;
 import dev.weft.thread.head.Outcall;
 import dev.weft.thread.message.CallChain;
 import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
-import dev.weft.thread.state.Death;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.StreamStep;
 import dev.weft.thread.state.TaskGroup;
@@ -56,6 +56,7 @@ public final class Calls {
     final class Outgoing extends Route implements BooleanSupplier, Outcall {
         private State state = State.FINDING;
         private int bounces;
+        private final int depth;
 
         // These three are set each time that it leaves.
         private @Nullable Outcall outerOutcall;
@@ -66,6 +67,12 @@ public final class Calls {
 
         private Outgoing(ThreadSegment segment, Op op, Ref ref, byte[] payload, long now) {
             super(segment, op, ref, payload, now, segment.waitedMillis(now));
+            depth = segment.callDepth() + (op == Op.INVOKE ? 0 : 1); // a method's call has been counted already
+        }
+
+        @Override
+        public int depth() {
+            return depth;
         }
 
         /** Whether it is among its segment's outcalls. */
@@ -117,6 +124,7 @@ public final class Calls {
     private final Frames frames;
     private final Operations operations;
     private final IncomingCalls incoming;
+    private final Fencing fencing;
 
     public Calls(
             LocalMember local,
@@ -126,7 +134,9 @@ public final class Calls {
             LargeTransfers transfers,
             Frames frames,
             Operations operations,
-            IncomingCalls incoming) {
+            IncomingCalls incoming,
+            Fencing fencing) {
+        this.fencing = fencing;
         this.local = local;
         this.app = app;
         this.owners = owners;
@@ -340,7 +350,7 @@ public final class Calls {
         ThreadSegment segment = call.segment;
         try {
             if (call.isAway()) {
-                segment.block(() -> !Death.isUntold(segment));
+                segment.block(() -> fencing.mayLeave(segment, call));
                 try (var _ = local.loop.lock()) {
                     unstack(call, false);
                 }

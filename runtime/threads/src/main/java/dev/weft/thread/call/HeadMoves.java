@@ -41,22 +41,14 @@ public final class HeadMoves {
     }
 
     /** Sends the head to the route's owner, straight after {@link #mayLeave} has said so. The route is the segment's innermost outcall. */
-    void call(Route route, byte[] payload) {
+    void call(Calls.Outgoing route, byte[] payload) {
         ThreadSegment segment = route.segment;
         Baggage baggage = depart(segment, false);
         int delay = route.delayMillis();
         send(
                 segment,
                 route.owner,
-                new Call(
-                        segment.id,
-                        segment.callDepth(),
-                        delay,
-                        segment.callChain(),
-                        baggage,
-                        route.op,
-                        route.ref,
-                        payload));
+                new Call(segment.id, route.depth(), delay, segment.callChain(), baggage, route.op, route.ref, payload));
     }
 
     /** A step: done once the head has gone back to its caller. */
@@ -83,7 +75,7 @@ public final class HeadMoves {
         segment.endSaveWait(); // enough of the records may have been saved before the rest
         SegmentSignals signals = segment.signals();
         leaving.setSignals(signals == null ? Reply.EMPTY : signals.depart());
-        segment.headLeaves();
+        segment.headLeaves(returning);
         interrupts.reports.left(segment);
         int progressMillis = heartbeats.leaving(segment);
         leaving.setRecords(records.array(), records.size());

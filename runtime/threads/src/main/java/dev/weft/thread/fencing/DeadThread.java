@@ -51,6 +51,14 @@ final class DeadThread {
     final TerminationEcho echo;
     final NoticeEcho notices;
     final LostMonitors lostMonitors;
+    final OpenCalls calls;
+
+    /** The call whose error is held back, since it would free a private lock. */
+    @Nullable
+    Outcall heldAt;
+
+    /** It has waited so before, and other dead threads may have had their turns in its lost monitors meanwhile. */
+    boolean hasYielded;
 
     /** A head that died here was waiting on no other member. */
     final boolean hadHead;
@@ -83,7 +91,7 @@ final class DeadThread {
     private State state = State.STOPPED;
 
     /** Call at the moment of the death, since unwinding takes the call chain apart. It passes the death on. */
-    DeadThread(ThreadSegment segment, Death death, TerminationEcho.Cluster cluster) {
+    DeadThread(ThreadSegment segment, Death death, OpenCalls.Cluster cluster) {
         this.segment = segment;
         this.death = death;
         hadHead = segment.hasHead();
@@ -91,6 +99,7 @@ final class DeadThread {
         monitors.addAll(segment.locks().anchoredObjects());
         List<TerminationEcho.Callee> callees = callees(segment);
         Outcall call = segment.outcall();
+        calls = new OpenCalls(cluster, segment.id, death.reason, call);
         boolean entering = call != null && call.enters() && call.reply() != null;
         echo = new TerminationEcho(cluster, segment.id, death.reason);
         echo.begin(segment.callChain(), callees);
@@ -103,6 +112,15 @@ final class DeadThread {
         if (hasHead && segment.locks().held() == 0) {
             monitors.add(View.Stuck.COMPLETE);
         }
+    }
+
+    /** With null, the error goes on. The wait does not count against the handlers' time. */
+    void holdErrorAt(@Nullable Outcall call, long nowNanos) {
+        if (heldAt != null && call == null) {
+            death.renewGrace(nowNanos);
+            hasYielded |= state == State.STUCK;
+        }
+        heldAt = call;
     }
 
     boolean knowsAllMonitors() {
@@ -127,7 +145,7 @@ final class DeadThread {
         if (hasUnknownMonitors()) {
             listed.add(View.Stuck.UNKNOWN);
         }
-        if (awaitsTurn || !runsHere()) {
+        if (awaitsTurn || heldAt != null || !runsHere()) {
             listed.add(View.Stuck.YIELDS);
         }
         return new View.Stuck(segment.id, listed);
@@ -176,13 +194,15 @@ final class DeadThread {
      * such.
      */
     boolean runsHere() {
-        return segment.isInside()
-                && (segment.lifetime() == null
-                        || segment.frame() != null
-                        || segment.loadingHere() != null
-                        || segment.locks().anchors().length > 0
-                        || (segment.outcall() != null && segment.outcall().enters())
-                        || segment.callChain().size() > 1
-                        || !segment.callChain().monitors().isEmpty());
+        return death.mayUseKeptLock(segment)
+                || segment.isInside()
+                        && (segment.lifetime() == null
+                                || segment.frame() != null
+                                || segment.loadingHere() != null
+                                || segment.locks().anchors().length > 0
+                                || (segment.outcall() != null
+                                        && segment.outcall().enters())
+                                || segment.callChain().size() > 1
+                                || !segment.callChain().monitors().isEmpty());
     }
 }

@@ -9,6 +9,7 @@ import dev.weft.thread.base.SlicedScan;
 import dev.weft.thread.fencing.DeadThread.State;
 import dev.weft.thread.jvm.ClassInits;
 import dev.weft.thread.lifecycle.Origin;
+import dev.weft.thread.state.Death;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
 import java.util.Collection;
@@ -218,11 +219,12 @@ final class DeadThreads {
         }
         ThreadSegment segment = thread.segment;
         boolean graceIsOver = local.loop.heldNanos() - thread.death.atNanos > Limits.GRACE_NANOS;
-        boolean inside = segment.isInside();
+        boolean inside = segment.isInside() || thread.death.mayUseKeptLock(segment);
 
         // A started thread that goes on outside all shared calls stays watched, so that its polls can end it.
         boolean runs = inside || ThreadSegments.runs(segment);
         tellIfDue(thread);
+        reviewCalls(thread);
         if (segment.lifetime() != null && (!runs || graceIsOver) && !thread.death.isUntold()) {
             origin.failed(segment);
         }
@@ -248,6 +250,39 @@ final class DeadThreads {
             thread.death.setUntold(false);
             thread.segment.wake();
         }
+    }
+
+    private void reviewCalls(DeadThread thread) {
+        if (thread.heldAt != null && (local.expelled() != null || thread.calls.areOverFrom(thread.heldAt.depth()))) {
+            thread.segment.wake();
+        }
+        if (thread.calls.isAsked()) {
+            thread.calls.answer(!thread.segment.isInside() || givesUpItsLocks(thread));
+        }
+    }
+
+    /**
+     * A thread that is stuck at a plain object's monitor may be in a deadlock, which only its death can break. It need not keep its
+     * private locks, since its polls can stop it when it gets in.
+     */
+    private static boolean givesUpItsLocks(DeadThread thread) {
+        Thread java = thread.segment.thread();
+        if (thread.state() != State.STUCK
+                || java == null
+                || Death.livesOn(thread.segment)
+                || !queuesInWovenCode(java)) {
+            return false;
+        }
+        thread.death.loseLocks();
+        return queuesInWovenCode(java); // or it may have passed its polls before that
+    }
+
+    private static boolean queuesInWovenCode(Thread java) {
+        if (java.getState() != Thread.State.BLOCKED) {
+            return false;
+        }
+        StackTraceElement[] stack = java.getStackTrace();
+        return stack.length > 0 && stack[0].getModuleName() == null;
     }
 
     /** Only the origin knows the last voucher, so the others wait for the longest. An expelled one skips its handlers. */
@@ -281,12 +316,17 @@ final class DeadThreads {
                 crowd.stopped(local.loop.heldNanos(), thread.unwindingSinceNanos - oldest);
             }
             report.move(thread, State.STOPPED);
-        } else if (state == State.UNWINDING && (thread.awaitsTurn || (!runsHere && thread.isListed))) {
-            report.move(thread, State.STUCK); // turns begin after the barrier, so that must not wait for it
+        } else if (state == State.UNWINDING && (awaitsBarrier(thread) || (!runsHere && thread.isListed))) {
+            report.move(thread, State.STUCK);
         } else if (state == State.UNWINDING && isOverdue(thread, runsHere)) {
             report.move(thread, State.STUCK);
             anyNewlyStuck = true;
         }
+    }
+
+    /** The barrier must not wait for a thread that goes on only after it. */
+    private static boolean awaitsBarrier(DeadThread thread) {
+        return thread.awaitsTurn || (thread.heldAt != null && thread.calls.awaitsBarrier());
     }
 
     private boolean isOverdue(DeadThread thread, boolean runsHere) {

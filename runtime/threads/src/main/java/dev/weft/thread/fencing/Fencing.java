@@ -1,6 +1,7 @@
 package dev.weft.thread.fencing;
 
 import dev.weft.loop.log.LoopLog;
+import dev.weft.membership.Levels;
 import dev.weft.membership.View;
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
@@ -8,11 +9,14 @@ import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.base.SlicedScan;
 import dev.weft.thread.deadline.Heartbeats;
+import dev.weft.thread.fencing.FencingMessages.CallOver;
 import dev.weft.thread.fencing.FencingMessages.Dead;
 import dev.weft.thread.fencing.FencingMessages.Heard;
+import dev.weft.thread.fencing.FencingMessages.IsCallOver;
 import dev.weft.thread.fencing.FencingMessages.Reclaim;
 import dev.weft.thread.fencing.FencingMessages.Reclaimed;
 import dev.weft.thread.fencing.FencingMessages.Stopped;
+import dev.weft.thread.head.Outcall;
 import dev.weft.thread.interrupt.Interrupts;
 import dev.weft.thread.lifecycle.Origin;
 import dev.weft.thread.message.CallChain;
@@ -21,6 +25,7 @@ import dev.weft.thread.message.Message;
 import dev.weft.thread.resident.Loans;
 import dev.weft.thread.state.Death;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.FrameLocks;
 import dev.weft.thread.state.StreamWorkers;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
@@ -38,7 +43,7 @@ import org.slf4j.Logger;
  * another member says {@link Dead}, or this member gives up on it. The origin is told, and so are the later members of
  * its chain. From then on it is a {@link DeadThread}, which {@link DeadThreads} follows up.
  */
-public final class Fencing implements TerminationEcho.Cluster {
+public final class Fencing implements OpenCalls.Cluster {
     private static final Logger LOG = LoopLog.of(Fencing.class);
 
     private final LocalMember local;
@@ -59,6 +64,7 @@ public final class Fencing implements TerminationEcho.Cluster {
 
     private final LongOpenHashSet stuckMonitors = new LongOpenHashSet();
     private final Set<ThreadId> stuckThreads = new HashSet<>();
+    private final Set<ThreadId> runningStuckThreads = new HashSet<>();
     private long stableEpoch;
 
     public Fencing(
@@ -84,6 +90,8 @@ public final class Fencing implements TerminationEcho.Cluster {
         inbox.on(Dead.TAG, (from, in) -> told(from, Dead.read(in)));
         inbox.on(Heard.TAG, (from, in) -> heard(from, Heard.read(in).thread()));
         inbox.on(Stopped.TAG, (from, in) -> confirmed(from, Stopped.read(in)));
+        inbox.on(IsCallOver.TAG, (from, in) -> asked(from, IsCallOver.read(in)));
+        inbox.on(CallOver.TAG, (_, in) -> answered(CallOver.read(in)));
         inbox.on(Reclaim.TAG, (from, in) -> asked(from, Reclaim.read(in)));
         inbox.on(Reclaimed.TAG, (_, in) -> answered(Reclaimed.read(in)));
     }
@@ -184,6 +192,45 @@ public final class Fencing implements TerminationEcho.Cluster {
         }
     }
 
+    /** A member forgets a dead thread only once all its calls from there have stopped. */
+    private void asked(long from, IsCallOver question) {
+        DeadThread thread = ensureDead(segments.get(question.thread()), question.reason());
+        if (thread == null) {
+            local.send(from, new CallOver(question.thread(), question.depth()));
+        } else {
+            thread.calls.asked(from, question.depth());
+            dead.reviewSoon(thread);
+        }
+    }
+
+    private void answered(CallOver answer) {
+        DeadThread thread = dead.get(segments.get(answer.thread()));
+        if (thread != null) {
+            thread.calls.answered(answer.depth());
+            dead.reviewSoon(thread);
+        }
+    }
+
+    /**
+     * A step, for a thread whose call to another member ends with an error: done once that may go on to the frame. The later segments
+     * must know of the death. If the error would free a private lock, they must also have stopped; see {@link OpenCalls}.
+     */
+    public boolean mayLeave(ThreadSegment segment, Outcall call) {
+        DeadThread thread = dead.get(segment);
+        if (thread != null) {
+            thread.calls.errorCameTo(call);
+            boolean waits = local.expelled() == null
+                    && local.membership.level() >= Levels.SECOND
+                    && FrameLocks.anyMayExcludeOthers(segment)
+                    && !thread.calls.areOverFrom(call.depth());
+            thread.holdErrorAt(waits ? call : null, local.loop.nanoTime());
+            if (waits) {
+                return false;
+            }
+        }
+        return !Death.isUntold(segment);
+    }
+
     private void asked(long from, Reclaim reclaim) {
         reclaims.asked(from, reclaim, ensureDead(segments.get(reclaim.thread()), reclaim.reason()));
     }
@@ -268,9 +315,13 @@ public final class Fencing implements TerminationEcho.Cluster {
         handlerOrder.listsChanged(stuck, view.stuckOn(local.self));
         stuckMonitors.clear();
         stuckThreads.clear();
+        runningStuckThreads.clear();
         for (View.Stuck listed : stuck) {
             stuckMonitors.addAll(listed.monitors());
             stuckThreads.add(listed.thread());
+            if (!listed.monitors().contains(View.Stuck.YIELDS)) {
+                runningStuckThreads.add(listed.thread());
+            }
         }
         return true;
     }
@@ -407,5 +458,10 @@ public final class Fencing implements TerminationEcho.Cluster {
     @Override
     public boolean hasBarrierStopped(ThreadId thread, long epoch) {
         return local.view().stableEpoch() >= epoch && !stuckThreads.contains(thread);
+    }
+
+    @Override
+    public boolean hasBarrierStoppedAllButYielding(ThreadId thread, long epoch) {
+        return local.view().stableEpoch() >= epoch && !runningStuckThreads.contains(thread);
     }
 }

@@ -61,6 +61,36 @@ public final class FencingMessages {
         }
     }
 
+    /** To a callee: the thread is dead, and a private lock waits for the end of its call of that depth; see {@code OpenCalls}. */
+    public record IsCallOver(ThreadId thread, int depth, String reason) implements Message {
+        public static final int TAG = 73;
+
+        public static IsCallOver read(In in) {
+            return new IsCallOver(ThreadId.read(in), in.count(), in.string());
+        }
+
+        @Override
+        public void write(Out out) {
+            thread.write(out.u8(TAG));
+            out.varint(depth).string(reason);
+        }
+    }
+
+    /** Answers {@link IsCallOver}, once it is. */
+    public record CallOver(ThreadId thread, int depth) implements Message {
+        public static final int TAG = 74;
+
+        public static CallOver read(In in) {
+            return new CallOver(ThreadId.read(in), in.count());
+        }
+
+        @Override
+        public void write(Out out) {
+            thread.write(out.u8(TAG));
+            out.varint(depth);
+        }
+    }
+
     /** To a monitor's owner: a dead thread is about to run handlers inside it; see {@code Reclaims}. */
     public record Reclaim(ThreadId thread, long monitor, String reason) implements Message {
         public static final int TAG = 71;

@@ -74,7 +74,7 @@ final class Reclaims {
                 boolean gone = local.isGone(chain.member(i));
                 if (gone) {
                     // While it yielded, others may have gone into a monitor that it had.
-                    claim.held = hasTurn || (claim.held && !thread.awaitsTurn);
+                    claim.held = hasTurn || (claim.held && !thread.awaitsTurn && !thread.hasYielded);
                 }
                 if (!claim.held) {
                     lacksOne = true;

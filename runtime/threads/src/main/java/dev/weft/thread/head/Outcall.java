@@ -14,6 +14,9 @@ public interface Outcall {
     /** The call chain's size when the call left. */
     int chainSize();
 
+    /** It is greater than that of each call that this one is inside, on any member. */
+    int depth();
+
     /** Whether it asks for a monitor. Its target then matters even after the reply, until the call chain has the hold. */
     boolean enters();
 

@@ -26,6 +26,9 @@ public final class AppLocks {
      */
     private long[] anchors = Baggage.NONE;
 
+    /** It had an anchor on another member when its outermost call left this one. */
+    private boolean leftAnchored;
+
     /** How many it holds on this member. */
     public int held() {
         return held;
@@ -92,6 +95,22 @@ public final class AppLocks {
             pairs.addAll(LongList.of(self, names.ofPrivateLocks(resident.ref)));
         }
         anchors = pairs.toLongArray();
+    }
+
+    /** The thread's outermost call leaves its origin. */
+    void leavesOrigin(long self) {
+        if (leftAnchored || anchors.length > 0) {
+            leftAnchored = isAnchoredBeside(self);
+        }
+    }
+
+    /** For the origin. In a callback the anchors also have the locks of open frames, which those frames give back. */
+    boolean areKeptBetweenCalls(ThreadSegment segment) {
+        return hasPinned() || (segment.outcall() == null ? isAnchoredBeside(segment.member()) : leftAnchored);
+    }
+
+    private boolean isAnchoredBeside(long self) {
+        return anchorMembers().longStream().anyMatch(member -> member != self);
     }
 
     public LongList anchorMembers() {

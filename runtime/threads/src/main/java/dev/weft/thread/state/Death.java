@@ -35,6 +35,8 @@ public final class Death {
     /** The thread has had its error. Written by its own Java thread. */
     private volatile boolean thrown;
 
+    private long thrownAtNanos;
+
     /**
      * The error that is unwinding the thread. The runtime throws it again on the way out, since stack traces are most
      * of what a death costs. Each new operation clears it: a resource's {@code close} must not throw what is already
@@ -54,6 +56,15 @@ public final class Death {
     /** The frames here are unwound, and so hold no private lock, and none has a handler. Nothing shows when they leave. */
     private final boolean isSilent;
 
+    /** Its private locks on other members may have passed on. */
+    private volatile boolean hasLostLocks;
+
+    /** This is its origin, it held a private lock between calls, and it has not tried to give that back since its error. */
+    private volatile boolean keepsLock;
+
+    /** Its first error came out of no call, so not out of the one that gives such a lock back. */
+    private volatile boolean failedBetweenCalls;
+
     private Death(String reason, long atNanos, boolean isSilent) {
         this.isSilent = isSilent;
         this.reason = reason;
@@ -64,6 +75,7 @@ public final class Death {
     /** Only for the protocol behind {@link ThreadSegment#kill}. A death is for ever. */
     public static Death mark(ThreadSegment segment, String reason) {
         Death death = new Death(reason, segment.loop().nanoTime(), segment.lacksThread() && !mayBeSeen(segment));
+        death.keepsLock = segment.lifetime != null && segment.locks.areKeptBetweenCalls(segment);
         segment.death = death;
         segment.keepThread(); // unwound frames need one to fail on
         return death;
@@ -88,6 +100,9 @@ public final class Death {
         boolean retried;
         try (var _ = segment.loop().lock()) {
             retried = thrown && segment.isStarted() && !segment.isInside();
+            if (!thrown) {
+                thrownAtNanos = segment.loop().nanoTime();
+            }
             thrown = true;
             takeBackWakingInterrupt(segment);
         }
@@ -138,6 +153,45 @@ public final class Death {
                     || (livesOn(segment) ? nowNanos - graceSinceNanos > LAST_WORDS_NANOS : skipsHandlers(nowNanos));
         }
         return segment.isStarted() && (!thrown || nowNanos - atNanos > LAST_WORDS_NANOS);
+    }
+
+    /**
+     * Whether the thread may still work under a private lock that it held between calls. No exit shows the end of that. A started thread
+     * keeps the lock until it ends, and an ordinary one until its next call, which is mostly the unlocking. If its error came out of a
+     * call, that may have been the unlocking, and no other need follow. So then it has only the time of a handler. Under the lock.
+     */
+    public boolean mayUseKeptLock(ThreadSegment segment) {
+        if (!keepsLock || segment.lifetime == null) {
+            return false;
+        }
+        if (segment.isStarted()) {
+            return segment.lifetime.runsOn();
+        }
+        return thrown
+                && segment.thread != null
+                && segment.thread.isAlive()
+                && (failedBetweenCalls || segment.loop().nanoTime() - thrownAtNanos < LAST_WORDS_NANOS);
+    }
+
+    public void noteFirstErrorBetweenCalls() {
+        failedBetweenCalls = true;
+    }
+
+    /** The thread uses the runtime again. */
+    public void noteUse(ThreadSegment segment) {
+        if (thrown && !segment.isStarted()) {
+            keepsLock = false;
+        }
+    }
+
+    /** From now on its polls stop it before it reaches the outside, as if its member had no lease. */
+    public void loseLocks() {
+        skipHandlers = true;
+        hasLostLocks = true;
+    }
+
+    public boolean hasLostLocks() {
+        return hasLostLocks;
     }
 
     /** Whether the Java thread is the application's own. It keeps its thread-locals and all that it has open, so no handler is skipped. */

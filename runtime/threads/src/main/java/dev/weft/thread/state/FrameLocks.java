@@ -71,6 +71,11 @@ public final class FrameLocks {
         return mayHoldPrivateLock(frame) || frame.locks().mayHavePermitsOrStamps();
     }
 
+    /** Whether that holds for any of the segment's frames. For its own thread. */
+    public static boolean anyMayExcludeOthers(ThreadSegment segment) {
+        return !objectsWithLocks(segment).isEmpty();
+    }
+
     /** The objects in which the segment's open frames may hold a private lock. */
     static Set<ResidentObject> objectsWithLocks(ThreadSegment segment) {
         Set<ResidentObject> objects = Set.of();

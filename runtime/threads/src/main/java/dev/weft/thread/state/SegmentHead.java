@@ -1,6 +1,7 @@
 package dev.weft.thread.state;
 
 import dev.weft.model.Ref;
+import dev.weft.thread.head.Outcall;
 import dev.weft.thread.head.PendingCall;
 import dev.weft.thread.message.Baggage;
 import dev.weft.thread.message.CallChain;
@@ -60,9 +61,13 @@ public abstract sealed class SegmentHead extends SegmentLease permits ThreadSegm
         setIncomingCall(call);
     }
 
-    public final void headLeaves() {
+    public final void headLeaves(boolean isReturning) {
         ThreadSegment segment = segment();
         head = outcall() == null ? Head.BEHIND : Head.AHEAD;
+        Outcall call = outcall();
+        if (segment.lifetime != null && call != null && call.outerOutcall() == null && !isReturning) {
+            segment.locks.leavesOrigin(segment.member());
+        }
         Set<ResidentObject> lockedIn = FrameLocks.objectsWithLocks(segment);
         (lockedIn.isEmpty() ? segment.locks : segment.ownLocks())
                 .updateAnchors(segment.member(), lockedIn, segment.local.monitorNames);

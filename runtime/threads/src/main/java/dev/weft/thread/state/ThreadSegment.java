@@ -239,8 +239,8 @@ public final class ThreadSegment extends SegmentHead {
             return thread != null || lacksThread();
         }
         Death dead = death;
-        // An application lock that is held between calls has no exit to wait for, but the thread must hear that it is
-        // lost, unless it ends first.
+        // The thread must hear that a lock which it holds between calls is lost. For what follows, see
+        // Death.mayUseKeptLock.
         return frame != null
                 || outcall() != null
                 || callChain().size() > 0

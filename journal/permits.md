@@ -22,6 +22,8 @@ That deleted `PermitHeirs`, of 125 lines, and the weaver's four grades of handle
 | Refuse saved semaphores, or offer one with owners | no | It closes the limit below, but breaks every correct `acquire` with `finally`. |
 | Free a permit only if a handler would have released it | no | A helper hides the release, and a plain `acquire`, call, `release` would lose a permit at each crash. |
 
+The fourth has [since been chosen](bugs/permit-too-many.md), with a look at the stack for helpers. The limit below is now a permit that stays taken.
+
 ## What stays a limit
 
 A call takes a permit, calls another object, and loses its node. In one run it would have released; in the other the callee will. With `if (!worker.accept()) permits.release()` the

@@ -2,6 +2,7 @@ package dev.weft.tests;
 
 import static dev.weft.tests.harness.Promises.EVENTUALLY;
 import static dev.weft.tests.harness.Promises.FAILURE_LIMIT;
+import static dev.weft.tests.harness.Watch.outcomeOf;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,7 +12,6 @@ import dev.weft.Shared;
 import dev.weft.ThreadFailedError;
 import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
-import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -440,6 +440,25 @@ class FailedLockUsersTest {
         private @Nullable Object unsavable;
 
         boolean visit(Passage way, Box gate) throws InterruptedException {
+            enter(way);
+            try {
+                pass(gate);
+                return true;
+            } finally {
+                exit(way);
+            }
+        }
+
+        private void exit(Passage way) {
+            switch (way) {
+                case OUT_BY_SUPER -> {}
+                case BY_AN_OVERRIDE_THAT_CALLS_THIS -> patient.release();
+                case BY_AN_OVERRIDE_THAT_CALLS_SUPER, BY_SUPER_BESIDE_AN_OVERRIDE -> wrapping.leave();
+                default -> plain.leave();
+            }
+        }
+
+        private void enter(Passage way) throws InterruptedException {
             switch (way) {
                 case BY_SUPER -> plain.enter();
                 case BY_AN_OVERLOAD, BY_AN_OVERLOAD_THAT_CALLS_SUPER -> plain.acquire(way);
@@ -451,6 +470,11 @@ class FailedLockUsersTest {
                 case BY_AN_OVERRIDE_THAT_CALLS_SUPER -> wrapping.acquire();
                 case BY_SUPER_BESIDE_AN_OVERRIDE -> wrapping.enter();
             }
+        }
+
+        /** Whoever is behind the gate is to release the permit. */
+        boolean handOn(Box gate) throws InterruptedException {
+            plain.enter();
             pass(gate);
             return true;
         }
@@ -573,15 +597,150 @@ class FailedLockUsersTest {
     }
 
     @Test
-    @KnownBug(value = "permit-too-many", failsWith = "the free permits.*but was: 3")
     void aFailoverDoesNotDoubleAPermitThatARunningCallHasHandedOn() throws Exception {
         Hall hall = fresh(Hall.class);
         Box receiver = Box.fresh();
-        LogicalThread<Boolean> giver = Weft.start(() -> hall.visit(Passage.BY_SUPER, receiver));
+        LogicalThread<Boolean> giver = Weft.start(() -> hall.handOn(receiver));
         receiver.awaitCount(1);
         failOver(hall, giver);
         hall.leave();
         assertThat(hall.free().getFirst()).as("the free permits").isEqualTo(2);
+    }
+
+    enum Shape {
+        FINALLY(2),
+        FINALLY_IF_ACQUIRED(2),
+        FINALLY_OF_A_TRIED_PERMIT(2),
+        RESOURCE(2),
+        CATCH(1),
+        CATCH_OF_ALL(1),
+        FINALLY_UNLESS_HANDED_ON(1),
+        FINALLY_OF_ANOTHER_SEMAPHORE(1),
+        FINALLY_OF_ANOTHER_BRANCH(1);
+
+        final int freeAfterAFailover;
+
+        Shape(int freeAfterAFailover) {
+            this.freeAfterAFailover = freeAfterAFailover;
+        }
+    }
+
+    @Shared
+    @SuppressWarnings({"UnusedVariable", "try"})
+    static class Ferry {
+        private final Semaphore seats = new Semaphore(2);
+        private final Semaphore ramp = new Semaphore(1);
+        private transient int cache;
+        private @Nullable Object unsavable;
+
+        boolean board(Shape shape, Box gate) throws Exception {
+            boolean flag = false;
+            switch (shape) {
+                case FINALLY_OF_ANOTHER_BRANCH -> {
+                    seats.acquire();
+                    pass(gate);
+                }
+                case FINALLY -> {
+                    seats.acquire();
+                    try {
+                        pass(gate);
+                    } finally {
+                        seats.release();
+                    }
+                }
+                case FINALLY_IF_ACQUIRED -> {
+                    try {
+                        seats.acquire();
+                        flag = true;
+                        pass(gate);
+                    } finally {
+                        if (flag) {
+                            seats.release();
+                        }
+                    }
+                }
+                case FINALLY_OF_A_TRIED_PERMIT -> {
+                    flag = seats.tryAcquire(Duration.ofSeconds(1).toMillis(), TimeUnit.MILLISECONDS);
+                    try {
+                        pass(gate);
+                    } finally {
+                        if (flag) {
+                            seats.release();
+                        }
+                    }
+                }
+                case RESOURCE -> {
+                    try (AutoCloseable seat = seat()) {
+                        pass(gate);
+                    }
+                }
+                case CATCH -> {
+                    seats.acquire();
+                    try {
+                        pass(gate);
+                    } catch (RejectedExecutionException e) {
+                        seats.release();
+                    }
+                }
+                case CATCH_OF_ALL -> {
+                    seats.acquire();
+                    try {
+                        pass(gate);
+                    } catch (Throwable e) {
+                        seats.release();
+                        throw e;
+                    }
+                }
+                case FINALLY_UNLESS_HANDED_ON -> {
+                    seats.acquire();
+                    try {
+                        pass(gate);
+                        flag = true;
+                    } finally {
+                        if (!flag) {
+                            seats.release();
+                        }
+                    }
+                }
+                case FINALLY_OF_ANOTHER_SEMAPHORE -> {
+                    seats.acquire();
+                    ramp.acquire();
+                    try {
+                        pass(gate);
+                    } finally {
+                        ramp.release();
+                    }
+                }
+            }
+            return true;
+        }
+
+        private AutoCloseable seat() throws InterruptedException {
+            seats.acquire();
+            return seats::release;
+        }
+
+        /** The undoing loads the object afresh, as a failover would. */
+        synchronized void reload() {
+            unsavable = Thread.currentThread();
+        }
+
+        List<Integer> free() {
+            return List.of(seats.availablePermits(), ramp.availablePermits());
+        }
+    }
+
+    @Test
+    void aFailoverFreesOnlyThePermitsThatAFinallyIsSureToRelease() throws Exception {
+        for (Shape shape : Shape.values()) {
+            Ferry ferry = fresh(Ferry.class);
+            Box gate = Box.fresh();
+            LogicalThread<Boolean> passenger = Weft.start(() -> ferry.board(shape, gate));
+            gate.awaitCount(1);
+            assertThatThrownBy(ferry::reload).isInstanceOf(RefusedError.class);
+            assertThat(outcomeOf(passenger)).isInstanceOf(ThreadFailedError.class);
+            assertThat(ferry.free()).as("%s", shape).containsExactly(shape.freeAfterAFailover, 1);
+        }
     }
 
     @Test

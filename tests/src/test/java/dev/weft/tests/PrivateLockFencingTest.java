@@ -18,7 +18,6 @@ import dev.weft.Weft;
 import dev.weft.tests.ObjectFailoverTest.Library;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Faults;
-import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
 import java.time.Duration;
 import java.util.List;
@@ -327,7 +326,6 @@ class PrivateLockFencingTest {
 
     @Test
     @Tag("long")
-    @KnownBug(value = "permit-too-many", failsWith = "the free permits.*but was: 4")
     void permitsThatADispatcherHasHandedOnStayTakenThroughAFailover() throws Exception {
         Depot depot = Weft.get(Depot.class, "north");
         Box begun = Box.fresh();

@@ -8,6 +8,7 @@ import java.lang.invoke.MethodType;
 import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,8 +17,8 @@ import java.util.concurrent.Semaphore;
 import java.util.stream.Collectors;
 
 /**
- * Keeps a permit that a call has only borrowed out of every save. It would be gone for good if the node failed before the
- * call gave it back. One that the call still has when it returns counts as taken from then on.
+ * Keeps a permit that a call has only <em>borrowed</em> out of every save: one that a {@code finally} of the call will release. It would be
+ * gone for good if the node failed before that. Any other may be handed on, so it is saved as taken, as is one that the call returns with.
  */
 public final class SemaphorePermits {
     private static final Set<String> METHODS = Arrays.stream(Semaphore.class.getMethods())
@@ -53,41 +54,30 @@ public final class SemaphorePermits {
      * Comes before a call of that class's method, and returns how many permits to count for it. They are counted only where
      * the JDK's own method runs, so an override counts through the calls that it makes.
      */
-    public static int moving(Semaphore semaphore, Class<?> type, String method, int count, boolean handlerReleases) {
-        if (type == Semaphore.class || !OVERRIDES.get(type).contains(method)) {
-            return count;
-        }
-        Frame frame = handlerReleases ? CurrentThreads.frame() : null;
-        if (frame != null) {
-            permitsOf(frame).put(semaphore, true); // the override cannot see its caller's handler
-        }
-        return 0;
+    public static int moving(Class<?> type, String method, int count) {
+        return type == Semaphore.class || !OVERRIDES.get(type).contains(method) ? count : 0;
     }
 
-    /** Unless a handler will give it back, a holder's or a task's permit is saved as their other writes are. */
-    public static void acquired(Semaphore semaphore, int count, boolean handlerReleases) {
+    public static void acquired(Semaphore semaphore, int count) {
         if (count <= 0 || CurrentThreads.maybe() == null) {
             return;
         }
         Frame frame = CurrentThreads.frame();
-        if (frame != null && (handlerReleases || borrows(frame, semaphore))) {
-            permitsOf(frame).merge(semaphore, handlerReleases, Boolean::logicalOr);
+        if (frame != null && PermitFinallys.willRelease()) {
+            permitsOf(frame).add(semaphore);
             BorrowedPermits.of(semaphore).borrow(frame, count);
-        } else {
-            BorrowedPermits.of(semaphore).keep(count);
+            return;
         }
+        if (frame != null && !frame.tasks().isVisiting() && !frame.isInHold()) {
+            var _ = permitsOf(frame); // the call may still be working under it
+        }
+        BorrowedPermits.of(semaphore).keep(count);
     }
 
-    private static boolean borrows(Frame frame, Semaphore semaphore) {
-        IdentityHashMap<Semaphore, Boolean> known = frame.locks().permits();
-        return !(frame.tasks().isVisiting() || frame.isInHold())
-                || (semaphore.getClass() != Semaphore.class && known != null && known.getOrDefault(semaphore, false));
-    }
-
-    private static IdentityHashMap<Semaphore, Boolean> permitsOf(Frame frame) {
-        IdentityHashMap<Semaphore, Boolean> known = frame.locks().permits();
+    private static Set<Semaphore> permitsOf(Frame frame) {
+        Set<Semaphore> known = frame.locks().permits();
         if (known == null) {
-            known = new IdentityHashMap<>(2);
+            known = Collections.newSetFromMap(new IdentityHashMap<>(2));
             FrameLocks.setPermits(frame, known);
         }
         return known;
@@ -129,14 +119,14 @@ public final class SemaphorePermits {
      * handler is made up for, since the semaphore may be a static's, which the object's failover does not put right.
      */
     public static void settle(Frame frame) {
-        IdentityHashMap<Semaphore, Boolean> borrowed = frame.locks().permits();
+        Set<Semaphore> borrowed = frame.locks().permits();
         if (borrowed == null) {
             return;
         }
         FrameLocks.setPermits(frame, null);
         List<Semaphore> kept = new ArrayList<>();
-        borrowed.forEach((semaphore, handlerReleases) -> {
-            if (frame.failure().wasCutShort() && handlerReleases) {
+        borrowed.forEach(semaphore -> {
+            if (frame.failure().wasCutShort()) {
                 BorrowedPermits.giveBack(semaphore, frame);
             } else if (BorrowedPermits.of(semaphore).settle(frame)) {
                 kept.add(semaphore);

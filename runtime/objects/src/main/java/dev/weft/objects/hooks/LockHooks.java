@@ -34,14 +34,12 @@ public final class LockHooks {
     }
 
     /** See {@link SemaphorePermits#moving}. The class is null unless the call is on {@code super}. */
-    public static int movingPermits(
-            Semaphore semaphore, @Nullable Class<?> onSuper, String method, int count, boolean handlerReleases) {
-        return SemaphorePermits.moving(
-                semaphore, onSuper != null ? onSuper : semaphore.getClass(), method, count, handlerReleases);
+    public static int movingPermits(Semaphore semaphore, @Nullable Class<?> onSuper, String method, int count) {
+        return SemaphorePermits.moving(onSuper != null ? onSuper : semaphore.getClass(), method, count);
     }
 
-    public static void acquiredPermits(Semaphore semaphore, int count, boolean handlerReleases) {
-        SemaphorePermits.acquired(semaphore, count, handlerReleases);
+    public static void acquiredPermits(Semaphore semaphore, int count) {
+        SemaphorePermits.acquired(semaphore, count);
     }
 
     public static void releasingPermits(Semaphore semaphore, int count) {

@@ -4,7 +4,6 @@ import dev.weft.objects.barrier.SemaphorePermits;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
 import java.lang.classfile.instruction.InvokeInstruction;
-import java.lang.classfile.instruction.ThrowInstruction;
 import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
 
@@ -35,7 +34,6 @@ final class PermitSites {
         }
         site.code.istore(count);
         boolean releases = call.name().equalsString("release");
-        int handlerReleases = !releases && handlerReleases(site) ? 1 : 0;
         boolean onSuper = call.opcode() == Opcode.INVOKESPECIAL;
         site.code.aload(semaphore);
         if (onSuper) {
@@ -45,8 +43,7 @@ final class PermitSites {
         }
         site.code
                 .loadConstant(call.name().stringValue() + type.descriptorString())
-                .iload(count)
-                .loadConstant(handlerReleases);
+                .iload(count);
         site.hook("movingPermits");
         site.code.istore(count);
         if (releases) {
@@ -64,23 +61,8 @@ final class PermitSites {
             if (TypeKind.from(type.returnType()).asLoadable() == TypeKind.INT) {
                 site.code.dup().iload(count).imul().istore(count);
             }
-            site.code.aload(semaphore).iload(count).loadConstant(handlerReleases);
+            site.code.aload(semaphore).iload(count);
             site.hook("acquiredPermits");
         }
-    }
-
-    private static boolean handlerReleases(WovenMethod site) {
-        for (var range : site.listing.catches) {
-            for (int i = site.listing.position(range.handler());
-                    i < site.listing.size() && !(site.listing.at(i) instanceof ThrowInstruction);
-                    i++) {
-                if (site.listing.at(i) instanceof InvokeInstruction call
-                        && call.name().equalsString("release")
-                        && applies(site, call)) {
-                    return true;
-                }
-            }
-        }
-        return false;
     }
 }

@@ -194,15 +194,16 @@ final class DeadThread {
      * such.
      */
     boolean runsHere() {
-        return death.mayUseKeptLock(segment)
-                || segment.isInside()
-                        && (segment.lifetime() == null
-                                || segment.frame() != null
-                                || segment.loadingHere() != null
-                                || segment.locks().anchors().length > 0
-                                || (segment.outcall() != null
-                                        && segment.outcall().enters())
-                                || segment.callChain().size() > 1
-                                || !segment.callChain().monitors().isEmpty());
+        if (death.mayUseKeptLock(segment)) {
+            return true;
+        }
+        return segment.isInside()
+                && (segment.lifetime() == null
+                        || segment.frame() != null
+                        || segment.loadingHere() != null
+                        || segment.locks().anchors().length > 0
+                        || (segment.outcall() != null && segment.outcall().enters())
+                        || segment.callChain().size() > 1
+                        || !segment.callChain().monitors().isEmpty());
     }
 }

@@ -1,6 +1,5 @@
 package dev.weft.thread.state;
 
-import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
@@ -31,7 +30,7 @@ public final class FrameLocks {
     /** How many monitors of plain objects the call has entered, or is entering. It may be too high, never too low. */
     private int plainMonitors;
 
-    private @Nullable IdentityHashMap<Semaphore, Boolean> permits;
+    private @Nullable Set<Semaphore> permits;
 
     private FrameLocks() {}
 
@@ -39,12 +38,12 @@ public final class FrameLocks {
         return LazyPart.of(frame, PART, FrameLocks::new);
     }
 
-    /** The semaphores that the call may have borrowed from, and whether a handler releases to each. Only its own thread looks into the map. */
-    public @Nullable IdentityHashMap<Semaphore, Boolean> permits() {
+    /** The semaphores that the call may have borrowed from, or null if it has taken no permit. Only its own thread looks into the set. */
+    public @Nullable Set<Semaphore> permits() {
         return permits;
     }
 
-    public static void setPermits(Frame frame, @Nullable IdentityHashMap<Semaphore, Boolean> borrowed) {
+    public static void setPermits(Frame frame, @Nullable Set<Semaphore> borrowed) {
         inflate(frame).permits = borrowed;
     }
 

@@ -5,6 +5,7 @@ import dev.weft.config.ClusterConfig;
 import dev.weft.inprocess.InProcessSession;
 import dev.weft.jdk.JdkInternals;
 import dev.weft.loop.CompleterPatch;
+import dev.weft.loop.JvmExit;
 import dev.weft.loop.SocketPatch;
 import dev.weft.member.Member;
 import dev.weft.member.MemberOptions;
@@ -26,11 +27,18 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** Weaves the JVM's classes from its start, and provides {@link dev.weft.Weft#connect} and a faithful {@code runInProcess}. */
 public final class Agent {
     private static final Duration JOIN_LIMIT = Duration.ofSeconds(30);
+
+    /** The members of the sessions that have not been closed. */
+    private static final Set<Member> CONNECTED = ConcurrentHashMap.newKeySet();
+
+    private static final AtomicBoolean WATCHES_EXIT = new AtomicBoolean();
 
     private Agent() {}
 
@@ -91,7 +99,17 @@ public final class Agent {
             member.close();
             throw e;
         }
-        return member::close;
+        CONNECTED.add(member);
+        if (!WATCHES_EXIT.getAndSet(true)) {
+            JvmExit.add(() -> CONNECTED.forEach(Member::awaitCancels));
+        }
+        return () -> {
+            try {
+                member.close();
+            } finally {
+                CONNECTED.remove(member);
+            }
+        };
     }
 
     /** The caller's context loader is the one that sees the application, also inside a Spring Boot jar. */

@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,6 +75,11 @@ public final class Attempts<V> implements Callable<V> {
     private LogicalThread<V> startAttempt(int number) {
         String title = "attempt " + number + " of " + backend.describeCurrentThread();
         return backend.startStandIn(name == null ? title : name + ", " + title, task);
+    }
+
+    /** Whether the thread of that name is an attempt of the one with that ID. */
+    public static boolean isAttemptOf(String id, String name) {
+        return name.matches("(?s)(.*, )?attempt \\d+ of " + Pattern.quote(id));
     }
 
     /** The attempt gets each interrupt too, and decides what comes of it. */

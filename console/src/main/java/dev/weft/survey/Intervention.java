@@ -1,13 +1,17 @@
 package dev.weft.survey;
 
+import dev.weft.inspect.Births;
 import dev.weft.inspect.Presence;
 import dev.weft.inspect.Query;
 import dev.weft.inspect.ThreadState;
 import dev.weft.model.ThreadId;
+import dev.weft.spi.Attempts;
 import dev.weft.survey.Survey.From;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 
 /**
  * What came of an operator's interrupt, cancel or kill.
@@ -59,17 +63,19 @@ public record Intervention(String thread, boolean done, String outcome, String m
                         : "has been interrupted, but it queues for a monitor and goes on queueing; a cancel or a kill ends that");
     }
 
-    /** Declares the thread dead, and waits until no member has a part of it. Throws as {@link #interrupt} does. */
+    /** Declares the thread dead, and waits until no member has a part of it, or of an attempt of it. Throws as {@link #interrupt} does. */
     public static Intervention kill(Surveyor surveyor, ThreadId thread) throws InterruptedException {
         StitchedStack.parts(surveyor.begin(), thread, false); // a mistyped ID could belong to a later thread
         surveyor.admin().condemn(thread, "an operator killed it", LIMIT);
+        Set<ThreadId> awaited = new HashSet<>(Set.of(thread));
         for (long start = System.nanoTime(); ; Thread.sleep(POLL)) {
             Survey survey = surveyor.begin();
-            if (ThreadSummary.of(survey, List.of(thread)).isEmpty()
-                    && survey.coverage().complete()) {
+            // The attempts are listed afterwards, since one can begin for as long as the thread lives.
+            boolean isGone = ThreadSummary.of(survey, List.copyOf(awaited)).isEmpty();
+            boolean hasNewAttempt = awaited.addAll(attemptsOf(survey, thread));
+            if (isGone && !hasNewAttempt && survey.coverage().complete()) {
                 return of(survey, thread, Outcome.FENCED, "is dead and fenced, and its locks are free");
-            } else if (survey.status().stuck().stream()
-                    .anyMatch(stuck -> stuck.thread().equals(thread))) {
+            } else if (survey.status().stuck().stream().anyMatch(stuck -> awaited.contains(stuck.thread()))) {
                 return of(
                         survey,
                         thread,
@@ -84,6 +90,16 @@ public record Intervention(String thread, boolean done, String outcome, String m
                         "is dead, and keeps its locks until every member has" + " confirmed that or been evicted");
             }
         }
+    }
+
+    /** An earlier attempt may still be stuck, and only its name leads to it. */
+    private static List<ThreadId> attemptsOf(Survey survey, ThreadId thread) throws InterruptedException {
+        Query named = new Query.Origins(thread.toString(), 0, null, "attempt", List.of(), ThreadList.MAX_LIMIT);
+        return survey.ask(List.of(thread.origin()), named, Births::read).stream()
+                .flatMap(answer -> answer.row().oldest().stream())
+                .filter(birth -> Attempts.isAttemptOf(thread.toString(), birth.name()))
+                .map(Births.Birth::thread)
+                .toList();
     }
 
     private static Intervention of(Survey survey, ThreadId thread, Outcome outcome, String words) {

@@ -7,6 +7,7 @@ import dev.weft.cli.common.Hosts;
 import dev.weft.cli.common.Serving;
 import dev.weft.config.ClusterConfig;
 import dev.weft.local.UserError;
+import dev.weft.loop.JvmExit;
 import dev.weft.member.Member;
 import dev.weft.member.MemberOptions;
 import dev.weft.model.Address;
@@ -46,7 +47,7 @@ final class Tool implements AutoCloseable {
                 address,
                 new AppCode(Tool.class.getClassLoader(), ""));
         Member member = Serving.start(name, () -> Member.start(options));
-        Serving.atExit(member::close);
+        JvmExit.add(member::close);
         return Serving.start(name, () -> {
             member.awaitJoined(JOIN_LIMIT);
             return new Tool(member);

@@ -8,6 +8,7 @@ import dev.weft.config.ClusterConfig;
 import dev.weft.console.ConsoleServer;
 import dev.weft.local.Server;
 import dev.weft.local.UserError;
+import dev.weft.loop.JvmExit;
 import dev.weft.member.MemberOptions;
 import dev.weft.model.Address;
 import dev.weft.weave.AppCode;
@@ -66,7 +67,7 @@ public final class ConsoleCommand implements Callable<Integer> {
                 member(config),
                 !jars.isEmpty());
         ConsoleServer server = Serving.start("the console", () -> new ConsoleServer(options));
-        Serving.atExit(server::close);
+        JvmExit.add(server::close);
         System.out.println(Server.startedLine("The console", server.address()) + "; open " + server.url());
         Serving.untilStopped();
         return 0;

@@ -8,6 +8,7 @@ import dev.weft.config.ClusterConfig;
 import dev.weft.controller.Controller;
 import dev.weft.local.Server;
 import dev.weft.local.UserError;
+import dev.weft.loop.JvmExit;
 import dev.weft.model.Address;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -63,7 +64,7 @@ public final class ControllerCommand implements Callable<Integer> {
         Path dataDir = Objects.requireNonNullElse(data, dir.path.resolve("data").resolve(name));
         Controller controller = Serving.start(
                 name, () -> Controller.start(config, index, logPort.port, zone.locate(machineName), dataDir));
-        Serving.atExit(controller::close);
+        JvmExit.add(controller::close);
         System.out.println(Server.startedLine(name, listen));
         throw new UserError("the cluster refuses " + name + ": " + controller.awaitRefusal());
     }

@@ -14,6 +14,7 @@ import dev.weft.local.Server;
 import dev.weft.local.StartCache;
 import dev.weft.local.UserError;
 import dev.weft.local.machine.Supervisor;
+import dev.weft.loop.JvmExit;
 import dev.weft.model.Address;
 import dev.weft.placement.Location;
 import java.net.InetAddress;
@@ -159,7 +160,7 @@ public final class MachineCommand implements Callable<Integer> {
             signal.printed(line);
         });
         Path note = dataDir(machine(here) + ".drained");
-        Serving.atExit(() -> {
+        JvmExit.add(() -> {
             if (drainSeconds > 0 && nodes > 0) {
                 StopDrain.run(dir.path, nodeNames, Duration.ofSeconds(drainSeconds));
             }

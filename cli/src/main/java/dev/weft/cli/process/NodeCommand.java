@@ -8,6 +8,7 @@ import dev.weft.cli.common.Serving;
 import dev.weft.config.ClusterConfig;
 import dev.weft.local.Server;
 import dev.weft.local.UserError;
+import dev.weft.loop.JvmExit;
 import dev.weft.member.Member;
 import dev.weft.member.MemberOptions;
 import dev.weft.model.Address;
@@ -71,7 +72,7 @@ public final class NodeCommand implements Callable<Integer> {
                 Objects.requireNonNullElse(data, dir.path.resolve("data").resolve(name)),
                 app.load());
         Member member = Serving.start(name, () -> Member.start(options));
-        Serving.atExit(member::leave);
+        JvmExit.add(member::leave);
         System.out.println(Server.startedLine(name, listen));
         throw new UserError("the cluster refuses " + name + ": " + member.awaitRefusal());
     }

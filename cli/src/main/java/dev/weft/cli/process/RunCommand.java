@@ -9,6 +9,7 @@ import dev.weft.inprocess.Single;
 import dev.weft.local.LocalCluster;
 import dev.weft.local.LocalProcess;
 import dev.weft.local.UserError;
+import dev.weft.loop.JvmExit;
 import dev.weft.member.Member;
 import dev.weft.member.MemberOptions;
 import dev.weft.model.Address;
@@ -80,7 +81,7 @@ public final class RunCommand implements Callable<Program> {
         Hosts.requireUsable(address, config);
         MemberOptions options = MemberOptions.client(config, name, Hosts.defaultMachine(address.host()), address, code);
         Member member = Serving.start(name, () -> Member.start(options));
-        Serving.atExit(member::leave);
+        JvmExit.add(member::leave);
         return Serving.start(name, () -> {
             member.awaitJoined(JOIN_LIMIT);
             return program;

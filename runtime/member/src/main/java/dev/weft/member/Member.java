@@ -183,6 +183,11 @@ public final class Member implements AutoCloseable {
         return carrier == null ? () -> {} : carrier.attach(context);
     }
 
+    /** Waits up to 5 s for the cancels that this process has sent to arrive. */
+    public void awaitCancels() {
+        threads.closing().awaitCancels();
+    }
+
     /** For the tools that read, restore and drain a cluster. */
     public ThreadRuntime threads() {
         return threads;

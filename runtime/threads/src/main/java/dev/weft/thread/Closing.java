@@ -75,8 +75,8 @@ public final class Closing {
         });
     }
 
-    /** A cancel is followed up only while its sender lives. */
-    private void awaitCancels() {
+    /** A cancel is followed up only while its sender's process lives. */
+    public void awaitCancels() {
         var _ = awaitEndOf(
                 () -> {
                     try (var _ = loop.lock()) {

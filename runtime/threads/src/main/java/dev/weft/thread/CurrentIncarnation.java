@@ -41,8 +41,13 @@ final class CurrentIncarnation {
     void begin(Wiring joined) {
         wiring = joined;
         if (last != null) {
-            joined.threadParts().origin().succeed(last.origin());
-            joined.threadParts().fencing().succeed(last.fencing());
+            ThreadParts next = joined.threadParts();
+            next.origin().succeed(last.origin());
+            next.fencing().succeed(last.fencing());
+            next.interrupts()
+                    .succeed(
+                            last.interrupts(),
+                            thread -> next.joins().ask(thread, true).reply());
             last = null;
         }
         awaitingJoin.forEach(LockSupport::unpark);
@@ -77,7 +82,8 @@ final class CurrentIncarnation {
     }
 
     boolean isCancelling() {
-        return wiring != null && wiring.threadParts().interrupts().isCancelling();
+        ThreadParts parts = wiring != null ? wiring.threadParts() : last;
+        return parts != null && parts.interrupts().isCancelling();
     }
 
     /** There will be no next incarnation, and no timer to end a wait for one. */

@@ -10,7 +10,6 @@ import dev.weft.Weft;
 import dev.weft.local.ClusterSpec;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Command;
-import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.Programs;
 import dev.weft.tests.harness.TestApps;
 import dev.weft.tests.harness.TestCluster;
@@ -49,7 +48,6 @@ class CancelAtExitTest {
     }
 
     @Test
-    @KnownBug(value = "exit-drops-a-cancel", failsWith = "bookings of the cancelled plan", racy = true)
     void theCancelArrivesThoughTheSessionIsNotClosed() throws InterruptedException {
         Path app = TestApps.of(CancelAtExitTest.class);
         try (TestCluster cluster = TestCluster.start("CancelAtExitTest", ClusterSpec.of(3, List.of(app)))) {

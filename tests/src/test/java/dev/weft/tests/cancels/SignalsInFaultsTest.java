@@ -168,10 +168,6 @@ class SignalsInFaultsTest {
     }
 
     @Test
-    @KnownBug(
-            value = "evicted-sender-drops-a-cancel",
-            failsWith = "whether the plan has outlived its cancel",
-            racy = true)
     void aCancelOutlastsItsSendersEvictionOrTheSenderIsTold() throws Exception {
         Desk desk = Desk.named("unheard");
         desk.put(Weft.start(SignalsInFaultsTest::sleep));

@@ -7,7 +7,6 @@ import dev.weft.Retry;
 import dev.weft.Shared;
 import dev.weft.Weft;
 import dev.weft.tests.harness.Command;
-import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.TestCluster;
 import java.io.FileInputStream;
 import java.io.IOException;
@@ -38,7 +37,6 @@ class KillOfARetryTest {
     }
 
     @Test
-    @KnownBug(value = "kill-of-a-retry", failsWith = "the exit code while the plan has its lock")
     void doesNotSayThatTheLocksOfAStuckAttemptAreFree(@TempDir Path folder) throws Exception {
         Path pipe = folder.resolve("pipe");
         Command.start(new ProcessBuilder("mkfifo", pipe.toString())).awaitSuccess();

@@ -18,7 +18,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,6 +72,9 @@ final class InterruptSender {
     private final Trackers trackers;
     private final SearchPolicy policy;
     private final Map<Long, Sent> unacknowledged = new LinkedHashMap<>();
+
+    /** The cancels that may not have arrived, and whose sender has been expelled. */
+    private final Set<Interrupt> orphans = new LinkedHashSet<>();
 
     private final SequencedSet<Sent> awaitingRound = new LinkedHashSet<>();
     private boolean roundIsDue;
@@ -182,10 +188,29 @@ final class InterruptSender {
     }
 
     boolean isCancelling() {
+        return !orphans.isEmpty() || openCancels().findAny().isPresent();
+    }
+
+    /** Those of other members' threads, which outlive this one. */
+    private Stream<Interrupt> openCancels() {
         return unacknowledged.values().stream()
                 .map(sent -> sent.interrupt)
-                .anyMatch(each ->
+                .filter(each ->
                         each.kind() != Interrupt.Kind.INTERRUPT && each.thread().origin() != each.sender());
+    }
+
+    /**
+     * Sends the orphans of this process's last incarnation again. Each keeps its sender and number, so that it counts once, and thus
+     * nobody acknowledges it. But the origin never loses a copy, and has it once it answers a later question on the same lane.
+     */
+    void succeed(InterruptSender last, Function<ThreadId, CompletableFuture<?>> askOrigin) {
+        for (Interrupt cancel : last.orphans) {
+            ThreadId thread = cancel.thread();
+            orphans.add(cancel);
+            messenger.send(trackers.of(thread), Lane.URGENT, cancel.on(Leg.TO_TRACKER));
+            messenger.send(thread.origin(), Lane.THREADS, cancel.on(Leg.TO_CHAIN));
+            var _ = askOrigin.apply(thread).thenRun(() -> orphans.remove(cancel));
+        }
     }
 
     void acknowledged(long number) {
@@ -215,8 +240,9 @@ final class InterruptSender {
         }
     }
 
-    /** An interrupter that is cut off cannot know what became of its interrupt, and is told so. */
+    /** An interrupter that is cut off cannot know what became of its interrupt, and is told so. Nobody waits for a cancel, so that is kept. */
     void expelled(String reason) {
+        openCancels().forEach(orphans::add);
         for (Sent sent : unacknowledged.values()) {
             if (sent.interrupt.thread().origin() == sent.interrupt.sender()) {
                 sent.done.complete(null);

@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -401,6 +402,11 @@ public final class Interrupts {
             reports.nodesChanged(segments.values());
         }
         sender.viewChanged(now);
+    }
+
+    /** Takes over the open cancels of this process's last incarnation. The function asks a thread's origin whether that is alive. */
+    public void succeed(Interrupts last, Function<ThreadId, CompletableFuture<?>> askOrigin) {
+        sender.succeed(last.sender, askOrigin);
     }
 
     public void expelled(String reason) {

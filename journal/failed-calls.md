@@ -86,7 +86,7 @@ That leaves the last save, as a failover or a crash would. We first took it for 
 
 A second reader found no way round that either. A counter that was raised before the block stays raised, but so it does after a crash.
 
-**A stage that runs on the holder's thread.** The first argument was that keeping its writes would save half of each hold that calls a listener. That is wrong: a stage has a wrapper, and a listener has none.
+**A stage that runs on the holder's thread.** It has since been [made to save as a task does](bugs/strangers-stage-in-a-hold.md). The first argument was that keeping its writes would save half of each hold that calls a listener. That is wrong: a stage has a wrapper, and a listener has none.
 The limit stands for the handler's reason. The future's value carries the hold's work into the stage, so even a write to a field of the stage's own cannot be kept by itself.
 
 | way | why not |

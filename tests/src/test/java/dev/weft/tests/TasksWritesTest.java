@@ -677,7 +677,6 @@ class TasksWritesTest {
     }
 
     @Test
-    @KnownBug(value = "stage-undone-with-a-hold", failsWith = "the write of a completed stage")
     void aCompletedStageFromBeforeTheHoldIsNotUndoneWithIt() {
         Yard yard = fresh();
         CompletableFuture<Void> begun = new CompletableFuture<>();
@@ -689,9 +688,8 @@ class TasksWritesTest {
                     }
                 })
                 .hasMessageContaining("Yard.spoiler");
-        assertThat(yard.show())
-                .as("the write of a completed stage")
-                .isEqualTo(booked.isCompletedExceptionally() ? "[] []" : "[] [job]");
+        assertThat(booked).isCompleted();
+        assertThat(yard.show()).as("the write of a completed stage").isEqualTo("[] [job]");
     }
 
     /** core/09 */

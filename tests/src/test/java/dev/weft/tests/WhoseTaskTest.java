@@ -41,6 +41,11 @@ class WhoseTaskTest {
     static class Log {
         private final List<String> lines = new ArrayList<>();
 
+        private final List<String> notes = new ArrayList<>();
+
+        @SuppressWarnings("UnusedVariable")
+        private Object spoiler;
+
         void add(String line) {
             lines.add(line);
         }
@@ -66,6 +71,29 @@ class WhoseTaskTest {
             }
             news().complete("news");
             return STAGES.get(Weft.keyOf(this)).stream().map(Future::state).toList();
+        }
+
+        void subscribeAReader() {
+            STAGES.put(Weft.keyOf(this), List.of(news().thenApply(_ -> String.join("", lines))));
+        }
+
+        /** The release is refused. */
+        synchronized void publishInVain(Box other, boolean subscribes, boolean addsALine) {
+            (addsALine ? lines : notes).add("held");
+            publish(other, subscribes);
+            notes.add("later");
+            spoiler = new ThreadLocal<>();
+        }
+
+        /** The same, with a stage that another member runs. */
+        synchronized void callInVain(Box box, Box.Code<?> code) throws Exception {
+            notes.add("held");
+            box.call(code);
+            spoiler = new ThreadLocal<>();
+        }
+
+        String showAll() {
+            return lines + " " + notes;
         }
 
         synchronized int countInStreams(int streams) {
@@ -159,6 +187,67 @@ class WhoseTaskTest {
         log.subscribe(other);
         assertThat(log.publish(other, false)).containsOnly(Future.State.SUCCESS);
         assertThat(log.show()).isEqualTo("[news, news, news]");
+    }
+
+    private static String afterARefusedRelease(Log log, boolean subscribes, boolean addsALine) {
+        assertThatThrownBy(() -> log.publishInVain(Box.fresh(), subscribes, addsALine))
+                .hasMessageContaining("Log.spoiler");
+        return log.showAll();
+    }
+
+    @Test
+    void itsWritesStayIfThatHoldIsUndone() {
+        Log log = fresh();
+        log.subscribe(Box.fresh());
+        assertThat(afterARefusedRelease(log, false, false)).isEqualTo("[news, news, news] []");
+    }
+
+    @Test
+    void theyKeepTheHoldersWriteThatTheyBuildOn() {
+        Log log = fresh();
+        log.subscribe(Box.fresh());
+        assertThat(afterARefusedRelease(log, false, true)).isEqualTo("[held, news, news, news] []");
+    }
+
+    @Test
+    void aStageThatOnlyReadsSavesNothingOfTheHold() {
+        Log log = fresh();
+        log.subscribeAReader();
+        assertThat(afterARefusedRelease(log, false, true)).isEqualTo("[] []");
+    }
+
+    @Test
+    void aHoldersOwnStagesAreUndoneWithIt() {
+        assertThat(afterARefusedRelease(fresh(), true, false)).isEqualTo("[] []");
+    }
+
+    @Test
+    void aStagesWriteStaysIfItComesBackToTheHeldObjectThroughOtherNodes() throws Exception {
+        List<Box> boxes = Box.apart(3);
+        Log log = fresh();
+        String key = Weft.keyOf(log);
+        List<Box> way = new ArrayList<>(boxes.subList(1, 3));
+        boxes.getFirst().call(() -> {
+            CompletableFuture<String> news = new CompletableFuture<>();
+            NEWS.put(key, news);
+            var _ = news.thenAccept(line -> addThrough(way, log, line));
+            return null;
+        });
+        assertThatThrownBy(() ->
+                        log.callInVain(boxes.getFirst(), () -> NEWS.get(key).complete("news")))
+                .hasMessageContaining("Log.spoiler");
+        assertThat(log.showAll()).isEqualTo("[news] []");
+    }
+
+    private static void addThrough(List<Box> way, Log log, String line) {
+        try {
+            Box.through(way, () -> {
+                log.add(line);
+                return null;
+            });
+        } catch (Exception e) {
+            throw new IllegalStateException(e);
+        }
     }
 
     @Test

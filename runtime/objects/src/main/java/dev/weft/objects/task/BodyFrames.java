@@ -1,6 +1,7 @@
 package dev.weft.objects.task;
 
 import dev.weft.RefusedError;
+import dev.weft.objects.barrier.Parts;
 import dev.weft.objects.barrier.SemaphorePermits;
 import dev.weft.objects.shared.Deletion;
 import dev.weft.objects.shared.Identity;
@@ -37,6 +38,10 @@ public final class BodyFrames {
             FrameTasks.runFor(visit, TaskRun.current().scope.waiting);
             FrameTasks.setWaiters(visit, TaskRun.current().scope.waiters);
             FrameReports.beganStep(visit);
+            if (visit.tasks().isStranger()) {
+                visit.setExact(true);
+                Parts.watch(target); // so that a stranger that only reads saves nothing
+            }
         }
         return visit;
     }

@@ -20,7 +20,7 @@ final class CallSignals {
 
     /** Before the call signals by that object, or in a way that is not known. */
     static void publishing(Threads threads, Frame call, @Nullable Object via) {
-        if (call.isInHold()) {
+        if (call.isInHold() && !call.tasks().isStranger()) {
             return;
         }
         // Only an exposed call can have anything from outside its object in hand.

@@ -8,6 +8,7 @@ import dev.weft.thread.state.Lineage;
 import dev.weft.thread.state.Standing;
 import dev.weft.thread.state.StreamStep;
 import dev.weft.thread.state.StreamWorkers;
+import dev.weft.thread.state.TaskGroup.Ties;
 import dev.weft.values.reflect.WeakIdentityMap;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
@@ -58,7 +59,8 @@ public final class StreamPieces {
     private static void compute(Object piece) {
         Origin origin = any ? Objects.requireNonNullElse(ORIGINS.get(piece), NOBODY) : NOBODY;
 
-        Standing standing = piece.getClass().getClassLoader() != null ? null : Standing.begin(origin.lineage);
+        Standing standing =
+                piece.getClass().getClassLoader() != null ? null : Standing.begin(origin.lineage, Ties.NONE);
         try {
             computeAsStep(piece, origin.waiting);
         } finally {

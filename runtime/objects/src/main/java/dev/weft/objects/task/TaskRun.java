@@ -144,13 +144,18 @@ final class TaskRun {
                     leftBehind = new HandedParts(scope.owner.ref, scope.handed);
                     guarded = Standing.guard(leftBehind::refuseUseOf);
                 }
-            } else if (around != null && (!member.mayUse(around) || isForAnotherCallThan(around))) {
+            } else if (around != null
+                    && (!member.mayUse(around) || isForAnotherCallThan(around) || isStrangerTo(around))) {
                 enter(Constructions.identityIn(around));
             }
         } catch (Throwable e) {
             end(true);
             throw e;
         }
+    }
+
+    private static boolean isStrangerTo(Frame around) {
+        return around.hasBody() && !around.tasks().isStranger() && Standing.isStrangerToHoldOf(around);
     }
 
     /** Its future completes when it ends, so its writes cannot wait for the save of the call that happens to run it. */

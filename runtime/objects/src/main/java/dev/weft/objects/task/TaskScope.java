@@ -211,7 +211,7 @@ final class TaskScope {
     /** Settles whose work the run is that the calling thread begins. Returns what to give {@link Standing#end}. */
     @Nullable
     Standing stand() {
-        return lineage == null ? null : isStep ? Standing.beginStep(lineage) : Standing.begin(lineage);
+        return lineage == null ? null : isStep ? Standing.beginStep(lineage) : Standing.begin(lineage, ties);
     }
 
     /** The same, for a task that has these copies from a kept callback. */

@@ -98,7 +98,7 @@ public final class Frames {
                     residents.pin(segment, resident);
                 }
                 if (frame.isInHold()) {
-                    resident.addToHold(frame.touched());
+                    resident.addToHold(frame.tasks().leavesHoldNothing() ? 0 : frame.touched());
                     if (frame.isExposed()) {
                         resident.exposeHold();
                     }

@@ -1,14 +1,17 @@
 package dev.weft.thread.call;
 
+import dev.weft.membership.Levels;
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.base.Limits;
+import dev.weft.thread.message.Baggage;
 import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.monitor.Monitors;
 import dev.weft.thread.save.Restorer;
 import dev.weft.thread.state.RemoteHold;
 import dev.weft.thread.state.ResidentObject;
+import dev.weft.thread.state.Standing;
 import dev.weft.thread.state.TaskGroup;
 import dev.weft.thread.state.TaskGroup.Name;
 import dev.weft.thread.state.TaskGroup.Ties;
@@ -46,7 +49,7 @@ public final class TaskCalls {
 
     /** Makes a call for the calling thread, which may be a task of such holds. */
     public byte[] call(ThreadSegment task, Ref target, byte[] request) {
-        return TaskGroup.current().isEmpty()
+        return TaskGroup.current().isEmpty() && Standing.foreignHolds().isEmpty()
                 ? calls.perform(task, Op.INVOKE, target, request).payload()
                 : callInGroups(task, target, request);
     }
@@ -54,11 +57,17 @@ public final class TaskCalls {
     /** Apart, so that a plain call parks without this method on its stack. */
     private byte[] callInGroups(ThreadSegment task, Ref target, byte[] request) {
         Ties named = TaskGroup.current().unreleased();
-        if (named.isEmpty()) {
+        List<Long> foreign = task.level() < Levels.SECOND ? List.of() : Standing.foreignHolds();
+        if (named.isEmpty() && foreign.isEmpty()) {
             return calls.perform(task, Op.INVOKE, target, request).payload();
         }
-        byte[] reply = calls.perform(
-                        task, InvocationOps.INVOKE_IN_HOLD, target, new Request(named, request).toBytes(task))
+        Op op = foreign.isEmpty() ? InvocationOps.INVOKE_IN_HOLD : InvocationOps.INVOKE_AS_STRANGER;
+        Out out = new Out();
+        if (!foreign.isEmpty()) {
+            Baggage.writeNumbers(
+                    out, foreign.stream().mapToLong(Long::longValue).toArray());
+        }
+        byte[] reply = calls.perform(task, op, target, new Request(named, request).toBytes(task, out))
                 .payload();
         if (reply.length > 0) {
             return reply;
@@ -78,8 +87,7 @@ public final class TaskCalls {
     /** What {@link #call} sends. A hold on the sender's own member has token 0, since the thread is known there. */
     @SuppressWarnings("ArrayRecordComponent") // never compared
     record Request(Ties named, byte[] call) {
-        byte[] toBytes(ThreadSegment sender) {
-            Out out = new Out();
+        byte[] toBytes(ThreadSegment sender, Out out) {
             write(named.joined(), sender, out);
             write(named.startedBy(), sender, out);
             return out.raw(call, 0, call.length).toBytes();
@@ -95,8 +103,7 @@ public final class TaskCalls {
             }
         }
 
-        static Request read(byte[] payload) {
-            In in = new In(payload);
+        static Request read(byte[] payload, In in) {
             Ties named = new Ties(readGroups(in), readGroups(in));
             return new Request(named, Arrays.copyOfRange(payload, in.position(), payload.length));
         }

@@ -2,6 +2,7 @@ package dev.weft.thread.save;
 
 import dev.weft.RefusedError;
 import dev.weft.ThreadFailedError;
+import dev.weft.model.StateDiff;
 import dev.weft.thread.api.Application;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.causality.Causality;
@@ -165,6 +166,7 @@ public final class UnlockedWrites {
         if (frame != null && !frame.isPaused()) {
             kept.saveIfSeenBy(frame);
             saveSignalled(frame);
+            saveIfStranger(frame);
             pause(frame);
         }
     }
@@ -218,6 +220,7 @@ public final class UnlockedWrites {
         Frame frame = segment.frame();
         if (frame != null) {
             kept.saveIfSeenBy(frame);
+            saveIfStranger(frame);
         }
         if (frame != null && !ContainerUpdates.isMidway(frame) && !frame.isInHold() && !leavesSaveToCaller(frame)) {
             try {
@@ -236,6 +239,7 @@ public final class UnlockedWrites {
 
     /** The call is about to signal outside its object. */
     public void signalling(Frame call) {
+        saveIfStranger(call);
         if (call.isPaused() || !call.savesForItself() || KeptWrites.isInUpdate(call) || !needsSave(call)) {
             return;
         }
@@ -261,7 +265,58 @@ public final class UnlockedWrites {
             }
         } else if (frame.isInHold()) {
             saveSignalled(frame);
+            if (saveIfStranger(frame)) {
+                FrameTasks.endStranger(frame);
+            }
         }
+    }
+
+    /** A stranger on the holder's thread tells of its writes as a task does, so it saves as one. True if it has nothing left to save. */
+    private boolean saveIfStranger(Frame frame) {
+        ResidentObject resident = frame.resident;
+        if (!frame.tasks().isStranger()
+                || resident.holder() != frame.segment
+                || frame.isDead()
+                || resident.isDeletedInHold()
+                || ContainerUpdates.isMidway(frame)
+                || !resident.maySave(frame)) {
+            return false;
+        }
+        if (frame.mayHaveChanged() != 0 || frame.tasks().hasForked()) {
+            saves.save(frame.segment, resident, new ForStranger(frame));
+            frame.markSaved();
+        }
+        return true;
+    }
+
+    /** The rule's cases 2 and 3, with the marks of the holder's own frames for its changes. A refusal leaves the writes to the hold. */
+    private final class ForStranger implements Saves.Kind {
+        private final Frame frame;
+
+        ForStranger(Frame frame) {
+            this.frame = frame;
+        }
+
+        @Override
+        public byte[] encode(ThreadSegment saver, ResidentObject resident) {
+            Snapshots.freeze(saver, resident);
+            ContainerUpdates.requireReadable(resident);
+            StateDiff diff = app.encoding().compare(frame.body(), Objects.requireNonNull(resident.state()));
+            // The steps of its parallel streams have left their marks to the hold.
+            long fields = frame.tasks().hasForked() ? diff.differing(Frame.ALL_FIELDS) : 0;
+            fields = diff.sharing(fields | frame.mayHaveChanged());
+            long holders;
+            try (var _ = local.loop.lock()) {
+                holders = resident.unreleasedWithoutStrangers();
+                Objects.requireNonNull(resident.shareHold()).forget(fields); // a call's earlier value must not return
+            }
+            UnsavedChanges changes = new UnsavedChanges(resident, diff);
+            var own = changes.withNeighbours(new UnsavedChanges.Unsaved(List.of(), fields, Map.of(), false));
+            return encodeOwn(saver, resident, changes, own, holders);
+        }
+
+        @Override
+        public void refused(ThreadSegment saver, ResidentObject resident) {}
     }
 
     private static boolean hasRead(Frame frame) {

@@ -121,6 +121,7 @@ public abstract sealed class FrameMarks extends FrameTimes permits FramePath {
     /** The call may change a part that no hook names. */
     public final void changingUnseen() {
         seenSinceSignal = false;
+        exact = false;
     }
 
     /** The call has saved before a signal. Its parts are claimed if it is exposed, and the barrier then sees its changes. */

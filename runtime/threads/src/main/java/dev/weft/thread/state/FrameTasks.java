@@ -33,6 +33,11 @@ public final class FrameTasks {
 
     private boolean visiting;
     private boolean hidden;
+    private boolean stranger;
+
+    /** The stranger has ended, and has saved all its writes. */
+    private boolean leavesHoldNothing;
+
     private volatile boolean gaveTasks;
     private volatile boolean published;
     private boolean takesSteps;
@@ -70,6 +75,22 @@ public final class FrameTasks {
         if (starter != null) {
             inflate(frame).startedBy = starter;
         }
+        if (Standing.isStrangerToHoldOf(frame)) {
+            inflate(frame).stranger = true;
+        }
+    }
+
+    /** Whether the frame runs on the holder's thread, but for code that does not stem from the hold; see {@link Standing}. */
+    public boolean isStranger() {
+        return stranger;
+    }
+
+    public static void endStranger(Frame frame) {
+        inflate(frame).leavesHoldNothing = true;
+    }
+
+    public boolean leavesHoldNothing() {
+        return leavesHoldNothing;
     }
 
     /** The hold that the frame is part of, if it runs a step of the holder's parallel stream. */

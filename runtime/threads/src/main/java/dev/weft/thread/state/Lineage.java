@@ -34,7 +34,8 @@ public record Lineage(
         if (!segment.callChain().holdsAny()) {
             return standing.lineage;
         }
-        return new Lineage(segment.id, segment.callChain().monitors(), null);
+        List<Long> own = Standing.heldBut(segment, standing.foreign);
+        return own.isEmpty() ? standing.lineage : new Lineage(segment.id, own, null);
     }
 
     public boolean isNone() {

@@ -156,7 +156,20 @@ public abstract sealed class ResidentHold extends Monitor permits ResidentBody {
 
     /** Under the lock: the marks of the holder and its streams. */
     public final long unreleased() {
-        long marks = holder == null ? 0 : touchedBy(holder);
+        return (holder == null ? 0 : touchedBy(holder)) | marksOfSteps();
+    }
+
+    /** Under the lock: as {@link #unreleased}, but without the marks of strangers that run on the holder's thread. */
+    public final long unreleasedWithoutStrangers() {
+        long marks = heldTouched | marksOfSteps();
+        for (Frame frame = holder == null ? null : holder.frame; frame != null; frame = frame.outer) {
+            marks |= frame.resident == this && !frame.tasks().isStranger() ? frame.touched() : 0;
+        }
+        return marks;
+    }
+
+    private long marksOfSteps() {
+        long marks = 0;
         for (Frame frame : tasks == null ? List.<Frame>of() : resident().frames.unsettled()) {
             marks |= frame.tasks().group() == tasks ? frame.touched() : 0;
         }

@@ -346,7 +346,6 @@ class TaskOutcomesTest {
     }
 
     @Test
-    @KnownBug(value = "refused-write-stays", failsWith = "the entry of a refused call")
     void aCallThatIsRefusedForAnothersChangeToItsOwnFieldLeavesNoWrite() throws Exception {
         Journal journal = fresh();
         Future<Throwable> payer = POOL.submit(() -> catchThrowable(journal::addAndAwaitAnother));

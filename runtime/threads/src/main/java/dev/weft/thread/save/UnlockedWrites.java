@@ -479,11 +479,25 @@ public final class UnlockedWrites {
             saves.save(frame.segment, frame.resident, rule);
         } catch (ThreadFailedError failure) {
             throw lost(frame, failure);
+        } catch (RefusedError refusal) {
+            if (rule.hadOthersChanges && frame.hasOutlastedASave()) {
+                failInDoubt(frame, refusal);
+            }
+            throw refusal;
         } finally {
             FrameSaves.awaitSave(frame, false);
         }
         frame.markSaved();
         return rule.wasWhole;
+    }
+
+    /** The fault may be another thread's, and an earlier save may have all that the call wrote. A refusal would say that it had no effect. */
+    private void failInDoubt(Frame frame, RefusedError refusal) {
+        try (var _ = local.loop.lock()) {
+            frame.segment.kill("it could not save a field that another thread had changed too, and its earlier writes may stay: "
+                    + refusal.getMessage());
+        }
+        frame.segment.checkAlive();
     }
 
     private static boolean needsSave(Frame frame) {
@@ -505,6 +519,9 @@ public final class UnlockedWrites {
 
         /** Whether the changes of all other calls have been saved with the frame's. */
         boolean wasWhole;
+
+        /** Whether it has had to take along another thread's changes to the frame's own fields. */
+        boolean hadOthersChanges;
 
         /** False if it is refused where it would save half a hold. */
         boolean maySaveHold = true;
@@ -639,7 +656,9 @@ public final class UnlockedWrites {
                     resident, app.encoding().compare(frame.body(), Objects.requireNonNull(resident.state())));
             UnsavedChanges.Unsaved own = changes.withNeighbours(changes.of(frame));
             long holders = own.all() == 0 ? 0 : changes.byHolder();
-            if (!maySaveHold && ((holders & own.fields()) != 0 || own.buildsOnHolder())) {
+            boolean meetsHolder = (holders & own.fields()) != 0 || own.buildsOnHolder();
+            hadOthersChanges = meetsHolder || own.frames().size() > 1;
+            if (meetsHolder && !maySaveHold) {
                 throw new RefusedError("The call has changed what the holder of " + resident.ref + " has changed.");
             }
             byte[] state = encodeOwn(saver, resident, changes, own, holders);

@@ -213,7 +213,11 @@ public abstract sealed class FrameMarks extends FrameTimes permits FramePath {
      * part may have moved since. A comparison with the last save shows only the moves that are not saved.
      */
     public final boolean mayHoldMovedPart() {
-        return savesBefore != frame().resident.frames.saves && (reached | aliased | readOnly) != 0;
+        return hasOutlastedASave() && (reached | aliased | readOnly) != 0;
+    }
+
+    public final boolean hasOutlastedASave() {
+        return savesBefore != frame().resident.frames.saves;
     }
 
     /** Whether a local variable may hold anything of the state. */

@@ -22,7 +22,7 @@ final class PlannedFailures {
         AFTER
     }
 
-    private record Failure(String call, BiPredicate<Ref, byte[]> isCall, Moment moment) {
+    private record Failure(String call, BiPredicate<Ref, byte[]> isCall, BiPredicate<Ref, byte[]> isAtomicCall, Moment moment) {
         @Override
         public String toString() {
             return moment.name().toLowerCase(Locale.ROOT) + " " + call;
@@ -32,11 +32,30 @@ final class PlannedFailures {
     /** The methods of {@link Threads} by which a thread comes into an object. */
     private static final Set<String> ENTRIES = Set.of("call", "enter", "delete");
 
+    /** One run of {@link Threads#atomically}. */
+    private static final class Atomically {
+        final boolean isOutermost;
+
+        /** What is to follow its commit. */
+        @Nullable
+        Failure failure;
+
+        Atomically(boolean isOutermost) {
+            this.isOutermost = isOutermost;
+        }
+    }
+
+    private static final ScopedValue<Atomically> INNERMOST = ScopedValue.newInstance();
+
     private final List<Failure> planned = new ArrayList<>();
     private volatile boolean anyCame;
 
     void plan(Class<?> type, String method, Moment moment) {
-        Failure failure = new Failure(type.getName() + "." + method, SharedType.callsOf(type, method), moment);
+        Failure failure = new Failure(
+                type.getName() + "." + method,
+                SharedType.callsOf(type, method, _ -> true),
+                SharedType.callsOf(type, method, operation -> operation.isAtomic),
+                moment);
         synchronized (this) {
             planned.add(failure);
         }
@@ -57,17 +76,47 @@ final class PlannedFailures {
                     if (anyCame && ENTRIES.contains(method.getName())) {
                         runtime.controls().awaitUndoing();
                     }
+                    if (method.getName().equals("atomically")) {
+                        return atomically(runtime, method, arguments);
+                    }
                     Failure failure =
                             method.getName().equals("call") ? take((Ref) arguments[0], (byte[]) arguments[1]) : null;
                     if (failure == null) {
                         return forward(runtime, method, arguments);
                     }
                     if (failure.moment == Moment.AFTER) {
+                        // An atomic method's release is its commit, unless it is part of a larger transaction.
+                        if (failure.isAtomicCall.test((Ref) arguments[0], (byte[]) arguments[1])
+                                && INNERMOST.get().isOutermost) {
+                            INNERMOST.get().failure = failure;
+                            return forward(runtime, method, arguments);
+                        }
                         forward(runtime, method, arguments);
-                        runtime.expose(); // its release is saved first
                     }
-                    throw runtime.controls().fail("the test failed it " + failure);
+                    throw fail(runtime, failure);
                 });
+    }
+
+    private static @Nullable Object atomically(ThreadRuntime runtime, Method method, Object[] arguments)
+            throws Throwable {
+        Atomically run = new Atomically(runtime.transaction() == null);
+        Object result;
+        try {
+            result = ScopedValue.where(INNERMOST, run).call(() -> forward(runtime, method, arguments));
+        } catch (Throwable thrown) {
+            throw run.failure == null ? thrown : fail(runtime, run.failure);
+        }
+        if (run.failure != null) {
+            throw fail(runtime, run.failure);
+        }
+        return result;
+    }
+
+    private static Throwable fail(ThreadRuntime runtime, Failure failure) {
+        if (failure.moment == Moment.AFTER) {
+            runtime.expose(); // its release is saved first
+        }
+        return runtime.controls().fail("the test failed it " + failure);
     }
 
     private static @Nullable Object forward(Threads runtime, Method method, Object @Nullable [] arguments)

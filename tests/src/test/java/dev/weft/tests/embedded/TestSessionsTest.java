@@ -99,7 +99,6 @@ class TestSessionsTest {
     }
 
     @Test
-    @KnownBug(value = "fail-after-atomic", failsWith = "a commit and its repeat.*charges: 1")
     void failAfterLetsAnAtomicMethodCommit() throws Exception {
         assertThat(run(FailureAfterACommit.class)).as("a commit and its repeat").contains("charges: 2");
     }

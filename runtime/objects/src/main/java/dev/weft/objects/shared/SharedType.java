@@ -1,5 +1,6 @@
 package dev.weft.objects.shared;
 
+import java.util.function.Predicate;
 import dev.weft.RefusedError;
 import dev.weft.inspect.MethodName;
 import dev.weft.model.Ref;
@@ -106,7 +107,7 @@ public final class SharedType {
     }
 
     /** Tells whether a request is for a method of that name, on an object of exactly this shared class. */
-    public static BiPredicate<Ref, byte[]> callsOf(Class<?> type, String method) {
+    public static BiPredicate<Ref, byte[]> callsOf(Class<?> type, String method, Predicate<Operation> which) {
         SharedType shared = of(type);
         Set<Long> ids = shared.byKey.values().stream()
                 .filter(operation -> operation.isMethod() && operation.name.endsWith("." + method))
@@ -115,7 +116,7 @@ public final class SharedType {
         if (ids.isEmpty()) {
             throw new IllegalArgumentException(type.getName() + " has no instance method called " + method);
         }
-        return (ref, request) -> ref.startsWith(shared.prefix) && ids.contains(new In(request).i64());
+        return (ref, request) -> ref.startsWith(shared.prefix) && ids.contains(new In(request).i64()) && which.test(Objects.requireNonNull(shared.operation(new In(request).i64())));
     }
 
     /** A saved field's bit in a frame's masks: superclasses' fields come first, and each class's go by name. */

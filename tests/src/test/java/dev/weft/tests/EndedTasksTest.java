@@ -45,9 +45,6 @@ class EndedTasksTest {
     }
 
     @Test
-    @KnownBug(
-            value = "ended-tasks-fill-the-heap",
-            failsWith = "\\[confirming every order].*(OutOfMemoryError|ThreadFailedError|TimeoutException|memory)")
     void objectsThatOnceHadATaskDoNotFillTheHeap() {
         String evictions = Faults.evictions();
         List<Order> orders = IntStream.range(0, 1800)

@@ -330,11 +330,11 @@ public final class Identity {
     /** A task may refer to the body's objects, and its own transient fields may hold resources. */
     public Retention retention() {
         Object own = Objects.requireNonNull(body);
-        if (spawned || type.hasUnsavedState(own) || stampsOut() > 0) {
+        if (type.hasUnsavedState(own) || stampsOut() > 0) {
             return Retention.ALWAYS;
         }
         UsedCaches used = usedCaches;
-        return startsWithTransients || (used != null && used.anyIn(own))
+        return spawned || startsWithTransients || (used != null && used.anyIn(own))
                 ? Retention.WHILE_THERE_IS_ROOM
                 : Retention.NOT_AT_ALL;
     }

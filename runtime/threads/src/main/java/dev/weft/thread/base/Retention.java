@@ -4,7 +4,7 @@ package dev.weft.thread.base;
 public enum Retention {
     NOT_AT_ALL,
 
-    /** It has transient data, which may be only a cache. A node whose heap filled would end, and lose that too. */
+    /** It has transient data, which may be only a cache, or a task that may yet run. A node whose heap filled would end, and lose that too. */
     WHILE_THERE_IS_ROOM,
 
     ALWAYS

@@ -261,7 +261,6 @@ class WhoseTaskTest {
     }
 
     @Test
-    @KnownBug(value = "join-in-a-transaction-refuses-jobs", failsWith = "RefusedError", racy = true)
     void aWorkersJoinInATransactionRunsNoQueuedJob() {
         Box box = Box.fresh();
         Runnable job = () -> Weft.atomically(() -> {
@@ -275,6 +274,45 @@ class WhoseTaskTest {
                 .join()
                 .forEach(CompletableFuture::join);
         assertThat(box.count()).isEqualTo(20);
+    }
+
+    /** The pool's only worker has the jobs in its queue, and one of them is the future's own. */
+    @Test
+    void aTransactionsJoinGetsAnEarlierJobsResultThoughNoOtherWorkerIsFree() throws Exception {
+        Box box = Box.fresh();
+        try (ForkJoinPool pool = poolOfOne()) {
+            var jobs = pool.submit(() -> {
+                var amount = CompletableFuture.supplyAsync(() -> 1, pool);
+                var others = Stream.generate(() -> CompletableFuture.runAsync(() -> box.add(10), pool))
+                        .limit(3)
+                        .toArray(CompletableFuture<?>[]::new);
+                Weft.atomically(() -> box.add(0) + box.add(amount.join()));
+                return CompletableFuture.allOf(others);
+            });
+            jobs.get().get(EVENTUALLY.toSeconds(), TimeUnit.SECONDS);
+        }
+        assertThat(box.count()).isEqualTo(31);
+    }
+
+    @Test
+    @KnownBug(value = "join-in-a-transaction-refuses-jobs", failsWith = "RefusedError")
+    void aTransactionMayJoinAnEarlierForkThatUsesAnotherObject() throws Exception {
+        Box box = Box.fresh();
+        Box other = Box.fresh();
+        try (ForkJoinPool pool = poolOfOne()) {
+            pool.submit(() -> {
+                        ForkJoinTask<Long> amount = ForkJoinTask.adapt(() -> other.add(1)).fork();
+                        return Weft.atomically(() -> box.add(amount.join()));
+                    })
+                    .get();
+        }
+        assertThat(box.count()).isOne();
+    }
+
+    /** It makes no spare worker for one that blocks. */
+    private static ForkJoinPool poolOfOne() {
+        return new ForkJoinPool(
+                1, ForkJoinPool.defaultForkJoinWorkerThreadFactory, null, false, 1, 1, 0, _ -> true, 1, TimeUnit.MINUTES);
     }
 
     @Test

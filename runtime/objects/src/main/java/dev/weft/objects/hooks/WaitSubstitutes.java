@@ -44,6 +44,9 @@ public final class WaitSubstitutes {
     private WaitSubstitutes() {}
 
     public static <T extends @Nullable Object> T join(CompletableFuture<T> future) {
+        if (mayRunStrangers(future)) {
+            var _ = OwnJoins.passJobsOn(future, Long.MAX_VALUE);
+        }
         Frame frame = frameFor(future, OF_FUTURE);
         if (frame != null && !future.isDone()) {
             untilDiscarded(frame, () -> awaitDone(future));
@@ -67,6 +70,7 @@ public final class WaitSubstitutes {
         if (future instanceof ForkJoinTask<?> task) {
             OwnJoins.await(task);
         } else if (future instanceof CompletableFuture<?> stage && mayRunStrangers(stage)) {
+            var _ = OwnJoins.passJobsOn(stage, Long.MAX_VALUE);
             stage.handle((_, _) -> null).get();
         }
         return future.get();
@@ -75,7 +79,8 @@ public final class WaitSubstitutes {
     public static <T extends @Nullable Object> T get(Future<T> future, long limit, TimeUnit unit)
             throws InterruptedException, ExecutionException, TimeoutException {
         if (future instanceof CompletableFuture<?> stage && limit > 0 && mayRunStrangers(stage)) {
-            stage.handle((_, _) -> null).get(limit, unit);
+            long left = OwnJoins.passJobsOn(stage, unit.toNanos(limit));
+            stage.handle((_, _) -> null).get(left, TimeUnit.NANOSECONDS);
         }
         return future.get(limit, unit);
     }

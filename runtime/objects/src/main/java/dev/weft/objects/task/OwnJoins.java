@@ -1,5 +1,7 @@
 package dev.weft.objects.task;
 
+import java.util.function.BooleanSupplier;
+import java.util.concurrent.CompletableFuture;
 import dev.weft.thread.state.Lineage;
 import dev.weft.thread.state.Standing;
 import java.util.concurrent.ForkJoinPool;
@@ -11,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 /** Has a pool's worker that is in a hold or a transaction wait for a task without running a stranger's, which would be refused there. */
 public final class OwnJoins {
     private static final long LONGEST_NAP_NANOS = 1_000_000;
+
+    /** How long a job that was passed on may run before the next is, since it may be waiting for the transaction. */
+    private static final long JOBS_TURN_NANOS = 10_000_000;
 
     /** Only a subclass may look into the worker's queue. */
     @SuppressWarnings("serial")
@@ -42,6 +47,41 @@ public final class OwnJoins {
         }
     }
 
+    /**
+     * Comes before the JDK's wait for the future, which would run the worker's queued jobs in its transaction. They cannot be left to the
+     * pool, whose other workers may all be waiting for that transaction. So each gets a thread of its own. Returns what is left of the limit.
+     */
+    public static long passJobsOn(CompletableFuture<?> future, long limitNanos) {
+        if (!ForkJoinTask.inForkJoinPool() || Lineage.here().transaction() == null) {
+            return limitNanos;
+        }
+        long began = System.nanoTime();
+        BooleanSupplier isOver = () ->
+                future.isDone() || Thread.currentThread().isInterrupted() || System.nanoTime() - began >= limitNanos;
+        while (!isOver.getAsBoolean()) {
+            ForkJoinTask<?> job = LocalQueue.next();
+            if (!(job instanceof CompletableFuture.AsynchronousCompletionTask)) {
+                break;
+            }
+            if (!job.tryUnfork()) {
+                if (LocalQueue.next() == job) {
+                    break; // the pool takes its jobs from the other end
+                }
+                continue;
+            }
+            Thread runner = Thread.ofVirtual().inheritInheritableThreadLocals(false).start(job::quietlyInvoke);
+            long turn = System.nanoTime();
+            napUntil(future, () -> isOver.getAsBoolean() || !runner.isAlive() || System.nanoTime() - turn > JOBS_TURN_NANOS);
+        }
+        return Math.max(0, limitNanos - (System.nanoTime() - began));
+    }
+
+    private static void napUntil(Object awaited, BooleanSupplier isOver) {
+        for (long nap = 1_000; !isOver.getAsBoolean(); nap = Math.min(2 * nap, LONGEST_NAP_NANOS)) {
+            LockSupport.parkNanos(awaited, nap);
+        }
+    }
+
     /** Each of the JDK's waits for a task helps its pool, so this one polls. */
     private static void block(ForkJoinTask<?> task) {
         try {
@@ -49,9 +89,7 @@ public final class OwnJoins {
 
                 @Override
                 public boolean block() {
-                    for (long nap = 1_000; !isReleasable(); nap = Math.min(2 * nap, LONGEST_NAP_NANOS)) {
-                        LockSupport.parkNanos(task, nap);
-                    }
+                    napUntil(task, this::isReleasable);
                     return true;
                 }
 

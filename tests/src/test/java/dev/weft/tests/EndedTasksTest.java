@@ -7,7 +7,6 @@ import dev.weft.LogicalThread;
 import dev.weft.Shared;
 import dev.weft.Weft;
 import dev.weft.tests.harness.Faults;
-import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -13,7 +13,6 @@ import dev.weft.ThreadFailedError;
 import dev.weft.Timers;
 import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
-import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
 import dev.weft.tests.harness.Unwoven;
 import java.lang.invoke.MethodHandle;

@@ -301,7 +301,8 @@ class WhoseTaskTest {
         Box other = Box.fresh();
         try (ForkJoinPool pool = poolOfOne()) {
             pool.submit(() -> {
-                        ForkJoinTask<Long> amount = ForkJoinTask.adapt(() -> other.add(1)).fork();
+                        ForkJoinTask<Long> amount =
+                                ForkJoinTask.adapt(() -> other.add(1)).fork();
                         return Weft.atomically(() -> box.add(amount.join()));
                     })
                     .get();
@@ -312,7 +313,16 @@ class WhoseTaskTest {
     /** It makes no spare worker for one that blocks. */
     private static ForkJoinPool poolOfOne() {
         return new ForkJoinPool(
-                1, ForkJoinPool.defaultForkJoinWorkerThreadFactory, null, false, 1, 1, 0, _ -> true, 1, TimeUnit.MINUTES);
+                1,
+                ForkJoinPool.defaultForkJoinWorkerThreadFactory,
+                null,
+                false,
+                1,
+                1,
+                0,
+                _ -> true,
+                1,
+                TimeUnit.MINUTES);
     }
 
     @Test

@@ -22,7 +22,8 @@ final class PlannedFailures {
         AFTER
     }
 
-    private record Failure(String call, BiPredicate<Ref, byte[]> isCall, BiPredicate<Ref, byte[]> isAtomicCall, Moment moment) {
+    private record Failure(
+            String call, BiPredicate<Ref, byte[]> isCall, BiPredicate<Ref, byte[]> isAtomicCall, Moment moment) {
         @Override
         public String toString() {
             return moment.name().toLowerCase(Locale.ROOT) + " " + call;
@@ -87,6 +88,7 @@ final class PlannedFailures {
                     if (failure.moment == Moment.AFTER) {
                         // An atomic method's release is its commit, unless it is part of a larger transaction.
                         if (failure.isAtomicCall.test((Ref) arguments[0], (byte[]) arguments[1])
+                                && INNERMOST.isBound()
                                 && INNERMOST.get().isOutermost) {
                             INNERMOST.get().failure = failure;
                             return forward(runtime, method, arguments);

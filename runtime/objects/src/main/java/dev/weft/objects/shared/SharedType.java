@@ -1,6 +1,5 @@
 package dev.weft.objects.shared;
 
-import java.util.function.Predicate;
 import dev.weft.RefusedError;
 import dev.weft.inspect.MethodName;
 import dev.weft.model.Ref;
@@ -25,6 +24,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -116,7 +116,9 @@ public final class SharedType {
         if (ids.isEmpty()) {
             throw new IllegalArgumentException(type.getName() + " has no instance method called " + method);
         }
-        return (ref, request) -> ref.startsWith(shared.prefix) && ids.contains(new In(request).i64()) && which.test(Objects.requireNonNull(shared.operation(new In(request).i64())));
+        return (ref, request) -> ref.startsWith(shared.prefix)
+                && ids.contains(new In(request).i64())
+                && which.test(Objects.requireNonNull(shared.operation(new In(request).i64())));
     }
 
     /** A saved field's bit in a frame's masks: superclasses' fields come first, and each class's go by name. */

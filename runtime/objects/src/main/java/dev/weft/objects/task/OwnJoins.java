@@ -1,13 +1,13 @@
 package dev.weft.objects.task;
 
-import java.util.function.BooleanSupplier;
-import java.util.concurrent.CompletableFuture;
 import dev.weft.thread.state.Lineage;
 import dev.weft.thread.state.Standing;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.RecursiveAction;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Has a pool's worker that is in a hold or a transaction wait for a task without running a stranger's, which would be refused there. */
@@ -69,9 +69,12 @@ public final class OwnJoins {
                 }
                 continue;
             }
-            Thread runner = Thread.ofVirtual().inheritInheritableThreadLocals(false).start(job::quietlyInvoke);
+            Thread runner =
+                    Thread.ofVirtual().inheritInheritableThreadLocals(false).start(job::quietlyInvoke);
             long turn = System.nanoTime();
-            napUntil(future, () -> isOver.getAsBoolean() || !runner.isAlive() || System.nanoTime() - turn > JOBS_TURN_NANOS);
+            napUntil(
+                    future,
+                    () -> isOver.getAsBoolean() || !runner.isAlive() || System.nanoTime() - turn > JOBS_TURN_NANOS);
         }
         return Math.max(0, limitNanos - (System.nanoTime() - began));
     }

@@ -494,8 +494,9 @@ public final class UnlockedWrites {
     /** The fault may be another thread's, and an earlier save may have all that the call wrote. A refusal would say that it had no effect. */
     private void failInDoubt(Frame frame, RefusedError refusal) {
         try (var _ = local.loop.lock()) {
-            frame.segment.kill("it could not save a field that another thread had changed too, and its earlier writes may stay: "
-                    + refusal.getMessage());
+            frame.segment.kill(
+                    "it could not save a field that another thread had changed too, and its earlier writes may stay: "
+                            + refusal.getMessage());
         }
         frame.segment.checkAlive();
     }

@@ -287,9 +287,11 @@ class WhoseTaskTest {
                         .limit(3)
                         .toArray(CompletableFuture<?>[]::new);
                 Weft.atomically(() -> box.add(0) + box.add(amount.join()));
-                return CompletableFuture.allOf(others);
+                return List.of(others);
             });
-            jobs.get().get(EVENTUALLY.toSeconds(), TimeUnit.SECONDS);
+            for (Future<?> job : jobs.get(EVENTUALLY.toSeconds(), TimeUnit.SECONDS)) {
+                job.get(EVENTUALLY.toSeconds(), TimeUnit.SECONDS);
+            }
         }
         assertThat(box.count()).isEqualTo(31);
     }

@@ -22,8 +22,7 @@ final class PlannedFailures {
         AFTER
     }
 
-    private record Failure(
-            String call, BiPredicate<Ref, byte[]> isCall, BiPredicate<Ref, byte[]> isAtomicCall, Moment moment) {
+    private record Failure(Class<?> type, String call, BiPredicate<Ref, byte[]> isCall, Moment moment) {
         @Override
         public String toString() {
             return moment.name().toLowerCase(Locale.ROOT) + " " + call;
@@ -52,11 +51,7 @@ final class PlannedFailures {
     private volatile boolean anyCame;
 
     void plan(Class<?> type, String method, Moment moment) {
-        Failure failure = new Failure(
-                type.getName() + "." + method,
-                SharedType.callsOf(type, method, _ -> true),
-                SharedType.callsOf(type, method, operation -> operation.isAtomic),
-                moment);
+        Failure failure = new Failure(type, type.getName() + "." + method, SharedType.callsOf(type, method), moment);
         synchronized (this) {
             planned.add(failure);
         }
@@ -87,7 +82,7 @@ final class PlannedFailures {
                     }
                     if (failure.moment == Moment.AFTER) {
                         // An atomic method's release is its commit, unless it is part of a larger transaction.
-                        if (failure.isAtomicCall.test((Ref) arguments[0], (byte[]) arguments[1])
+                        if (SharedType.isAtomicCall(failure.type, (byte[]) arguments[1])
                                 && INNERMOST.isBound()
                                 && INNERMOST.get().isOutermost) {
                             INNERMOST.get().failure = failure;

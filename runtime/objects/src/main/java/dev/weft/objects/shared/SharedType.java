@@ -24,7 +24,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.BiPredicate;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -107,7 +106,7 @@ public final class SharedType {
     }
 
     /** Tells whether a request is for a method of that name, on an object of exactly this shared class. */
-    public static BiPredicate<Ref, byte[]> callsOf(Class<?> type, String method, Predicate<Operation> which) {
+    public static BiPredicate<Ref, byte[]> callsOf(Class<?> type, String method) {
         SharedType shared = of(type);
         Set<Long> ids = shared.byKey.values().stream()
                 .filter(operation -> operation.isMethod() && operation.name.endsWith("." + method))
@@ -116,9 +115,12 @@ public final class SharedType {
         if (ids.isEmpty()) {
             throw new IllegalArgumentException(type.getName() + " has no instance method called " + method);
         }
-        return (ref, request) -> ref.startsWith(shared.prefix)
-                && ids.contains(new In(request).i64())
-                && which.test(Objects.requireNonNull(shared.operation(new In(request).i64())));
+        return (ref, request) -> ref.startsWith(shared.prefix) && ids.contains(new In(request).i64());
+    }
+
+    /** Whether the request, which is for a method of that class, is for an atomic one. */
+    public static boolean isAtomicCall(Class<?> type, byte[] request) {
+        return Objects.requireNonNull(of(type).operation(new In(request).i64())).isAtomic;
     }
 
     /** A saved field's bit in a frame's masks: superclasses' fields come first, and each class's go by name. */

@@ -136,4 +136,4 @@ One correct program is refused with it: a holder that joins the callback's threa
 
 ## What stays
 
-A callback reads its copy as it was sent, and its signals do not publish its changes. A kept listener's own data is not guarded. [The limits](../docs/limits.md#callbacks-and-copies) have the arguments.
+A callback's changes have since come to be [stored before its signals](bugs/callback-signals-before-its-store.md), and it [sees what its lender has changed](bugs/callback-reads-a-stale-copy.md). A kept listener's own data is not guarded. [The limits](../docs/limits.md#callbacks-and-copies) have the arguments.

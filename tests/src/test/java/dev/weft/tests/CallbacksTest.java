@@ -18,10 +18,14 @@ import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
 import java.net.Socket;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -55,6 +59,7 @@ class CallbacksTest {
         private final List<Integer> items = new ArrayList<>();
         private final int[] count = {0};
         private Object unsaveable;
+        private boolean hasCounted;
 
         static Dock on(String node) {
             return Stream.generate(() -> Weft.get(Dock.class, UUID.randomUUID().toString()))
@@ -104,8 +109,8 @@ class CallbacksTest {
             unsaveable = new Socket();
         }
 
-        void offerCount(Consumer<int[]> action) {
-            action.accept(count);
+        void offerCount(BiConsumer<int[], Object[]> action) {
+            action.accept(count, new Object[1]);
         }
 
         int addTenAround(Box.Code<?> between) throws Exception {
@@ -119,8 +124,10 @@ class CallbacksTest {
             return counts -> Counts.add(counts, 0, items.size() + 1);
         }
 
-        Consumer<int[]> adderUnder(Dock lock, Box.Code<?> next) {
-            return counts -> {
+        /** If it is given room for an atomic, its changes cannot be stored before it ends. */
+        BiConsumer<int[], Object[]> adderUnder(Dock lock, Box.Code<?> next) {
+            return (counts, room) -> {
+                Arrays.fill(room, new AtomicInteger());
                 synchronized (lock) {
                     counts[0] += items.size() + 1;
                     lock.addAll(List.of(0));
@@ -128,6 +135,30 @@ class CallbacksTest {
                 }
                 counter(next).accept(new ArrayList<>());
             };
+        }
+
+        /** As {@link #counter}, but it adds only after the code has run. */
+        Consumer<List<Integer>> slowCounter(Box.Code<?> first) {
+            return list -> {
+                int seen = list.size();
+                counter(first).accept(new ArrayList<>());
+                list.add(seen);
+            };
+        }
+
+        /** It adds, and then sleeps with no signal. */
+        Consumer<List<Integer>> silentCounter() {
+            return list -> {
+                list.add(list.size());
+                hasCounted = true;
+                while (hasCounted) {
+                    LockSupport.parkNanos(10_000_000);
+                }
+            };
+        }
+
+        boolean hasCounted() {
+            return hasCounted;
         }
 
         /** A callback that runs in this dock, and adds to a list the size that it has seen. */
@@ -171,7 +202,7 @@ class CallbacksTest {
     @Test
     void ofTwoCallbacksThatChangeOneValueAtOnceTheLaterFails() throws Exception {
         Scene scene = Scene.create();
-        LogicalThread<Boolean> slow = Weft.start(() -> scene.lender.offer(scene.borrower.counter(scene.pause())));
+        LogicalThread<Boolean> slow = Weft.start(() -> scene.lender.offer(scene.borrower.slowCounter(scene.pause())));
         scene.signals.awaitCount(1);
         assertThat(scene.lender.offer(scene.counter())).isTrue();
         assertThat(scene.lender.offer(scene.counter())).isTrue();
@@ -228,9 +259,9 @@ class CallbacksTest {
         }
     }
 
-    private static LogicalThread<?> startAdding(Scene scene, int[] count) {
+    private static LogicalThread<?> startAdding(Scene scene, int[] count, boolean storesLate) {
         return Weft.start(() -> {
-            scene.borrower.adderUnder(scene.lender, scene.pause()).accept(count);
+            scene.borrower.adderUnder(scene.lender, scene.pause()).accept(count, new Object[storesLate ? 1 : 0]);
             return null;
         });
     }
@@ -239,7 +270,7 @@ class CallbacksTest {
     void theNextHolderOfACallbacksMonitorMayNotOverwriteItsChange() throws Exception {
         Scene scene = Scene.create();
         int[] count = {0};
-        LogicalThread<?> callback = startAdding(scene, count);
+        LogicalThread<?> callback = startAdding(scene, count, true);
         scene.signals.awaitCount(1);
         synchronized (scene.lender) {
             int seen = count[0];
@@ -261,8 +292,8 @@ class CallbacksTest {
     void norMayOneThatTheCallbackHasNotified() throws Exception {
         Scene scene = Scene.create();
         int[] count = {0};
-        Consumer<int[]> adder = scene.borrower.adderUnder(scene.lender, scene.pause());
-        FutureTask<Void> callback = new FutureTask<>(() -> adder.accept(count), null);
+        var adder = scene.borrower.adderUnder(scene.lender, scene.pause());
+        FutureTask<Void> callback = new FutureTask<>(() -> adder.accept(count, new Object[1]), null);
         synchronized (scene.lender) {
             Thread.ofPlatform().start(callback);
             while (scene.lender.items().isEmpty()) {
@@ -297,13 +328,22 @@ class CallbacksTest {
         }
     }
 
-    /** The callback's 1 may be missing only if its call has failed. */
+    @Test
+    void aThreadThatGoesAheadOnACallbacksSignalOverwritesNothing() throws Exception {
+        goAheadOnASignal(false);
+    }
+
     @Test
     @KnownBug(value = "callback-signals-before-its-store", failsWith = "\\[the total].*expected: 11\\s+but was: 10")
-    void aThreadThatGoesAheadOnACallbacksSignalOverwritesNothing() throws Exception {
+    void norIfTheCallbackHasAttachedAnAtomic() throws Exception {
+        goAheadOnASignal(true);
+    }
+
+    /** The callback's 1 may be missing only if its call has failed. */
+    private static void goAheadOnASignal(boolean storesLate) throws Exception {
         Scene scene = Scene.create();
         int[] count = {0};
-        LogicalThread<?> callback = startAdding(scene, count);
+        LogicalThread<?> callback = startAdding(scene, count, storesLate);
         scene.signals.awaitCount(1);
         int seen = count[0];
         scene.signals.add(1);
@@ -317,13 +357,20 @@ class CallbacksTest {
     }
 
     @Test
-    void aCallbackWhoseNodeDiesChangesNothing() throws Exception {
+    void aCallbackWhoseNodeDiesLeavesOnlyWhatItHadSignalled() throws Exception {
         Scene scene = Scene.create();
+        Dock other = Dock.on(scene.lender.node());
         LogicalThread<Boolean> thread = Weft.start(() -> scene.lender.offer(scene.borrower.counter(scene.pause())));
         scene.signals.awaitCount(1);
+        LogicalThread<Boolean> silent = Weft.start(() -> other.offer(scene.borrower.silentCounter()));
+        while (!scene.borrower.hasCounted()) {
+            Thread.sleep(10);
+        }
         Faults.kill(scene.borrower.node());
         assertThatThrownBy(thread::join).hasCauseInstanceOf(ThreadFailedError.class);
-        assertThat(retrying(scene.lender::items)).isEmpty();
+        assertThatThrownBy(silent::join).hasCauseInstanceOf(ThreadFailedError.class);
+        assertThat(retrying(scene.lender::items)).containsExactly(0);
+        assertThat(retrying(other::items)).isEmpty();
     }
 
     @Test

@@ -91,6 +91,7 @@ final class ClusterBackend implements Backend {
     public <V> LogicalThread<V> start(@Nullable String name, Callable<V> task) {
         requireFreeToAct();
         refuseInTransaction("Weft.start", "a thread cannot be undone. Start it afterwards, or set a timer");
+        BorrowingCall.signalling();
         Outcome outcome = threads.start(name, withContext(name, task), encoder);
         return new ThreadHandle<>(space, outcome.thread(), outcome);
     }
@@ -100,6 +101,7 @@ final class ClusterBackend implements Backend {
         requireFreeToAct();
         refuseInTransaction(
                 "Weft.fork, and so Weft.firstOf,", "a thread cannot be undone. Fork before it or afterwards");
+        BorrowingCall.signalling();
         Outcome outcome = threads.fork(withContext(null, task), encoder);
         return new ThreadHandle<>(space, outcome.thread(), outcome);
     }

@@ -37,10 +37,12 @@ public final class Dispatch {
     private final Threads threads;
     private final Messages messages;
     private final UnwindingSites sites;
+    private final Supplier<@Nullable LoanAddress> nextLoan;
 
     Dispatch(Threads threads, Messages messages) {
         this.threads = threads;
         this.messages = messages;
+        this.nextLoan = () -> LendingCall.maybeNextAddress(threads);
         this.sites = new UnwindingSites(this, messages);
     }
 
@@ -66,6 +68,7 @@ public final class Dispatch {
 
     /** {@code Object.wait}. A limit of 0 is none. */
     public void await(Ref monitor, long nanos) throws InterruptedException {
+        BorrowingCall.signalling();
         Frame frame = threads.frame();
         if (frame != null) {
             frame.confirmPath(WAIT, null);
@@ -203,7 +206,25 @@ public final class Dispatch {
         if (visit != null) {
             return (Detour) () -> runInside(target, visit, operation, arguments);
         }
-        return encode(target, operation, arguments, isOwnCall);
+        return encodeCall(target, operation, arguments, isOwnCall);
+    }
+
+    /** As {@link #encode}, for an operation that may change its object, and so let another thread go on. */
+    private Object encodeCall(Identity target, Operation operation, @Nullable Object[] arguments, boolean isOwnCall) {
+        BorrowingCall.signalling();
+        Object call = encode(target, operation, arguments, isOwnCall);
+        BorrowingCall borrower = BorrowingCall.maybeLentBy(target.ref);
+        return borrower == null ? call : thenFetching(target.ref, operation, call, borrower);
+    }
+
+    private Detour thenFetching(Ref lender, Operation operation, Object call, BorrowingCall borrower) {
+        return () -> {
+            try {
+                return complete(lender, operation, call);
+            } finally {
+                borrower.fetchChanges();
+            }
+        };
     }
 
     /** The thread parks in here, with no handle, argument or request alive in this method. */
@@ -239,7 +260,8 @@ public final class Dispatch {
         ClassInits.requireNone();
         Frame own = ownFrame(target);
         if (own == null) {
-            return Borrowed.guard(send(target, getter, Messages.NO_ARGUMENTS, false), getter, use);
+            Object request = encode(target, getter, Messages.NO_ARGUMENTS, false);
+            return Borrowed.guard(complete(target.ref, getter, request), getter, use);
         }
         own.reach(mask);
         exposeFor(getter);
@@ -268,11 +290,6 @@ public final class Dispatch {
         return frame != null && frame.ref().equals(target.ref) && !frame.isInDeletedBody() ? frame : null;
     }
 
-    private @Nullable Object send(Identity target, Operation operation, @Nullable Object[] arguments, boolean isOwnCall)
-            throws Throwable {
-        return complete(target.ref, operation, encode(target, operation, arguments, isOwnCall));
-    }
-
     /** Gives the request's bytes, or a {@link Detour}. */
     private Object encode(Identity target, Operation operation, @Nullable Object[] arguments, boolean isOwnCall) {
         Frame frame = threads.frame();
@@ -281,7 +298,7 @@ public final class Dispatch {
         }
         Peeks.calling(operation);
         target.usingAsHandle();
-        Messages.Request request = messages.request(operation, arguments, isOwnCall);
+        Messages.Request request = messages.request(operation, arguments, isOwnCall, nextLoan);
         long size = LargeTransfers.countedBytes(request.bytes());
         if (size == 0) {
             return orLoan(target, operation, request);
@@ -292,7 +309,8 @@ public final class Dispatch {
         // The request is made anew, or each waiting thread would keep a copy.
         return (Detour) () -> {
             ArgumentRoom.OF_PROCESS.take(size, mayBeAwaited(), threads::poll);
-            return sendInRoom(target, operation, size, () -> messages.request(operation, arguments, isOwnCall));
+            return sendInRoom(
+                    target, operation, size, () -> messages.request(operation, arguments, isOwnCall, nextLoan));
         };
     }
 
@@ -338,7 +356,8 @@ public final class Dispatch {
     /** Runs a method of an inner object in its outer one. The values are those of {@link InnerMethods#values}. */
     public @Nullable Object callInner(Identity outer, @Nullable Object[] values) throws Throwable {
         ClassInits.requireNone();
-        return send(outer, Objects.requireNonNull(InnerMethods.maybeOf(values)), values, true);
+        Operation operation = Objects.requireNonNull(InnerMethods.maybeOf(values));
+        return complete(outer.ref, operation, encodeCall(outer, operation, values, true));
     }
 
     private @Nullable Object result(

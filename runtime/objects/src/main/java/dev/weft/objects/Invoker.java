@@ -1,5 +1,6 @@
 package dev.weft.objects;
 
+import dev.weft.RefusedError;
 import dev.weft.ThreadFailedError;
 import dev.weft.context.Contexts;
 import dev.weft.model.Ref;
@@ -57,7 +58,7 @@ final class Invoker implements Invoking {
             if (frame.isRewinding()) {
                 return rewind(frame);
             }
-            monitors = reenter(identity);
+            monitors = reenter(identity, request);
             Operation operation = find(frame, identity, request);
             return operation != null
                     ? run(frame, identity, operation, messages.arguments(request), null)
@@ -79,8 +80,8 @@ final class Invoker implements Invoking {
     }
 
     /** Null unless the body has lent values. Then it gives the monitors that the thread has taken on other members. */
-    private static @Nullable List<Long> reenter(Identity identity) {
-        if (!identity.hasLent()) {
+    private static @Nullable List<Long> reenter(Identity identity, byte[] request) {
+        if (!identity.hasLent() || Messages.idOf(request) == LoanAddress.ID) {
             return null;
         }
         LendingCall.entering(identity);
@@ -111,13 +112,16 @@ final class Invoker implements Invoking {
         return identity.type.lendsValues(operation, id) ? null : operation;
     }
 
-    /** Serves a request that lends values, fires a timer, or is for an inner object. */
+    /** Serves a request that lends values, is a borrower's, fires a timer, or is for an inner object. */
     private byte[] invokeOther(Frame frame, Identity identity, byte[] request) throws Throwable {
         In in = new In(request);
         long id = in.i64();
         Operation operation = identity.type.operation(id);
         if (operation != null) {
             return runBorrowing(frame, identity, operation, messages.borrow(in));
+        }
+        if (id == LoanAddress.ID) {
+            return LendingCall.serve(frame, in);
         }
         return id == TimerCalls.FIRE ? space.timers.serve(frame, in) : invokeInner(frame, identity, id, in);
     }
@@ -155,7 +159,8 @@ final class Invoker implements Invoking {
     private byte[] runBorrowing(Frame frame, Identity identity, Operation operation, BorrowedValues borrowed)
             throws Throwable {
         Runnable endOfLoan = KeptCopies.borrow(borrowed.innerObjects(), borrowed.keptCopies());
-        try (var _ = borrowed.watchLocks()) {
+        try (var _ = borrowed.watchLocks();
+                var _ = new BorrowingCall(space.threads, messages, frame, borrowed, operation.name)) {
             return run(frame, identity, operation, borrowed.values(), borrowed);
         } finally {
             endOfLoan.run();
@@ -287,6 +292,15 @@ final class Invoker implements Invoking {
         long id = Messages.idOf(request);
         Operation operation = catalog.typeOf(ref).operation(id);
         return operation == null ? id == TimerCalls.FIRE : operation.isSynchronized;
+    }
+
+    @Override
+    public byte[] calledBack(byte[] request) {
+        try {
+            return LendingCall.serve(null, new In(request, Long.BYTES, request.length - Long.BYTES));
+        } catch (RefusedError | RuntimeException e) {
+            return failure(e);
+        }
     }
 
     @Override

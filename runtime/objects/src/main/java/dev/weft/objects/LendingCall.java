@@ -11,6 +11,8 @@ import dev.weft.thread.api.Threads;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FrameUpdates;
 import dev.weft.values.lending.LentValues;
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One call that lends values, on the caller's side. The originals may be parts of the object that the thread calls from. If the thread
- * comes back into that object during the call, it finds them without the changes made to their copies, so those changes are errors.
+ * comes back into that object during the call, it finds them without the changes made to their copies, so those changes are errors,
+ * unless the {@link BorrowingCall} has had them stored before, or has fetched the originals' changes since.
  */
 final class LendingCall implements LentValues.Lender {
     /** A thread that comes back to a member runs on the Java thread that it left. */
@@ -36,6 +39,10 @@ final class LendingCall implements LentValues.Lender {
     private final @Nullable Identity lender;
 
     private @Nullable LendingCall outer;
+    private int depth;
+
+    /** The frame in which originals are changed. During an exchange that is a new one, since the lender's is paused. */
+    private @Nullable Frame running;
 
     /** The lent objects that are parts of the lender. Listed when the thread first comes back, before it can remove any. */
     private @Nullable Predicate<Object> partsAtReentry;
@@ -43,12 +50,16 @@ final class LendingCall implements LentValues.Lender {
     /** The same, listed after the call if the callback has taken the lender's monitor. */
     private @Nullable Predicate<Object> partsAtReturn;
 
+    /** Whether any lent object is a part of the lender. Worked out at the first exchange. */
+    private @Nullable Boolean hasParts;
+
     LendingCall(Threads threads, Identity target, Operation operation, LentValues lent) {
         this.target = target;
         this.lent = lent;
         this.threads = threads;
         this.operation = operation;
         this.frame = threads.frame();
+        this.running = frame;
         this.lender = frame == null ? null : Identity.of(frame.maybeBody());
     }
 
@@ -61,13 +72,85 @@ final class LendingCall implements LentValues.Lender {
         }
     }
 
+    /** The address of the next loan that the thread makes. Null in an object that no call may enter yet, or that no call finds. */
+    static @Nullable LoanAddress maybeNextAddress(Threads threads) {
+        Frame frame = threads.frame();
+        if (frame != null && (frame.segment == null || frame.resident.maker() != null || frame.isInDeletedBody())) {
+            return null;
+        }
+        Ref place = frame != null ? frame.ref() : threads.isOutside() ? threads.maybeMember() : null;
+        return place == null ? null : new LoanAddress(place, frame != null, depthAbove(INNERMOST.get()));
+    }
+
+    private static int depthAbove(@Nullable LendingCall call) {
+        return call == null ? 0 : call.depth + 1;
+    }
+
+    /** Serves what follows the ID in a request to a {@link LoanAddress}. The visit is the thread's new frame in the lender's object. */
+    static byte[] serve(@Nullable Frame visit, In request) {
+        int kind = request.u8();
+        int depth = request.count();
+        LendingCall call = INNERMOST.get();
+        while (call != null && call.depth != depth) {
+            call = call.outer;
+        }
+        if (call == null || (visit != null && Identity.of(visit.body()) != call.lender)) {
+            return Messages.noSuchOperation(); // the object has been deleted and made anew
+        }
+        return kind == LoanAddress.STORE ? call.store(visit, request) : call.fetch(visit);
+    }
+
+    private byte[] store(@Nullable Frame visit, In changes) {
+        if (visit != null && frame != null && hasParts()) {
+            visit.reach(frame.touched());
+        }
+        running = visit;
+        try {
+            lent.takeChanges(changes, this);
+        } finally {
+            running = frame;
+        }
+        partsAtReturn = null;
+        BorrowingCall.passOn(frame);
+        return Messages.done();
+    }
+
+    private byte[] fetch(@Nullable Frame visit) {
+        if (visit == null || !hasParts()) {
+            return Messages.noSuchOperation();
+        }
+        visit.hasRead = true;
+        Out reply = Messages.beginChanges();
+        LentValues.Exchange exchange = lent.writeChanges(reply, operation.name);
+        if (exchange == LentValues.Exchange.IMPOSSIBLE) {
+            return Messages.noSuchOperation();
+        }
+        partsAtReentry = null;
+        partsAtReturn = null;
+        return exchange == LentValues.Exchange.WRITTEN ? reply.toBytes() : Messages.done();
+    }
+
+    private boolean hasParts() {
+        if (hasParts == null) {
+            List<Object> changeable = lent.changeable();
+            hasParts = lender != null
+                    && changeable.stream()
+                            .anyMatch(
+                                    partsAtReentry != null ? partsAtReentry : PartPaths.partsAmong(lender, changeable));
+        }
+        return hasParts;
+    }
+
     /** Returns the reply. */
     byte[] perform(byte[] request) throws Throwable {
-        if (lender == null || !lent.canChange()) {
+        if (!lent.canChange()) {
             return threads.call(target.ref, request);
         }
-        lender.markHasLent();
+        if (lender != null) {
+            lender.markHasLent();
+        }
         outer = INNERMOST.get();
+        depth = depthAbove(outer);
         INNERMOST.set(this);
         try {
             return threads.call(target.ref, request);
@@ -115,9 +198,13 @@ final class LendingCall implements LentValues.Lender {
         CollectedCopies.mark(copies, hasTravelled, frame, operation.name);
     }
 
-    /** Does what woven code does around a change. A collection calls its keys while it is half filled, and no save may see that. */
     @Override
     public void change(List<Object> originals, Runnable action) {
+        change(running, originals, action);
+    }
+
+    /** Does what woven code does around a change. A collection calls its keys while it is half filled, and no save may see that. */
+    static void change(@Nullable Frame frame, List<Object> originals, Runnable action) {
         originals.forEach(Stores::unfixing); // another version of its class may have a field that is not final
         originals.forEach(Stores::before);
         originals.forEach(BorrowedStores::storedElsewhere);

@@ -18,6 +18,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,11 +61,11 @@ final class Messages {
     private final Scratch scratch = new Scratch();
     private final Traces traces = new Traces();
 
-    /** Whether the cluster's level lets a reply name the objects that a callback has stored into and left as they were. */
-    private final BooleanSupplier reportsStores;
+    /** Whether the cluster's level lets a loan have an address, and its reply name the objects that were stored into and left as they were. */
+    private final BooleanSupplier hasSecondLevel;
 
-    Messages(Values values, BooleanSupplier reportsStores) {
-        this.reportsStores = reportsStores;
+    Messages(Values values, BooleanSupplier hasSecondLevel) {
+        this.hasSecondLevel = hasSecondLevel;
         this.values = values;
     }
 
@@ -73,7 +74,11 @@ final class Messages {
     record Request(byte[] bytes, @Nullable LentValues lent) {}
 
     /** An {@link OwnCall} lends all its arguments. Any other call lends only what the callbacks among them hold. */
-    Request request(Operation operation, @Nullable Object[] arguments, boolean isOwnCall) {
+    Request request(
+            Operation operation,
+            @Nullable Object[] arguments,
+            boolean isOwnCall,
+            Supplier<@Nullable LoanAddress> lender) {
         boolean lendsAll = false;
         for (int i = 0; i < arguments.length; i++) {
             Object argument = Borrowed.unwrap(arguments[i]);
@@ -90,6 +95,13 @@ final class Messages {
                     var _ = copy(out, operation, arguments);
                 }
             }
+        }
+        LoanAddress address = lent != null && lent.canChange() && hasSecondLevel.getAsBoolean() ? lender.get() : null;
+        if (lent != null && address != null) {
+            Out tail = new Out();
+            address.write(tail);
+            lent.beginAddress(out);
+            out.bytes(tail.toBytes());
         }
         return new Request(scratch.finish(out), lent);
     }
@@ -140,7 +152,7 @@ final class Messages {
     BorrowedValues borrow(In request) {
         skipMark(request);
         BorrowedValues borrowed = values.borrow(request);
-        if (reportsStores.getAsBoolean()) {
+        if (hasSecondLevel.getAsBoolean()) {
             borrowed.watchStores(BorrowedStores::new);
         }
         return borrowed;
@@ -236,6 +248,20 @@ final class Messages {
         Out out = scratch.take().u8(kind);
         borrowed.giveBack(out, outcome, what + ", with the values that a callback has changed");
         return scratch.finish(out);
+    }
+
+    /** The reply to a borrower's request that needs no more. */
+    static byte[] done() {
+        return NOTHING_REPLY;
+    }
+
+    /** The beginning of a reply that brings a borrower the changes to its originals. */
+    static Out beginChanges() {
+        return new Out().u8(RETURNED_AND_GAVE_BACK);
+    }
+
+    static @Nullable In maybeChanges(byte[] reply) {
+        return reply[0] == RETURNED_AND_GAVE_BACK ? new In(reply, 1, reply.length - 1) : null;
     }
 
     static byte[] noSuchOperation() {

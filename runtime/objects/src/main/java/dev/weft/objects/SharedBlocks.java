@@ -38,6 +38,14 @@ public final class SharedBlocks {
     }
 
     public static void exit(Threads threads, Ref ref) {
+        try {
+            BorrowingCall.signalling();
+        } finally {
+            release(threads, ref);
+        }
+    }
+
+    private static void release(Threads threads, Ref ref) {
         LateStores.exiting(ref);
         Frame frame = threads.frame();
         if (frame != null && frame.tasks().isVisiting() && frame.ref().equals(ref)) {

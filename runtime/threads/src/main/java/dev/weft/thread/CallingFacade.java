@@ -5,6 +5,7 @@ import dev.weft.thread.api.Calling;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.call.BodyMaker;
 import dev.weft.thread.call.InvocationOps;
+import dev.weft.thread.call.MemberOps;
 import dev.weft.thread.jvm.ClassInits;
 import dev.weft.thread.jvm.FrameMemo;
 import dev.weft.thread.jvm.ThreadLocals;
@@ -98,6 +99,16 @@ interface CallingFacade extends Calling, Facade {
     @Override
     default byte[] callExisting(Ref target, byte[] request) {
         return process().perform(InvocationOps.INVOKE_EXISTING, target, request).payload();
+    }
+
+    @Override
+    default Ref maybeMember() {
+        return Ref.of("member", Long.toString(process().segment().member()));
+    }
+
+    @Override
+    default byte[] callBack(Ref member, byte[] request) {
+        return process().perform(MemberOps.CALL_BACK, member, request).payload();
     }
 
     @Override

@@ -24,6 +24,7 @@ import dev.weft.thread.call.IncomingCalls;
 import dev.weft.thread.call.InvocationOps;
 import dev.weft.thread.call.Invocations;
 import dev.weft.thread.call.LargeTransfers;
+import dev.weft.thread.call.MemberOps;
 import dev.weft.thread.call.MonitorOps;
 import dev.weft.thread.call.Operations;
 import dev.weft.thread.call.Owners;
@@ -224,6 +225,7 @@ final class Wiring implements Upcalls {
         wakeUpOps.register(operations);
         new InvocationOps(invocations).register(operations);
         new TransactionOps(entries, ids, decisions).register(operations);
+        new MemberOps(app, causality).register(operations);
         new MonitorOps(entries, monitors).register(operations);
         new ScanOps(local, app, saveTracker, decisions, migration).register(operations);
         new DirectoryOps(local, residents, entries, deletions, decisions).register(operations);

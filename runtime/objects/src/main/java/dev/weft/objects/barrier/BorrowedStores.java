@@ -26,13 +26,16 @@ public final class BorrowedStores implements StoreWatch {
         /** For a node or a table inside one of the JDK's collections, that collection's mark. Otherwise this one. */
         final Mark whole;
 
+        final BorrowedStores watch;
+
         volatile boolean isStored;
 
         /** Null unless the copy is an ordinary argument too, and only that callee has stored into it so far. */
         volatile @Nullable Callee callee;
 
-        Mark(Object copy, @Nullable Mark whole) {
+        Mark(Object copy, @Nullable Mark whole, BorrowedStores watch) {
             super(copy);
+            this.watch = watch;
             this.whole = whole == null ? this : whole;
         }
 
@@ -44,6 +47,9 @@ public final class BorrowedStores implements StoreWatch {
             if (!isStored) {
                 isStored = true;
             }
+            if (!watch.hasNewStores) {
+                watch.hasNewStores = true;
+            }
         }
     }
 
@@ -54,8 +60,20 @@ public final class BorrowedStores implements StoreWatch {
         }
     }
 
+    private volatile boolean hasNewStores;
+
     /** See {@link StoreWatch.Source}. */
     public BorrowedStores(List<Object> copies, List<Object> arguments, List<Object> callbacks) {
+        markAll(copies);
+        if (!arguments.isEmpty()) {
+            Callee callee = new Callee(
+                    Thread.currentThread().threadId(),
+                    callbacks.stream().map(CallbackCode::of).collect(Collectors.toSet()));
+            arguments.stream().map(MARKS::get).filter(Objects::nonNull).forEach(mark -> mark.callee = callee);
+        }
+    }
+
+    private void markAll(List<Object> copies) {
         for (Object copy : copies) {
             // A reader may take a permit and give it back.
             if (!(copy instanceof Semaphore)) {
@@ -67,12 +85,22 @@ public final class BorrowedStores implements StoreWatch {
                 markInside(copy);
             }
         }
-        if (!arguments.isEmpty()) {
-            Callee callee = new Callee(
-                    Thread.currentThread().threadId(),
-                    callbacks.stream().map(CallbackCode::of).collect(Collectors.toSet()));
-            arguments.stream().map(MARKS::get).filter(Objects::nonNull).forEach(mark -> mark.callee = callee);
-        }
+    }
+
+    @Override
+    public boolean hasNewStores() {
+        return hasNewStores;
+    }
+
+    @Override
+    public void forgetNewStores() {
+        hasNewStores = false;
+    }
+
+    @Override
+    public void settled(List<Object> copies) {
+        markAll(copies);
+        copies.stream().map(MARKS::get).filter(Objects::nonNull).forEach(mark -> mark.isStored = false);
     }
 
     @Override
@@ -93,10 +121,12 @@ public final class BorrowedStores implements StoreWatch {
     }
 
     /** An entry or an iterator changes what lies inside its collection. */
-    private static void markInside(Object collection) {
+    private void markInside(Object collection) {
         Mark whole = MARKS.get(collection);
-        Predicate<Object> isInside =
-                one -> (one.getClass().isArray() || Classes.isJdk(one.getClass())) && MARKS.get(one) == null;
+        Predicate<Object> isInside = one -> {
+            Mark mark = MARKS.get(one);
+            return (one.getClass().isArray() || Classes.isJdk(one.getClass())) && (mark == null || mark.whole == whole);
+        };
         for (Object inside :
                 KeptCopies.reachedFrom(List.of(collection), one -> one == collection || isInside.test(one))) {
             if (!PartType.isFixed(inside) && !inside.getClass().isArray() && !(inside instanceof Semaphore)) {
@@ -105,9 +135,9 @@ public final class BorrowedStores implements StoreWatch {
         }
     }
 
-    private static void mark(Object copy, @Nullable Mark whole) {
+    private void mark(Object copy, @Nullable Mark whole) {
         PartType.of(copy).claiming();
-        var _ = MARKS.add(copy, new Mark(copy, whole));
+        var _ = MARKS.add(copy, new Mark(copy, whole, this));
     }
 
     /** The object has been lent, and a callback has stored into its copy. It may be a borrowed copy itself. */
@@ -115,7 +145,7 @@ public final class BorrowedStores implements StoreWatch {
         Mark mark = MARKS.get(object);
         if (mark != null) {
             mark.callee = null;
-            mark.isStored = true;
+            mark.noteStore();
         }
     }
 

@@ -97,6 +97,7 @@ public final class Stores {
             if (Parts.any()) {
                 Parts.changing(target);
             }
+            BorrowedStores.storing(target); // the call may have run a callback that had the earlier stores given back
             ChangeReports.changed(target);
             checkLateStores(target);
         }

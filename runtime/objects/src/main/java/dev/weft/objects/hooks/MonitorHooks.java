@@ -1,6 +1,7 @@
 package dev.weft.objects.hooks;
 
 import dev.weft.model.Ref;
+import dev.weft.objects.BorrowingCall;
 import dev.weft.objects.SharedBlocks;
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Identity;
@@ -124,6 +125,7 @@ public final class MonitorHooks {
 
     /** The same, if the lock is known. */
     static void unlocking(@Nullable Object lock) {
+        BorrowingCall.signallingBy(lock);
         TaskSignals.unlocking();
     }
 

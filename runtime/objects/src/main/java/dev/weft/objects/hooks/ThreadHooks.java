@@ -1,6 +1,7 @@
 package dev.weft.objects.hooks;
 
 import dev.weft.loop.Attention;
+import dev.weft.objects.BorrowingCall;
 import dev.weft.objects.barrier.Parts;
 import dev.weft.objects.shared.Constructions;
 import dev.weft.objects.shared.CurrentThreads;
@@ -9,6 +10,8 @@ import dev.weft.thread.ThreadPolls;
 import dev.weft.thread.jvm.FrameMemo;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FrameLocks;
+import dev.weft.values.jdk.JdkTypes;
+import dev.weft.values.lending.LockWatch;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.concurrent.locks.StampedLock;
@@ -25,6 +28,9 @@ public final class ThreadHooks {
     public static void publishing(@Nullable Object via) {
         boolean isSilent = via != null && (via.getClass() == ArrayList.class || via.getClass() == HashMap.class);
         if (!isSilent) {
+            if (LockWatch.any() && via != null && JdkTypes.isConcurrent(via.getClass())) {
+                BorrowingCall.signallingBy(via);
+            }
             TaskSignals.publishing(via);
         }
     }
@@ -41,6 +47,7 @@ public final class ThreadHooks {
 
     /** Before a store into a volatile field of that object. */
     public static void publishingIn(@Nullable Object target) {
+        BorrowingCall.signallingBy(target);
         TaskSignals.publishingIn(target);
     }
 

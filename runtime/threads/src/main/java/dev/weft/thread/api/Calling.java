@@ -41,6 +41,16 @@ public interface Calling {
      */
     byte[] callExisting(Ref target, byte[] request);
 
+    /** Names this member for {@link #callBack}. Null if this runtime has none. */
+    default @Nullable Ref maybeMember() {
+        return null;
+    }
+
+    /** Runs the request in no object, through {@link Invoking#calledBack}, on a member from which the thread has a call under way. */
+    default byte[] callBack(Ref member, byte[] request) {
+        throw new IllegalStateException("this runtime has no members");
+    }
+
     /**
      * Puts the thread into a new frame on this very body: for a task, lambda or inner object of the body. Null if the
      * body is no longer the object's live one here.

@@ -18,6 +18,11 @@ public interface Invoking {
      */
     boolean isSynchronized(Ref ref, byte[] request);
 
+    /** Serves what {@link Calling#callBack} has sent, on the Java thread that its logical thread has left here. */
+    default byte[] calledBack(byte[] request) {
+        throw new IllegalStateException("this application is not called back");
+    }
+
     /** The reply that makes the caller throw this. */
     byte[] failure(Throwable thrown);
 

@@ -75,6 +75,10 @@ public final class Owners {
     }
 
     private long locate(Route route) {
+        if (route.op.isForMember()) {
+            long member = Long.parseLong(route.ref.key());
+            return member == local.self ? member : unlessUseless(member);
+        }
         ShardMap map = local.view().shards();
         if (map.count() == 0) {
             return 0;

@@ -11,28 +11,39 @@ public final class Op {
     public static final Op EXIT = onObject(2);
     public static final Op WAIT = onObject(3);
 
+    private enum Target {
+        OBJECT,
+        SHARD,
+        MEMBER
+    }
+
     private final int tag;
-    private final boolean isForShard;
+    private final Target target;
     private final boolean isForRestore;
 
-    private Op(int tag, boolean isForShard, boolean isForRestore) {
+    private Op(int tag, Target target, boolean isForRestore) {
         this.tag = tag;
-        this.isForShard = isForShard;
+        this.target = target;
         this.isForRestore = isForRestore;
     }
 
     public static Op onObject(int tag) {
-        return new Op(tag, false, false);
+        return new Op(tag, Target.OBJECT, false);
     }
 
     /** The key of its ref is a shard's number. */
     public static Op onShard(int tag) {
-        return new Op(tag, true, false);
+        return new Op(tag, Target.SHARD, false);
     }
 
     /** As {@link #onShard}, but a cluster performs it even while a backup is being restored. */
     public static Op forRestore(int tag) {
-        return new Op(tag, true, true);
+        return new Op(tag, Target.SHARD, true);
+    }
+
+    /** The key of its ref is the incarnation of a member in the thread's call chain. */
+    public static Op onMember(int tag) {
+        return new Op(tag, Target.MEMBER, false);
     }
 
     /** Its byte on the wire. */
@@ -41,7 +52,11 @@ public final class Op {
     }
 
     public boolean isForShard() {
-        return isForShard;
+        return target == Target.SHARD;
+    }
+
+    public boolean isForMember() {
+        return target == Target.MEMBER;
     }
 
     public boolean isForRestore() {

@@ -44,6 +44,15 @@ public final class FrameUpdates {
         return innermost;
     }
 
+    /** Whether a container that the call is updating may be half done. */
+    public boolean anyIsTorn() {
+        ContainerUpdate update = innermost;
+        while (update != null && !update.tears()) {
+            update = update.outer();
+        }
+        return update != null;
+    }
+
     /** What the call last gave to the JDK to fill, as by a read or a collector, with all that lies behind that. */
     public List<Object> inputs() {
         return inputs;

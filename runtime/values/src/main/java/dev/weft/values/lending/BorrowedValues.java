@@ -1,6 +1,7 @@
 package dev.weft.values.lending;
 
 import dev.weft.RefusedError;
+import dev.weft.jdk.JdkAccess;
 import dev.weft.values.codec.TypeCodec;
 import dev.weft.values.graph.GraphCodec;
 import dev.weft.values.jdk.JdkTypes;
@@ -9,9 +10,12 @@ import dev.weft.values.object.ObjectCodec;
 import dev.weft.values.object.Reachable;
 import dev.weft.values.reflect.IdentityIndex;
 import dev.weft.values.registry.CodecRegistry;
+import dev.weft.values.registry.OpaqueValue;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.ConcurrentModificationException;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
@@ -19,6 +23,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The copies that a call has got of {@link LentValues}, which describes the bytes. For one thread. */
@@ -31,8 +36,8 @@ public final class BorrowedValues {
     private final List<Object> received;
 
     private final List<Object> kept = new ArrayList<>();
-    private final Shadow shadow;
-    private final IdentityIndex changed = new IdentityIndex();
+    private Shadow shadow;
+    private IdentityIndex changed = new IdentityIndex();
 
     /** The objects that have fields which the lender's version of their class lacks. */
     private final IdentityIndex withDefaults = new IdentityIndex();
@@ -51,18 +56,45 @@ public final class BorrowedValues {
     /** The names of the shared monitors that the call has taken. */
     private final Set<Long> sharedLocks = new HashSet<>();
 
+    private @Nullable In address;
+
+    /** The objects that the call has made, and that an exchange has added to the loan. */
+    private final IdentityIndex attached = new IdentityIndex();
+
+    private boolean hasGivenBack;
+
+    /** False once a change has been found that only the end of the loan can give back or refuse. */
+    private boolean canExchange = true;
+
+    /** What an exchange has thrown. The two sides may disagree since, so nothing more goes back. */
+    private @Nullable Throwable failure;
+
+    /** For the lender, whose originals stand where the copies do when it writes their changes. */
+    BorrowedValues(GraphCodec graphs, CodecRegistry codecs, Shadow shadow, List<Object> numbered) {
+        this.graphs = graphs;
+        this.codecs = codecs;
+        this.shadow = shadow;
+        this.received = numbered;
+        this.values = TypeCodec.NO_PARTS;
+    }
+
     public BorrowedValues(GraphCodec graphs, CodecRegistry codecs, In in) {
         this.graphs = graphs;
         this.codecs = codecs;
         GraphCodec.Numbered read = graphs.readNumbered(in);
         values = read.values();
-        received = read.table().objects();
+        received = new ArrayList<>(read.table().objects());
         read.withDefaults().forEach(withDefaults::numberOrAdd);
         for (int left = in.count(); left > 0; left--) {
             kept.add(received.get(in.count()));
         }
         while (in.remaining() > 0) {
-            lent.numberOrAdd(received.get(in.count()));
+            int number = in.count();
+            if (number < received.size()) {
+                lent.numberOrAdd(received.get(number));
+            } else {
+                address = new In(in.bytes());
+            }
         }
         shadow = new Shadow(graphs, codecs, lent.items());
         received.forEach(LockWatch::prepare);
@@ -99,8 +131,124 @@ public final class BorrowedValues {
         return new LockWatch(sharedLocks::add);
     }
 
-    /** Comes once, when the call has ended. Returns whether it has stored into any, and refuses a change that cannot go back. */
+    // Exchanges
+
+    /** Where the lender takes requests, if it does. Two versions of a class number their objects alike only in the request. */
+    public @Nullable In maybeAddress() {
+        return withDefaults.size() == 0 && stores != null ? address : null;
+    }
+
+    Shadow shadow() {
+        return shadow;
+    }
+
+    /** About how many parts an exchange looks at. */
+    public long size() {
+        return shadow.size() + received.size();
+    }
+
+    public boolean includes(Object copy) {
+        return shadow.maybeEntry(copy) != null;
+    }
+
+    public boolean mayHaveNewChanges() {
+        return canExchange && stores != null && stores.hasNewStores();
+    }
+
+    /** Whether the last look has found no change that is yet to go back, and nothing has been stored since. */
+    public boolean isInStep() {
+        return canExchange && !endsAsACopy && changed.size() == 0 && rewritten.isEmpty() && !mayHaveNewChanges();
+    }
+
+    /** The copies are as their originals, so only the monitors that the thread still holds can guard a later change. */
+    public void forgetLocksBut(List<Long> held) {
+        sharedLocks.retainAll(held);
+    }
+
+    /** The call is to end with this unchecked throwable. */
+    public void fail(Throwable thrown) {
+        failure = thrown;
+        canExchange = false;
+    }
+
+    /** Null if there are none, or they cannot go yet. Otherwise the result is run once the other side has taken them. */
+    public @Nullable Runnable maybeWriteChangesSoFar(Out out, String callName) {
+        if (stores != null) {
+            stores.forgetNewStores();
+        }
+        try {
+            // This comes first, so that a task's change in between shows as one later.
+            Shadow next = shadow.renewed();
+            if (!findChanges(callName)) {
+                return null;
+            }
+            Written written = write(out, null, callName);
+            IdentityIndex numbered = new IdentityIndex();
+            received.forEach(numbered::numberOrAdd);
+            // An ordinary argument that joined the loan would be both lent and not.
+            canExchange = !written.hasCollected
+                    && written.objects()
+                            .allMatch(one -> canJoin(one) && (changed.find(one) >= 0 || numbered.find(one) < 0));
+            return canExchange ? () -> exchanged(next, written) : null;
+        } catch (RefusedError | ConcurrentModificationException _) {
+            canExchange = false;
+            return null;
+        }
+    }
+
+    /** Whether a later change to this object of an exchange could follow it. */
+    private boolean canJoin(Object object) {
+        TypeCodec codec = codecs.of(object.getClass());
+        if (object instanceof OpaqueValue || codec.forValue(object) != codec) {
+            return false;
+        }
+        return changed.find(object) >= 0
+                || (!codec.is(TypeCodec.HOOKED | TypeCodec.RESOLVES | TypeCodec.INNER)
+                        && (codec.is(TypeCodec.IMMUTABLE)
+                                || (codec.is(TypeCodec.REFILLABLE) && !JdkTypes.isConcurrent(object.getClass()))));
+    }
+
+    private void exchanged(Shadow next, Written written) {
+        int known = received.size();
+        LentValues.addNew(received, written.numbered, written.secondNumbers);
+        received.subList(known, received.size()).forEach(attached::numberOrAdd);
+        shadow = next;
+        hasGivenBack = true;
+        settle();
+    }
+
+    /** Gives the copies the changes that {@link LentValues#writeChanges} has written. */
+    public void takeChanges(In in, LentValues.Lender copies) {
+        LentValues reader = new LentValues(graphs, codecs, shadow, received);
+        try {
+            reader.takeChanges(in, copies);
+        } catch (RefusedError | RuntimeException e) {
+            fail(e);
+            return;
+        }
+        shadow = reader.shadow();
+        settle();
+    }
+
+    private void settle() {
+        changed = new IdentityIndex();
+        rewritten.clear();
+        received.forEach(LockWatch::prepare);
+        if (stores != null) {
+            stores.settled(shadow.changeable());
+        }
+    }
+
+    // The end of the loan
+
+    /** Returns whether the call has stored into any, and refuses a change that cannot go back. */
     public boolean findChanges(String callName) {
+        if (failure != null) {
+            throw JdkAccess.unchecked(failure);
+        }
+        changed = new IdentityIndex();
+        rewritten.clear();
+        endsAsACopy = false;
         List<Entry> different =
                 shadow.entries().stream().filter(shadow::hasChanged).toList();
         StoreWatch watch = stores;
@@ -111,6 +259,7 @@ public final class BorrowedValues {
         }
         if (!different.isEmpty()) {
             endsAsACopy = watch != null
+                    && !hasGivenBack
                     && rewritten.isEmpty()
                     && different.stream().map(Entry::object).allMatch(watch::isChangedOnlyByCallee);
             if (!endsAsACopy) {
@@ -141,7 +290,7 @@ public final class BorrowedValues {
                     .filter(holder -> withDefaults.find(holder.object()) >= 0)
                     .forEach(due::add);
         }
-        Map<Object, String> guarded = Guards.reasons(shadow, codecs);
+        Map<Object, String> guarded = Guards.reasons(shadow, codecs, attached);
         for (Entry entry : due) {
             refuseIf(maybeObstacle(entry, guarded), entry, callName);
             changed.numberOrAdd(entry.object());
@@ -194,6 +343,17 @@ public final class BorrowedValues {
 
     /** Writes the outcome and the objects that {@link #findChanges} found. All other lent objects go by their numbers. */
     public void giveBack(Out out, @Nullable Object outcome, String what) {
+        var _ = write(out, outcome, what);
+    }
+
+    /** @param numbered all objects of the loan and of the reply, from {@code first} on */
+    private record Written(List<Object> numbered, int first, BitSet secondNumbers, boolean hasCollected) {
+        Stream<Object> objects() {
+            return numbered.stream().skip(first);
+        }
+    }
+
+    private Written write(Out out, @Nullable Object outcome, String what) {
         @Nullable Object[] roots = new Object[1 + changed.size()];
         roots[0] = outcome;
         int[] numbersInRequest = new int[changed.size()];
@@ -213,9 +373,11 @@ public final class BorrowedValues {
         out.varint(written.size()).varint(changed.size());
         IdentityIndex numbersInReply = new IdentityIndex();
         written.subList(received.size(), written.size()).forEach(numbersInReply::numberOrAdd);
+        BitSet secondNumbers = new BitSet();
         for (int change = 0; change < changed.size(); change++) {
-            out.varint(numbersInRequest[change])
-                    .varint((long) received.size() + numbersInReply.find(received.get(numbersInRequest[change])));
+            int number = received.size() + numbersInReply.find(received.get(numbersInRequest[change]));
+            secondNumbers.set(number);
+            out.varint(numbersInRequest[change]).varint(number);
         }
         out.varint(changed.size() == 0 ? 0 : sharedLocks.size());
         if (changed.size() > 0) {
@@ -223,11 +385,10 @@ public final class BorrowedValues {
         }
         out.raw(graph.array(), 0, graph.size());
         rewritten.forEach(number -> out.varint(number));
-        if (stores != null && changed.size() > 0) {
-            for (Object part : stores.stayingBehind(attachedAmong(numbersInReply))) {
-                out.varint((long) received.size() + numbersInReply.find(part));
-            }
-        }
+        List<Object> collected =
+                stores == null || changed.size() == 0 ? List.of() : stores.stayingBehind(attachedAmong(numbersInReply));
+        collected.forEach(part -> out.varint((long) received.size() + numbersInReply.find(part)));
+        return new Written(written, received.size(), secondNumbers, !collected.isEmpty());
     }
 
     /** The new objects that the changed ones lead to. What only the outcome has is a result, and so a copy as any is. */

@@ -4,6 +4,7 @@ import dev.weft.values.bytecode.ClassFiles;
 import dev.weft.values.lending.Shadow.Entry;
 import dev.weft.values.object.ObjectCodec;
 import dev.weft.values.reflect.Classes;
+import dev.weft.values.reflect.IdentityIndex;
 import dev.weft.values.registry.CodecRegistry;
 import java.lang.reflect.AccessFlag;
 import java.util.ArrayDeque;
@@ -33,12 +34,14 @@ final class Guards {
 
     private Guards() {}
 
-    /** For each such holder, and each object beneath it, why it may not change. */
-    static Map<Object, String> reasons(Shadow shadow, CodecRegistry codecs) {
+    /** For each such holder, and each object beneath it, why it may not change. What the borrower has made itself guards nothing. */
+    static Map<Object, String> reasons(Shadow shadow, CodecRegistry codecs, IdentityIndex own) {
         IdentityHashMap<Object, String> reasons = new IdentityHashMap<>();
         ArrayDeque<Entry> open = new ArrayDeque<>();
         for (Entry holder : shadow.entries()) {
-            String reason = reasons.containsKey(holder.object()) ? null : maybeReason(holder, codecs);
+            String reason = reasons.containsKey(holder.object()) || own.find(holder.object()) >= 0
+                    ? null
+                    : maybeReason(holder, codecs);
             if (reason == null) {
                 continue;
             }

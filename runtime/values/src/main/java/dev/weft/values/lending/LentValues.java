@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,9 @@ import org.jspecify.annotations.Nullable;
  * go on from the request's, and its roots are the outcome and the changed objects. From level 2 on, the reply ends with the
  * numbers of the objects that the callback has stored into and left as they were, and those of the new objects that are
  * collected copies: the callback has put them into a lent value, and their originals stay behind.
+ *
+ * <p>From level 2 on, the request may end with the count of its objects, and an address. The borrower can then <em>exchange</em> changes
+ * in either direction while the call runs. They have the form of a reply, and its new objects join the loan under the next numbers.
  */
 public final class LentValues {
     /** What the layer that keeps shared objects has to say and do when originals change. */
@@ -43,15 +47,19 @@ public final class LentValues {
         String callName();
 
         /** The shared object that has the original in its state, if the thread has come back into that during the call. */
-        @Nullable
-        Object maybeReenteredOwner(Object original);
+        default @Nullable Object maybeReenteredOwner(Object original) {
+            return null;
+        }
 
         /** The shared object that has the original in its state, if its monitor is among those, and the thread lacks that now. */
-        @Nullable
-        Object maybeUnlockedOwner(Object original, Set<Long> lockedMeanwhile);
+        default @Nullable Object maybeUnlockedOwner(Object original, Set<Long> lockedMeanwhile) {
+            return null;
+        }
 
         /** Keeps the threads that have taken those monitors since from overwriting the changes. The result is run once those are stored. */
-        Runnable storingAfterRelease(List<Object> originals, Set<Long> lockedMeanwhile);
+        default Runnable storingAfterRelease(List<Object> originals, Set<Long> lockedMeanwhile) {
+            return () -> {};
+        }
 
         /** Runs the action, which changes those objects, so that they are saved and undone as after any other write. */
         void change(List<Object> originals, Runnable action);
@@ -74,7 +82,7 @@ public final class LentValues {
 
     private final GraphCodec graphs;
     private final CodecRegistry codecs;
-    private final Shadow shadow;
+    private Shadow shadow;
 
     /** All objects of the request, lent or not, by their numbers. */
     private final List<Object> sent;
@@ -85,7 +93,11 @@ public final class LentValues {
     /** The names of the shared monitors that the callback has taken. */
     private final Set<Long> lockedMeanwhile = new HashSet<>();
 
-    private LentValues(GraphCodec graphs, CodecRegistry codecs, Shadow shadow, List<Object> sent) {
+    /** Whether an exchange has changed originals. */
+    private boolean hasStored;
+
+    /** The list grows with each exchange. */
+    LentValues(GraphCodec graphs, CodecRegistry codecs, Shadow shadow, List<Object> sent) {
         this.codecs = codecs;
         this.graphs = graphs;
         this.shadow = shadow;
@@ -112,7 +124,7 @@ public final class LentValues {
                 List<Object> sent =
                         graphs.writeAfter(List.of(), out, values, what).objects();
                 if (!before.overlaps(shadow)) {
-                    LentValues loan = new LentValues(graphs, codecs, shadow, sent);
+                    LentValues loan = new LentValues(graphs, codecs, shadow, new ArrayList<>(sent));
                     loan.writeKept(out);
                     for (int i = 0; i < sent.size(); i++) {
                         Entry entry = shadow.maybeEntry(sent.get(i));
@@ -143,6 +155,15 @@ public final class LentValues {
         numbers.forEach(number -> out.varint(number));
     }
 
+    /** Comes at the end of the request, if an address follows. */
+    public void beginAddress(Out out) {
+        out.varint(sent.size());
+    }
+
+    Shadow shadow() {
+        return shadow;
+    }
+
     /** False if no lent value can change in this version of its class. */
     public boolean canChange() {
         return shadow.canChange();
@@ -164,16 +185,49 @@ public final class LentValues {
      * @throws IllegalStateException if other code may have used one of those meanwhile. Its message says what has been stored.
      */
     public @Nullable Object takeBack(In in, Lender lender) {
+        return take(in, lender, false);
+    }
+
+    /** As {@link #takeBack}, for changes that come while the loan goes on. */
+    public void takeChanges(In in, Lender lender) {
+        var _ = take(in, lender, true);
+        hasStored = true;
+    }
+
+    /** Writes what has become of the originals for the borrower's copies, which must then take it. */
+    public Exchange writeChanges(Out out, String callName) {
+        BorrowedValues writer = new BorrowedValues(graphs, codecs, shadow, sent);
+        Runnable whenTaken = writer.maybeWriteChangesSoFar(out, callName);
+        if (whenTaken == null) {
+            return writer.isInStep() ? Exchange.NEEDLESS : Exchange.IMPOSSIBLE;
+        }
+        whenTaken.run();
+        shadow = writer.shadow();
+        return Exchange.WRITTEN;
+    }
+
+    /** What {@link #writeChanges} has done. */
+    public enum Exchange {
+        WRITTEN,
+        NEEDLESS,
+        IMPOSSIBLE
+    }
+
+    private @Nullable Object take(In in, Lender lender, boolean goesOn) {
         IdentityHashMap<Object, Patch> patches = new IdentityHashMap<>();
         Reuse reuse = new Reuse(
                 in.count(),
                 (node, reader) ->
                         Objects.requireNonNull(patches.get(node.value())).apply(node, reader));
         List<Object> changed = new ArrayList<>();
+        BitSet secondNumbers = new BitSet();
         for (int left = in.count(); left > 0; left--) {
             changed.add(sent.get(in.count()));
-            reuse.put(in.count(), changed.getLast(), true);
+            int number = in.count();
+            secondNumbers.set(number);
+            reuse.put(number, changed.getLast(), true);
         }
+        lockedMeanwhile.clear();
         for (int left = in.count(); left > 0; left--) {
             lockedMeanwhile.add(in.i64());
         }
@@ -219,12 +273,27 @@ public final class LentValues {
                 roots[0] = read.values()[0];
                 patches.values().forEach(Patch::finish);
                 reportCollected(collected, read.table().objects(), lender);
+                if (goesOn) {
+                    addNew(sent, read.table().objects(), secondNumbers);
+                }
             });
         } finally {
             stored.run();
         }
-        finish(patches, lender);
+        IdentityHashMap<Object, Shadow.Image> images = finish(patches, lender);
+        if (goesOn) {
+            patches.forEach((original, patch) -> images.putIfAbsent(original, patch.image()));
+            shadow = shadow.renewedBy(images);
+        }
         return roots[0];
+    }
+
+    /** Both sides add the new objects of an exchange so. A changed object has a second number in it, and is not new. */
+    static void addNew(List<Object> known, List<Object> ofExchange, BitSet secondNumbers) {
+        known.addAll(IntStream.range(known.size(), ofExchange.size())
+                .filter(number -> !secondNumbers.get(number))
+                .mapToObj(ofExchange::get)
+                .toList());
     }
 
     private static void reportCollected(List<Integer> numbers, List<Object> objects, Lender lender) {
@@ -263,12 +332,13 @@ public final class LentValues {
         }
     }
 
-    /** Mends the tables whose keys have changed, and then reports what could be seen only while storing. */
-    private void finish(IdentityHashMap<Object, Patch> patches, Lender lender) {
+    /** Mends the tables whose keys have changed, and then reports what could be seen only while storing. Returns those tables. */
+    private IdentityHashMap<Object, Shadow.Image> finish(IdentityHashMap<Object, Patch> patches, Lender lender) {
+        IdentityHashMap<Object, Shadow.Image> rehashed = new IdentityHashMap<>();
         String problem = null;
         for (Entry entry : shadow.entries()) {
             Patch patch = patches.get(entry.object());
-            if (!rehashIfNeeded(entry, patch, lender)) {
+            if (!rehashIfNeeded(entry, patch, lender, rehashed)) {
                 problem = "a key of " + Shadow.locate(entry) + ", which no longer finds it. Put in a new key instead";
             } else if (patch != null && patch.hasCollided()) {
                 problem = shadow.describe(entry, entry.object()) + ", but " + CHANGED_MEANWHILE;
@@ -278,6 +348,7 @@ public final class LentValues {
             throw new IllegalStateException("A callback in " + lender.callName() + " changed " + problem
                     + ". Its other changes have been stored.");
         }
+        return rehashed;
     }
 
     private void requireUnused(Object original, @Nullable Object copy, Refill refill, Lender lender) {
@@ -314,16 +385,18 @@ public final class LentValues {
                 + " in a method of that object";
     }
 
-    private static IllegalStateException conflict(String change, String reason, Lender lender) {
+    private IllegalStateException conflict(String change, String reason, Lender lender) {
         return new IllegalStateException("A callback in " + lender.callName() + " changed " + change + ", but " + reason
-                + ". Its arguments and captured values are as they were, and its other writes stay.");
+                + ". Its arguments and captured values are as they were"
+                + (hasStored ? " at its last call or signal" : "") + ", and its other writes stay.");
     }
 
     /**
      * A callback that takes a key out, changes it and puts it back may leave the keys looking as they did. Returns false if the
      * collection misses a key, and cannot be filled again.
      */
-    private boolean rehashIfNeeded(Entry entry, @Nullable Patch patch, Lender lender) {
+    private boolean rehashIfNeeded(
+            Entry entry, @Nullable Patch patch, Lender lender, IdentityHashMap<Object, Shadow.Image> rehashed) {
         @Nullable Object[] parts = patch == null ? entry.parts() : patch.maybeNewParts();
         if (parts == null || !shadow.mayLoseKeys(entry)) {
             return true;
@@ -337,6 +410,7 @@ public final class LentValues {
         if (!codec.is(TypeCodec.REFILLABLE) || JdkTypes.isConcurrent(table.getClass())) {
             return codec.is(TypeCodec.IMMUTABLE); // no key can have been taken out of that, so Java misses it too
         }
+        rehashed.put(table, new Shadow.Image(table, null));
         GraphNode node = new GraphNode(codec);
         node.reset(codec, table, parts);
         try (var _ = new Refill(List.of(table))) {

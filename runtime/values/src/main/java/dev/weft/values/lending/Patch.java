@@ -36,6 +36,9 @@ final class Patch {
     private final @Nullable Object before;
 
     private @Nullable Object @Nullable [] newParts;
+    /** The copy {@code before}, with the callback's changes. */
+    private @Nullable Object afterwards;
+
     private boolean hasCollided;
     private Runnable finishing = () -> {};
 
@@ -81,6 +84,7 @@ final class Patch {
         }
         if (before != null) {
             Object after = shallowCopy(before);
+            afterwards = after;
             node.reset(node.codec(), after, parts);
             node.codec().fill(node, reader);
             node.reset(node.codec(), original, parts);
@@ -108,6 +112,11 @@ final class Patch {
         }
         newParts = parts;
         return true;
+    }
+
+    /** What the original holds unless another thread has written to it. None may beside a whole refill. */
+    Shadow.Image image() {
+        return new Shadow.Image(afterwards != null ? afterwards : original, newParts);
     }
 
     /** Comes once the whole reply is read. A map that has been filled whole gets its old entries back. */

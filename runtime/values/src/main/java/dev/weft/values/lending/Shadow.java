@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -53,27 +54,63 @@ final class Shadow {
             @Nullable Object[] parts,
             @Nullable Entry holder) {}
 
+    /** What an object is known to have held just after it was filled: the head of that object, and those parts unless they are null. */
+    @SuppressWarnings("ArrayRecordComponent") // never compared
+    record Image(Object head, @Nullable Object @Nullable [] parts) {}
+
+    private final GraphCodec graphs;
     private final CodecRegistry codecs;
     private final PartWriter heads;
     private final IdentityIndex numbers = new IdentityIndex();
     private final List<Entry> entries = new ArrayList<>();
     private boolean canChange;
+    private long size;
 
     Shadow(GraphCodec graphs, CodecRegistry codecs, List<? extends @Nullable Object> roots) {
+        this.graphs = graphs;
         this.codecs = codecs;
         this.heads = graphs.headWriter();
+        addAll(roots, null, Map.of());
+    }
+
+    /** A shadow of the same objects as they are now, and of those that they have gained. */
+    Shadow renewed() {
+        return next(null, Map.of());
+    }
+
+    /** As {@link #renewed}, if only the objects with an image are to be renewed. Any other change goes on showing as one. */
+    Shadow renewedBy(IdentityHashMap<Object, Image> images) {
+        return next(this, images);
+    }
+
+    private Shadow next(@Nullable Shadow earlier, Map<Object, Image> images) {
+        Shadow next = new Shadow(graphs, codecs, List.of());
+        next.addAll(
+                entries.stream()
+                        .filter(entry -> entry.holder == null)
+                        .map(Entry::object)
+                        .toList(),
+                earlier,
+                images);
+        next.addAll(entries.stream().map(Entry::object).toList(), earlier, images); // what was taken out is still lent
+        return next;
+    }
+
+    private void addAll(List<? extends @Nullable Object> roots, @Nullable Shadow earlier, Map<Object, Image> images) {
+        int first = entries.size();
         for (Object root : roots) {
-            add(root, null);
+            add(root, null, earlier, images);
         }
-        for (int i = 0; i < entries.size(); i++) {
+        for (int i = first; i < entries.size(); i++) {
             Entry holder = entries.get(i);
             for (Object part : holder.parts) {
-                add(part, holder);
+                add(part, holder, earlier, images);
             }
         }
     }
 
-    private void add(@Nullable Object object, @Nullable Entry holder) {
+    private void add(
+            @Nullable Object object, @Nullable Entry holder, @Nullable Shadow earlier, Map<Object, Image> images) {
         if (object == null || Scalars.isScalarType(object.getClass())) {
             return;
         }
@@ -81,16 +118,32 @@ final class Shadow {
             TypeCodec codec = codecs.of(object.getClass()).forValue(object);
             if (codec.hasIdentity() && numbers.find(object) < 0) {
                 int from = heads.out().size();
-                @Nullable Object[] parts = writeHead(object, codec);
+                Image image = earlier == null ? null : images.get(object);
+                Entry old = earlier == null || image != null ? null : earlier.maybeEntry(object);
+                @Nullable Object[] parts;
+                if (earlier != null && old != null) {
+                    heads.out().raw(earlier.heads.out().array(), old.from, old.to - old.from);
+                    codec = old.codec;
+                    parts = old.parts;
+                } else {
+                    parts = writeHead(image == null ? object : image.head, codec);
+                    parts = image != null && image.parts != null ? image.parts : parts;
+                }
                 numbers.numberOrAdd(object);
                 entries.add(new Entry(
                         object, codec, from, heads.out().size(), parts == object ? parts.clone() : parts, holder));
                 canChange |= !codec.is(TypeCodec.IMMUTABLE);
+                size += 1 + parts.length + (object.getClass().isArray() ? Array.getLength(object) / Long.SIZE : 0);
             }
         } catch (ValueException _) {
             // The request's writer refuses the object and says where it lies, unless it is inside a constant that goes
             // by name.
         }
+    }
+
+    /** About how many parts a comparison of all entries looks at. */
+    long size() {
+        return size;
     }
 
     /** Adds the object's head to the buffer, and returns its parts. */

@@ -15,6 +15,14 @@ public interface StoreWatch {
     /** Whether it is one of the arguments, and has been stored into, but by no callback. */
     boolean isChangedOnlyByCallee(Object copy);
 
+    /** Whether any copy has been stored into since {@link #forgetNewStores}. */
+    boolean hasNewStores();
+
+    void forgetNewStores();
+
+    /** These copies are as their originals again. Some may be new to the loan. */
+    void settled(List<Object> copies);
+
     /** Of the new objects that have been stored into copies, those that stay behind as a shared object's parts. */
     List<Object> stayingBehind(List<Object> attached);
 }

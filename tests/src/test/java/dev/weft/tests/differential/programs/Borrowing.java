@@ -416,7 +416,6 @@ public final class Borrowing {
         return addTo(run, new int[1]);
     }
 
-    @Differs({"IllegalStateException", "Berth.number", "Hold the monitor around the whole call"})
     public static Object aPartWhoseMonitorOnlyTheCallbackTakes(Run run) {
         return dock(run).offerWithoutTheMonitor(carrier(run).assignerUnder(dock(run)));
     }
@@ -455,7 +454,6 @@ public final class Borrowing {
         return Run.thrownBy(() -> carrier(run).changeAndDrop(dock(run), 0));
     }
 
-    @Differs("IllegalStateException")
     public static Object aNewPartAfterScratchValuesAndReentries(Run run) {
         return Run.thrownBy(() -> carrier(run).changeAndDrop(dock(run), 1));
     }

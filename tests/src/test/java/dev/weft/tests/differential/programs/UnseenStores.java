@@ -376,32 +376,26 @@ public final class UnseenStores {
                 + first.fresh(Dock.class, 0).show();
     }
 
-    @Differs({"IllegalStateException", "Bay.state", "entered again"})
     public static Object aFieldGetsItsOldValue(Run run) {
         return show(run, Carrier::aFieldGetsItsOldValue);
     }
 
-    @Differs({"IllegalStateException", "Bay.state", "entered again"})
     public static Object aTaskGivesAFieldItsOldValue(Run run) {
         return show(run, Carrier::aTaskGivesAFieldItsOldValue);
     }
 
-    @Differs({"IllegalStateException", "Bay.state", "entered again"})
     public static Object aFurtherCallbackGivesAFieldItsOldValue(Run run) {
         return show(run, Carrier::aFurtherCallbackGivesAFieldItsOldValue);
     }
 
-    @Differs({"IllegalStateException", "Bay.pallets", "entered again"})
     public static Object anElementGetsItsOldValue(Run run) {
         return show(run, Carrier::anElementGetsItsOldValue);
     }
 
-    @Differs({"IllegalStateException", "Bay.queues", "entered again"})
     public static Object aMapsEntryGetsItsOldValue(Run run) {
         return show(run, Carrier::aMapsEntryGetsItsOldValue);
     }
 
-    @Differs({"IllegalStateException", "HashSet", "entered again"})
     public static Object aRemovalFindsNothingInTheCopy(Run run) {
         return show(run, Carrier::aRemovalFindsNothingInTheCopy);
     }

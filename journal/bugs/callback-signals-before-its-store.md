@@ -1,0 +1,28 @@
+# A callback signalled before its change was stored (partly open)
+
+**Find:** `design/13`, by a model's test. Its name is `callback-signals-before-its-store`.
+
+**How it showed.** A callback took a lock that was built from calls, added 1 to a borrowed total, and unlocked. Another thread locked, read the old total, and added 10 once the callback had ended. The total was 10.
+
+**Cause.** A loan's changes went back only at its end.
+
+**Fix.** At level 2 a request names its lender. If the barrier has seen a store into a borrowed value, the borrower sends its changes so far before it calls out, releases a lock, starts a thread or signals in the JDK (`BorrowingCall`).
+The lender's own frame is paused, so it stores them in a new one. A lender in no object, which may be a client, is reached by a new operation on its member (`MemberOps`).
+The lender renews its shadow from what it has stored, and not from the originals, so that another thread's write still shows as one. An error is kept for the end of the call, where it came before.
+
+**Two promises that cannot both hold.** The manual said that a callback which fails changes none of its originals. But a thread that has gone ahead on the signal may have built on the change, and its write is acknowledged. So changes that were stored stay, as in Java.
+
+**Not chosen.**
+- Refusing "changed, then signalled" breaks `b -> { b.x = 1; log.add(..); }`.
+- Refusing the other thread's write, as `LateStores` does, needs to know where it read. It cannot see a read in one call and a write in the next.
+- Holding that thread back until the callback ends hangs if the callback waits for it.
+
+**Wrong guesses.** A monitor that the callback had taken seemed to count until its end. On one node that includes each `synchronized` method of the lender that it calls, so a fetch now forgets those that are released.
+A store that left its copy as it was seemed to need no exchange. But the next fetch would then hide that the original had changed before that store, so it could not be made, and a later change failed. The seeded `takesTurnsWithItsLender` has such stores.
+
+**Still open.** The [known issue](../../docs/known-issues.md#a-callbacks-signals-do-not-always-publish-its-changes) lists the cases. An atomic that joined the loan could not be changed again, which would refuse programs that work today.
+The bound on comparisons is there because a loop that fills a borrowed list and calls out would take quadratic time.
+
+**Tests.** `CallbacksTest.aThreadThatGoesAheadOnACallbacksSignalOverwritesNothing`, and the programs of `Exchanges`. `norIfTheCallbackHasAttachedAnAtomic` is marked.
+
+**Cost.** A signal after a change costs a comparison of the whole loan on both sides and a round trip. A lender without the monitor also saves, if a lent value is its part.

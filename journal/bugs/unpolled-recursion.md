@@ -1,12 +1,16 @@
-# A recursion through two classes cannot be stopped
+# A recursion through two classes could not be stopped
 
-`unpolled-recursion`. A model's test shows it. Open, and no fix has been tried.
+**Find:** `unpolled-recursion`, by a model's test.
 
-**How it shows.** Two classes' methods call each other with no loop. After `weft kill` the thread runs on, counts as stuck in library code, and keeps its lock.
+**How it showed.** Two classes' methods called each other with no loop. After `weft kill` the thread ran on, counted as stuck in library code, and kept its lock.
 
-**Cause.** `Polls.recursive` sees one class at a time, so neither method has a poll.
+**Cause.** `Polls.recursive` sees one class at a time, so neither method had a poll. A virtual call's target is not known when a class is woven, so no look at other classes could be complete.
 
-**What a fix needs.** A virtual call's target is not known when a class is woven. So every method that calls into another woven class would have to poll, in libraries too.
-A poll also holds its thread back for a save, which would then happen in many more places.
+**Fix.** A recursion lasts only if some method in it calls twice, or hands a lambda on. Each such method now begins with a weaker poll, which looks only at faults. A dead thread there walks its stack, and is stopped if that method is on it six times.
+A full poll would also hold living threads back for saves in many new places. And without the walk, a dead thread could be thrown out of the start of a library's clean-up.
+
+**Left.** A living thread in such a recursion does not yield, as in any library call.
 
 **Test.** `UnpolledCodeTest.aRecursionThroughTwoClassesIsStopped`.
+
+**Cost.** A plain load and a branch at the start of each such method.

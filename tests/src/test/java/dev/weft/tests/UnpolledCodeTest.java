@@ -7,7 +7,6 @@ import dev.weft.LogicalThread;
 import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Command;
-import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.TestCluster;
 import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
@@ -15,7 +14,6 @@ import org.junit.jupiter.api.Test;
 /** An operator kills a holder that is deep in a recursion, which has no loop. */
 class UnpolledCodeTest {
     @Test
-    @KnownBug(value = "unpolled-recursion", failsWith = "the lock is held.*to contain")
     void aRecursionThroughTwoClassesIsStopped() throws Exception {
         try (TestCluster cluster = TestCluster.start("unpolled-code", 1)) {
             Command client = cluster.run(Search.class);

@@ -58,9 +58,19 @@ public final class Attention {
         return requests != 0;
     }
 
+    /** The same, but true only while a {@link Fault} has the flag up. */
+    public static boolean hasFaultLately() {
+        return requests >= FAULT;
+    }
+
+    /** Whether the calling thread has found itself well since the last fault. */
+    public static boolean isExcusedFromFaults() {
+        return EXCUSED.has(EPOCH.get());
+    }
+
     /** Whether the calling thread may skip the slow path all the same. */
     public static boolean isExcused() {
-        return EXCUSED.has(EPOCH.get()) && (requests & (FAULT - 1)) == 0;
+        return isExcusedFromFaults() && (requests & (FAULT - 1)) == 0;
     }
 
     /** Excuses the calling thread if it passes the test, which must fail for one that any {@link Fault} is about. */

@@ -32,6 +32,12 @@ public final class ThreadPolls {
         return segment == null || (segment.death() == null && !segment.hasVoucherLapsed());
     }
 
+    /** Whether the calling thread is dead, and a poll could stop it. */
+    public static boolean isDead() {
+        ThreadSegment segment = current();
+        return segment != null && segment.death() != null;
+    }
+
     /** In a loop, or after a wait. */
     public static void poll() {
         ThreadSegment segment = current();

@@ -4,13 +4,11 @@ import dev.weft.values.bytecode.Weaving;
 import dev.weft.values.reflect.WeakIdentityMap;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandleProxies;
-import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodHandles.Lookup;
 import java.lang.invoke.MethodType;
 import java.lang.ref.WeakReference;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
-import java.util.concurrent.locks.Lock;
 
 /** As {@link Substitutes}, for the methods that make handles, and those that define hidden classes, which no agent is shown. */
 public final class LookupSubstitutes {
@@ -33,21 +31,26 @@ public final class LookupSubstitutes {
 
     public static MethodHandle findVirtual(Lookup lookup, Class<?> owner, String name, MethodType type)
             throws NoSuchMethodException, IllegalAccessException {
-        return LockHooks.substituted(lookup.findVirtual(owner, name, type), name);
+        return InvocationHooks.substituted(lookup.findVirtual(owner, name, type), name);
     }
 
     public static MethodHandle unreflect(Lookup lookup, Method method) throws IllegalAccessException {
         MethodHandle handle = lookup.unreflect(method);
-        return Modifier.isStatic(method.getModifiers()) ? handle : LockHooks.substituted(handle, method.getName());
+        return Modifier.isStatic(method.getModifiers())
+                ? InvocationHooks.substitutedStatic(handle, method.getDeclaringClass(), method.getName())
+                : InvocationHooks.substituted(handle, method.getName());
     }
 
     public static MethodHandle bind(Lookup lookup, Object receiver, String name, MethodType type)
             throws NoSuchMethodException, IllegalAccessException {
         MethodHandle bound = lookup.bind(receiver, name, type);
-        Method substitute = receiver instanceof Lock ? LockHooks.find(name, type) : null;
-        return substitute == null
-                ? bound
-                : MethodHandles.lookup().unreflect(substitute).bindTo(receiver);
+        MethodHandle substitute = InvocationHooks.maybeSubstitute(receiver.getClass(), name, type);
+        return substitute == null ? bound : substitute.bindTo(receiver);
+    }
+
+    public static MethodHandle findStatic(Lookup lookup, Class<?> owner, String name, MethodType type)
+            throws NoSuchMethodException, IllegalAccessException {
+        return InvocationHooks.substitutedStatic(lookup.findStatic(owner, name, type), owner, name);
     }
 
     public static Lookup defineHiddenClass(

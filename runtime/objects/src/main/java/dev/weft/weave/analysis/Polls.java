@@ -9,6 +9,7 @@ import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.BranchInstruction;
 import java.lang.classfile.instruction.ExceptionCatch;
 import java.lang.classfile.instruction.IncrementInstruction;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LoadInstruction;
 import java.lang.classfile.instruction.MonitorInstruction;
@@ -196,6 +197,21 @@ public final class Polls {
             }
         });
         return recursive;
+    }
+
+    /** Whether one run may call woven code twice with no loop. A recursion that never does so soon ends, or overflows its stack. */
+    public static boolean mayFork(Listing listing) {
+        int calls = 0;
+        for (CodeElement element : listing.elements) {
+            if (element instanceof InvokeInstruction call) {
+                String owner = call.owner().asInternalName();
+                calls += !owner.startsWith("java/") || owner.startsWith("java/util/function/") ? 1 : 0;
+            } else if (element instanceof InvokeDynamicInstruction site
+                    && site.bootstrapMethod().owner().displayName().equals("LambdaMetafactory")) {
+                return true; // The JDK may call the lambda in a loop.
+            }
+        }
+        return calls > 1;
     }
 
     public static String signature(MethodModel method) {

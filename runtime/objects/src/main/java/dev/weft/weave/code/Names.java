@@ -6,10 +6,12 @@ import dev.weft.objects.hooks.CallHooks;
 import dev.weft.objects.hooks.ClassHooks;
 import dev.weft.objects.hooks.FieldHooks;
 import dev.weft.objects.hooks.IdentityHooks;
+import dev.weft.objects.hooks.InvocationHooks;
 import dev.weft.objects.hooks.LeaseHooks;
 import dev.weft.objects.hooks.LoaderHooks;
 import dev.weft.objects.hooks.LockHooks;
 import dev.weft.objects.hooks.MonitorHooks;
+import dev.weft.objects.hooks.RecursionHooks;
 import dev.weft.objects.hooks.SignalHooks;
 import dev.weft.objects.hooks.TaskHooks;
 import dev.weft.objects.hooks.ThreadHooks;
@@ -70,6 +72,8 @@ public final class Names {
                 TaskHooks.class,
                 LoaderHooks.class,
                 LockHooks.class,
+                RecursionHooks.class,
+                InvocationHooks.class,
                 TransientHooks.class)) {
             for (Method hook : owner.getDeclaredMethods()) {
                 if (Modifier.isPublic(hook.getModifiers())

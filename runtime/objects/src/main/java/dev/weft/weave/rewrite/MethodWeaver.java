@@ -96,6 +96,8 @@ final class MethodWeaver {
         }
         if (owner.recursive.contains(Polls.signature(site.method))) {
             site.hook("pollInRecursion");
+        } else if (Polls.mayFork(listing) && !site.isNamed(Names.INITIALISER)) {
+            site.hook("pollIfRecursing");
         }
         BitSet polls = site.isNamed(Names.INITIALISER) ? new BitSet() : Polls.ordinary(listing);
         BitSet handlers = site.isNamed(Names.INITIALISER) ? new BitSet() : Polls.inHandlers(listing);

@@ -3,7 +3,6 @@ package dev.weft.tests.differential.programs;
 import dev.weft.RefusedError;
 import dev.weft.Shared;
 import dev.weft.tests.differential.Run;
-import dev.weft.tests.harness.KnownBug;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.InvocationTargetException;
@@ -154,6 +153,13 @@ public final class Roundabouts {
             return Thread.class.getMethod("holdsLock", Object.class).invoke(null, this);
         }
 
+        synchronized Object isHeldByAHandle() throws Throwable {
+            MethodHandles.Lookup lookup = MethodHandles.lookup();
+            lookup.bind(this, "notify", MethodType.methodType(void.class)).invoke();
+            return lookup.findStatic(Thread.class, "holdsLock", MethodType.methodType(boolean.class, Object.class))
+                    .invoke(this);
+        }
+
         synchronized String wake() throws ReflectiveOperationException {
             Object.class.getMethod("notifyAll").invoke(this);
             return "done";
@@ -167,18 +173,19 @@ public final class Roundabouts {
         }
     }
 
-    @KnownBug(value = "monitor-by-reflection", failsWith = "but was: \"false\"")
     public static Object holdsLockByReflection(Run run) throws Throwable {
-        return orIfRefused(true, run.get(Gate.class)::isHeld);
+        return run.get(Gate.class).isHeld();
     }
 
-    @KnownBug(value = "monitor-by-reflection", failsWith = "but was: .*IllegalMonitorStateException")
+    public static Object notifyAndHoldsLockByHandles(Run run) throws Throwable {
+        return run.get(Gate.class).isHeldByAHandle();
+    }
+
     public static Object notifyAllByReflection(Run run) throws Throwable {
-        return orIfRefused("done", run.get(Gate.class)::wake);
+        return run.get(Gate.class).wake();
     }
 
-    @KnownBug(value = "monitor-by-reflection", failsWith = "but was: .*IllegalMonitorStateException")
     public static Object waitByAMethodHandle(Run run) throws Throwable {
-        return orIfRefused("done", run.get(Gate.class)::rest);
+        return run.get(Gate.class).rest();
     }
 }

@@ -26,7 +26,7 @@ public interface LogicalThread<V> {
 
     /** A new future that completes as the thread ends. Cancelling it cancels the thread. */
     default CompletableFuture<V> toFuture() {
-        return Cancellation.toFuture(this);
+        return Cancellation.toFuture(this, () -> false);
     }
 
     /** Whether the thread has neither ended nor failed. */

@@ -3,6 +3,7 @@ package dev.weft.spi;
 import dev.weft.Action;
 import dev.weft.LogicalThread;
 import dev.weft.RefusedError;
+import dev.weft.ThreadFailedError;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -18,6 +19,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The methods of {@link dev.weft.Weft} that are the same on every backend, given its {@link Signals}. */
@@ -111,7 +113,12 @@ public final class Cancellation {
         }
     }
 
-    public static <V> CompletableFuture<V> toFuture(LogicalThread<V> thread) {
+    /**
+     * See {@link LogicalThread#toFuture}.
+     *
+     * @param mayRejoin whether this process can still join its cluster again, once it has lost its lease
+     */
+    public static <V> CompletableFuture<V> toFuture(LogicalThread<V> thread, BooleanSupplier mayRejoin) {
         CompletableFuture<V> future = new CompletableFuture<>() {
             // Once this is set, the thread's end may be the cancel's doing, and does not complete the future.
             private final AtomicBoolean isCancelling = new AtomicBoolean();
@@ -141,7 +148,7 @@ public final class Cancellation {
         };
         Thread.ofVirtual().name("weft-future").start(() -> {
             try {
-                future.complete(thread.join());
+                future.complete(joinThroughFailures(thread, mayRejoin));
             } catch (ExecutionException e) {
                 future.completeExceptionally(Objects.requireNonNullElse(e.getCause(), e));
             } catch (InterruptedException | RuntimeException | Error e) {
@@ -149,5 +156,19 @@ public final class Cancellation {
             }
         });
         return future;
+    }
+
+    /** A join's own failure says nothing of the thread, which may live on. */
+    private static <V> V joinThroughFailures(LogicalThread<V> thread, BooleanSupplier mayRejoin)
+            throws InterruptedException, ExecutionException {
+        while (true) {
+            try {
+                return thread.join();
+            } catch (ThreadFailedError e) {
+                if (!mayRejoin.getAsBoolean()) {
+                    throw e;
+                }
+            }
+        }
     }
 }

@@ -79,6 +79,9 @@ public abstract class Signals {
     /** The outermost comes first. */
     private final List<Scope> scopes = new ArrayList<>();
 
+    /** How many of the outermost scopes have begun on this member. It does not travel. */
+    private int ownScopes;
+
     private final List<Child> children = new ArrayList<>();
     private int childrenAfterPruning;
     private boolean interrupted;
@@ -219,6 +222,7 @@ public abstract class Signals {
     public final int begin(Kind kind, Duration limit, long monitor) {
         long nanos = Math.clamp(TimeUnit.NANOSECONDS.convert(limit), 0, Long.MAX_VALUE / 4);
         return update(() -> {
+            ownScopes += ownScopes == scopes.size() ? 1 : 0;
             scopes.add(new Scope(kind, monitor, nowNanos() + nanos));
             return scopes.size() - 1;
         });
@@ -227,6 +231,7 @@ public abstract class Signals {
     /** Discards the scope's signal. The children that were forked in it are cancelled if it owns them, and otherwise pass outwards. */
     public final void end(int scope) {
         change(() -> {
+            ownScopes = Math.min(ownScopes, scope);
             while (scopes.size() > scope) {
                 if (scopes.removeLast().ownsChildren()) {
                     cancelChildren(scopes.size() + 1);
@@ -525,6 +530,21 @@ public abstract class Signals {
             }
         }
         return false;
+    }
+
+    // A thread that outlives its failure, under the lock
+
+    /** Sets the status and the timer again, when the first was taken off with no signal being used up. */
+    protected final void showAgain() {
+        var _ = locked(() -> update(shown, () -> true));
+        if (shown) {
+            setStatus(true);
+        }
+    }
+
+    /** Ends the scopes that a callback has brought from other members, and whose ends were lost with a failed call. */
+    protected final void endOthersScopes() {
+        end(ownScopes);
     }
 
     // Travelling, under the lock. Limits travel as differences from a base, which the subclass moves from clock to

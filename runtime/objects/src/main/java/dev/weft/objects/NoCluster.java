@@ -178,6 +178,11 @@ public final class NoCluster implements Threads {
     }
 
     @Override
+    public boolean isClosed() {
+        return true;
+    }
+
+    @Override
     public boolean isAlive(ThreadId thread) {
         throw refusal();
     }

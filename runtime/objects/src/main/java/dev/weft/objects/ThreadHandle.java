@@ -3,10 +3,12 @@ package dev.weft.objects;
 import dev.weft.LogicalThread;
 import dev.weft.model.ThreadId;
 import dev.weft.objects.shared.ScratchCopy;
+import dev.weft.spi.Cancellation;
 import dev.weft.thread.jvm.ClassInits;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.Outcome;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -49,6 +51,11 @@ public final class ThreadHandle<V> implements LogicalThread<V> {
     public void cancel() {
         ScratchCopy.refuse("cancels the thread", id);
         space().threads.cancel(id);
+    }
+
+    @Override
+    public CompletableFuture<V> toFuture() {
+        return Cancellation.toFuture(this, () -> !space().threads.isClosed());
     }
 
     @Override

@@ -304,6 +304,11 @@ public final class ForgetfulThreads implements Threads {
     }
 
     @Override
+    public boolean isClosed() {
+        return false;
+    }
+
+    @Override
     public boolean isAlive(ThreadId thread) {
         throw new UnsupportedOperationException();
     }

@@ -7,6 +7,7 @@ import dev.weft.thread.interrupt.HeadRequests;
 import dev.weft.thread.interrupt.InterruptMessages.ToHead;
 import dev.weft.thread.jvm.Permits;
 import dev.weft.thread.jvm.ThreadStatus;
+import dev.weft.thread.state.Death;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
 import java.util.concurrent.CompletableFuture;
@@ -101,7 +102,7 @@ public final class JavaThreads {
 
     private static @Nullable Signals ownSignals() {
         ThreadSegment segment = ThreadSegments.of(Thread.currentThread());
-        return segment == null || segment.isDead() ? null : segment.signals();
+        return segment == null || (segment.isDead() && !Death.livesOn(segment)) ? null : segment.signals();
     }
 
     public static void unpark(Thread thread) {

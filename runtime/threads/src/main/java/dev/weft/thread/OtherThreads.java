@@ -268,6 +268,10 @@ final class OtherThreads {
         }
     }
 
+    boolean isClosed() {
+        return current.isClosed();
+    }
+
     boolean isBusy(long member) {
         return isBusy(member, false);
     }

@@ -38,6 +38,11 @@ interface ThreadingFacade extends Threading, Facade {
     }
 
     @Override
+    default boolean isClosed() {
+        return process().others().isClosed();
+    }
+
+    @Override
     default Outcome join(ThreadId thread, long nanos) throws InterruptedException, TimeoutException {
         return process().others().join(thread, nanos);
     }

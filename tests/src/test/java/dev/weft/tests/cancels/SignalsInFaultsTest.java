@@ -61,7 +61,6 @@ class SignalsInFaultsTest {
     }
 
     @Test
-    @KnownBug(value = "failed-call-loses-a-deadline", failsWith = "bookings after the limit")
     void anOrdinaryThreadKeepsADeadlineThatPassedBeforeItsCallFailed() throws Exception {
         List<Box> boxes = Box.apart(2);
         Box bookings = boxes.get(1);
@@ -75,7 +74,6 @@ class SignalsInFaultsTest {
     }
 
     @Test
-    @KnownBug(value = "failed-call-loses-a-deadline", failsWith = "it has slept past its limit")
     void andMeetsOneThatPassesAfterwards() {
         Box box = Box.fresh();
         Duration limit = Duration.ofSeconds(8);
@@ -88,7 +86,25 @@ class SignalsInFaultsTest {
     }
 
     @Test
-    @KnownBug(value = "failed-call-leaves-a-deadline", failsWith = "the later task.*CancellationException")
+    void andOneWhoseThreadWasWokenByItsFailure() {
+        Box dock = Box.fresh();
+        String node = dock.node();
+        assertThatThrownBy(() -> Weft.within(Duration.ofSeconds(2), () -> {
+                    assertThatThrownBy(() -> {
+                                synchronized (dock) {
+                                    Weft.start(Executors.callable(() -> Faults.kill(node)));
+                                    Weft.uncancellable(SignalsInFaultsTest::sleep);
+                                }
+                            })
+                            .isInstanceOf(ThreadFailedError.class);
+                    Thread.sleep(LONGER_THAN_A_LEASE);
+                    throw new AssertionError("it has slept past its limit");
+                }))
+                .isInstanceOf(TimeoutException.class);
+        assertThat(Thread.interrupted()).isFalse();
+    }
+
+    @Test
     void theDeadlineOfAFailedCalleeDoesNotCancelAPoolsNextTask() throws Exception {
         List<Box> boxes = Box.apart(2);
         Box office = boxes.get(0);
@@ -130,7 +146,6 @@ class SignalsInFaultsTest {
     }
 
     @Test
-    @KnownBug(value = "future-fails-with-its-client", failsWith = "the future of a living thread.*ThreadFailedError")
     void aFutureOutlastsAPauseOfItsClient() throws Exception {
         Desk desk = Desk.named("watched");
         LogicalThread<Long> plan = Weft.start(SignalsInFaultsTest::sleep);

@@ -32,6 +32,9 @@ public interface Threading {
 
     boolean isAlive(ThreadId thread);
 
+    /** Whether this process has left its cluster for good. */
+    boolean isClosed();
+
     /** The outcome of any thread; a limit of {@code Long.MAX_VALUE} is none. */
     Outcome join(ThreadId thread, long nanos) throws InterruptedException, TimeoutException;
 }

@@ -92,7 +92,13 @@ public final class Death {
         if (interruptedToWake) {
             interruptedToWake = false;
             segment.clearInterrupt();
+            SegmentSignals.wakingIsOver(segment);
         }
+    }
+
+    /** Whether that interrupt is still there. Under the lock. */
+    boolean isWaking() {
+        return interruptedToWake;
     }
 
     /** For the segment's own thread to throw. */

@@ -72,6 +72,9 @@ public abstract sealed class SegmentCalls extends SegmentStack permits SegmentMo
     public final void popOutcall(Outcall call) {
         outcall = call.outerOutcall();
         incomingCall = null;
+        if (this instanceof ThreadSegment segment && segment.isDead()) {
+            SegmentSignals.callFailed(segment);
+        }
     }
 
     /** The innermost call that has left for another member. */

@@ -36,6 +36,9 @@ public final class SegmentSignals extends Signals {
     /** The times in that count from this one, which is when the next limit is due. */
     private long baseNanos = NEVER;
 
+    /** Whether the head has taken the status and the timer away. */
+    private boolean isAway;
+
     private ThreadSegment segment;
     private Loop.@Nullable Timer timer;
     private long timerNanos = NEVER;
@@ -70,6 +73,28 @@ public final class SegmentSignals extends Signals {
         }
     }
 
+    /** A dead thread has left one of its calls to another member. An ordinary one lives on, with the signals that it last had here. */
+    static void callFailed(ThreadSegment segment) {
+        SegmentSignals part = segment.signals;
+        if (part != null && segment.isOrdinary()) {
+            if (part.isAway) {
+                part.isAway = false;
+                part.showAgain();
+            }
+            if (segment.outcall() == null) {
+                part.endOthersScopes();
+            }
+        }
+    }
+
+    /** The interrupt that woke a dead thread has been taken back, and with it the status of the thread's own signals. */
+    static void wakingIsOver(ThreadSegment segment) {
+        SegmentSignals part = segment.signals;
+        if (part != null && segment.isOrdinary() && !part.isAway) {
+            part.showAgain();
+        }
+    }
+
     /** Comes before the head leaves. Empty if it has nothing to take along. */
     public byte[] depart() {
         byte[] packed = unopened;
@@ -79,6 +104,7 @@ public final class SegmentSignals extends Signals {
             nowNanos = segment.loop().heldNanos();
         }
         refreshAt(NEVER);
+        isAway = true;
         if (packed.length > 0) {
             Bytes.setI64(packed, LEFT, baseNanos == NEVER ? 0 : Math.max(1, baseNanos - nowNanos));
             Bytes.setI64(packed, SENT, segment.local.membership.toLatestClusterTime(nowNanos));
@@ -115,6 +141,7 @@ public final class SegmentSignals extends Signals {
 
     /** A member that has known the limits keeps its own time for them, so that short journeys count too. */
     private void take(byte[] packed, boolean isNew) {
+        isAway = false;
         nowNanos = segment.loop().nanoTime();
         if (unopened == null || !Arrays.equals(unopened, URGENT, unopened.length, packed, URGENT, packed.length)) {
             open();
@@ -168,11 +195,13 @@ public final class SegmentSignals extends Signals {
         return nowNanos;
     }
 
-    /** A dead thread is woken by an interrupt, which is no signal. */
+    /** A dead thread is woken by an interrupt, which is no signal. Only an ordinary one has signals again afterwards. */
     @Override
     protected boolean status(boolean expected) {
         Thread running = segment.thread;
-        return segment.isDead()
+        Death death = segment.death();
+        boolean saysNothing = death != null && (!segment.isOrdinary() || isAway || death.isWaking());
+        return saysNothing
                 ? expected
                 : segment.isInterrupted() || (running != null && HiddenInterrupts.isInterrupted(running));
     }
@@ -180,7 +209,7 @@ public final class SegmentSignals extends Signals {
     /** A status that is set while the head is elsewhere follows that as an interrupt. */
     @Override
     protected boolean isStatusExplained() {
-        return segment.isInterrupting() || !segment.hasHead();
+        return segment.isInterrupting() || isAway;
     }
 
     @Override

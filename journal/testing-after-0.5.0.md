@@ -58,4 +58,3 @@ Another compared 45 Java and 37 Kotlin cases of callbacks with one process. Its 
 The fixes for edits of classes (ad75744f to 125735a1) are not timed, and their added cases were not run on the old code. They put sums of keys after an object's head at any level, since 0.5.0's reader passes over them, by its code.
 `MisreadingTest.butOnlyIfItsSubclassTakesTheDefault` now expects a load where it expected a refusal, and needs a second reader. In `planner/09` the load is now right, but `check-app` still refused it in the last run.
 
-Unfinished fixes are in [`attempts/`](attempts): `unwoven-classes`, `signals-of-calls`, `private-locks-and-loads`, `callbacks-and-undoing` and `reports-of-progress`.

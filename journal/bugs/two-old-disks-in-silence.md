@@ -1,10 +1,19 @@
-# Two old disks lose writes in silence (`design/14`, open)
+# Two old disks lost writes in silence
 
-A model's test found it. Two nodes start on old copies of their folders, and `weft status` says that all is well. The controllers know only a shard's last term, not how far it had saved.
+Find `design/14`, by a model's test.
 
-**Attempt.** With [a patch](../attempts/reports-of-progress.patch), a primary reports its saved stamp a second after a save, from level 2 on. Copies that end before that stamp wait for `accept-data-loss`. `TwoFaultsApartTest.twoOldDisksLoseNoWritesInSilence` then passed, in one run. It is not applied, since two tests fail with it:
+**How it showed.** Two nodes started on old copies of their folders. Ten seconds of writes were gone, and `weft status` said that all was well.
 
-- `FlushTest.aQuietNodeRunsNothing`: the nodes still run more than 2 s after the last write. The cause is not traced.
-- `SimulationTest.twoOldDisksUndoNoWriteOfAnotherShard` reads a shard that is now not served. The scenario probably needs the operator's `accept-data-loss`, and that change needs a second reader.
+**Cause.** The controllers knew only a shard's last term, not how far it had saved.
 
-Its cost is not measured. Under load it should add one or two epochs a second.
+**Fix.** From level 2 on, a primary reports its saved stamp half a second after a save. Copies that end before that stamp are not served until `accept-data-loss`.
+
+**What is left.** The writes of about the last second can still go unnoticed. The disks then equal those after a power cut before those writes, so only a save that waits for the controllers could tell. That was [tried and undone](two-old-disks.md).
+
+**What failed.** With a report after a whole second, `FlushTest.aQuietNodeRunsNothing` failed. I blamed a second report after a trim. In fact each node stores a new epoch a second after it hears of it.
+
+**Changed tests.** Three had pinned that such a shard is served. `DisksTest.theLossOfTwoEmptyDisksIsNoted` and `twoOldDisksTakeOnlyWhatTheThirdCopyLacks` now run without the reports, as for the last second's writes. The simulation's `TWO_OLD_DISKS` has an operator accept the loss, and keeps all its checks.
+
+**Tests.** `TwoFaultsApartTest.twoOldDisksLoseNoWritesInSilence`, `DisksTest.aShardThatLacksWhatItHasReportedWaitsForAnOperator`.
+
+**Cost.** Up to 2.5 more epochs a second while anything is written. A shard that has lost reported writes with two empty disks now waits too, where it went on with a note.

@@ -32,6 +32,14 @@ class TwoVersionsTest {
                 interface Taxed extends Priced { default int price() { return 120; } }
                 static class Base<T> { String label(T value) { return "base"; } }
 
+                static class Booking { int seats; String note = "window"; }
+
+                @Shared static class Desk {
+                    Booking booking = new Booking();
+                    synchronized Booking get() { return booking; }
+                    synchronized String put(Booking changed) { booking = changed; return booking.seats + " at " + booking.note; }
+                }
+
                 @Shared static class Tariff extends Base<String> implements Priced, Taxed {
                     transient int booked;
                     int charged;
@@ -49,6 +57,10 @@ class TwoVersionsTest {
                         } catch (RefusedError | IllegalStateException e) {
                             System.out.println(e.getClass().getSimpleName() + " with " + tariff.charged + ": " + e.getMessage());
                         }
+                        Desk desk = Weft.get(Desk.class, "d");
+                        Booking booking = desk.get();
+                        booking.seats++;
+                        System.out.println("booked " + desk.put(booking));
                         Weft.get(Tables.class, "t").toString();
                     }
                 }
@@ -121,6 +133,7 @@ class TwoVersionsTest {
         cluster = TestCluster.start("two-versions", ClusterSpec.of(1, List.of(running, GUAVA)));
         Path older = version(Map.of(
                 "CARD, VOUCHER", "CARD",
+                "String note = \"window\";", "transient String note;",
                 "Priced, Taxed", "Priced",
                 "String label(String value) { return \"own\"; }", "",
                 "public String toString() { return \"a tariff\"; }", ""));
@@ -172,9 +185,14 @@ class TwoVersionsTest {
     @Test
     void changedKeysOfATableWithoutASetsMethodsCannotBeRolledOut() throws Exception {
         assertThat(check(Map.of("Berth(int at) {", "Berth(int at) { public int hashCode() { return 7 * at + 3; }"), 1))
-                .contains("App$Tables[t]", "a App$Berth in a App$Index hashes otherwise");
+                .contains("App$Tables[t]", "a App$Berth in App$Index.keys hashes otherwise");
         assertThat(check(Map.of("level - other.level", "other.level - level"), 1))
-                .contains("a App$Rank in a App$Ladder sorts otherwise");
+                .containsPattern("a App\\$Rank in (a App\\$Ladder|App\\$Ladder\\.\\w+) sorts otherwise");
+    }
+
+    @Test
+    void anOlderClientHandsBackAFieldThatIsTransientInItsVersion() {
+        assertThat(olderClient).contains("booked 1 at window");
     }
 
     /** Shows connect/05. */

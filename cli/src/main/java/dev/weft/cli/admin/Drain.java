@@ -12,6 +12,7 @@ import dev.weft.placement.Entry;
 import dev.weft.placement.Layout;
 import dev.weft.placement.Node;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -46,11 +47,15 @@ final class Drain {
     void begin(List<String> nodes) {
         requireRoom(admin, nodes);
         List<String> fresh = nodes.stream().filter(node -> !hasBegun(node)).toList();
-        nodes.forEach(node -> admin.drain(node, Tool.ANSWER_LIMIT));
+        List<String> marked = new ArrayList<>();
         try {
+            for (String node : nodes) {
+                admin.drain(node, Tool.ANSWER_LIMIT);
+                marked.add(node);
+            }
             requireRoom(admin, nodes);
-        } catch (UserError refusal) {
-            fresh.forEach(node -> admin.undrain(node, Tool.ANSWER_LIMIT));
+        } catch (RuntimeException refusal) {
+            fresh.stream().filter(marked::contains).forEach(node -> admin.undrain(node, Tool.ANSWER_LIMIT));
             throw refusal;
         }
     }

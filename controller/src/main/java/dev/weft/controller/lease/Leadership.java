@@ -46,8 +46,8 @@ final class Leadership {
      */
     private static final int GATHERING_TICKS = Ticks.ofMillis(100);
 
-    /** A change of load has all shards report their rates within a moment. Each epoch is work for every member, so they share one. */
-    private static final int RATE_GATHERING_TICKS = Ticks.ofMillis(400);
+    /** All busy shards report their rates and their progress at about the same time. Each epoch is work for every member, so they share one. */
+    private static final int ROUTINE_GATHERING_TICKS = Ticks.ofMillis(400);
 
     private final Loop loop;
     private final Consensus consensus;
@@ -72,7 +72,7 @@ final class Leadership {
     private long gatherUntil;
 
     /** The tick until which the queued reports of rates wait, or 0. */
-    private long ratesWaitUntil;
+    private long routineWaitsUntil;
 
     private boolean awake;
     private boolean over;
@@ -180,9 +180,9 @@ final class Leadership {
         if (watch.now() < gatherUntil && clearing.isUnderWay()) {
             return batch.stream().allMatch(command -> canWait(command) || endsFailover(command));
         }
-        if (!batch.isEmpty() && batch.stream().allMatch(Leadership::isOnlyRates)) {
-            ratesWaitUntil = ratesWaitUntil == 0 ? watch.now() + RATE_GATHERING_TICKS : ratesWaitUntil;
-            return watch.now() < ratesWaitUntil;
+        if (!batch.isEmpty() && batch.stream().allMatch(Leadership::isRoutine)) {
+            routineWaitsUntil = routineWaitsUntil == 0 ? watch.now() + ROUTINE_GATHERING_TICKS : routineWaitsUntil;
+            return watch.now() < routineWaitsUntil;
         }
         long now = loop.nanoTime();
         if (now - nextListingAt < 0) {
@@ -209,9 +209,9 @@ final class Leadership {
                 && place.reports().stream().noneMatch(Report::anyIsUrgent);
     }
 
-    private static boolean isOnlyRates(Command command) {
+    private static boolean isRoutine(Command command) {
         return command instanceof Command.Place place
-                && place.reports().stream().allMatch(Report::allAreRates);
+                && place.reports().stream().allMatch(Report::allAreRoutine);
     }
 
     private void propose(List<Command> batch) {
@@ -219,7 +219,7 @@ final class Leadership {
         long placingGap = Math.min(PLACING_GAP_NANOS_PER_MEMBER * members, LONGEST_PLACING_GAP_NANOS);
         long listingGap = Math.min(LISTING_GAP_NANOS_PER_MEMBER * members, LONGEST_LISTING_GAP_NANOS);
         inFlightSince = watch.now();
-        ratesWaitUntil = 0;
+        routineWaitsUntil = 0;
         nextListingAt = loop.nanoTime() + listingGap;
         loop.schedule(listingGap, this::wake);
         nextProposalAt = loop.nanoTime() + GAP_NANOS_PER_MEMBER * members;

@@ -223,6 +223,7 @@ public final class Placer {
                     case REACHED ->
                         (rules == Rules.OF_LOG_FORMAT_2 ? entry.revised() : entry).withReached(report.stamp());
                     case SPARE_COPY, CONDITION -> throw new IllegalStateException(report + " is not the primary's");
+                    case SAVED -> entry.withReached(report.stamp());
                     case RATE -> entry.withRate(WriteRate.unpack(report.stamp()));
                     case QUORUM_EMPTY -> entry.afterLoss();
                     case MOVE_STUCK -> entry.cancelled();

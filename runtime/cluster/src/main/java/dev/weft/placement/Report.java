@@ -38,7 +38,9 @@ public record Report(int shard, long revision, Kind kind, int node, long stamp) 
         /** It will never write in this term, as voters that could save without the others have lost their copies. */
         QUORUM_EMPTY,
         /** The stamp stands for its {@link WriteRate}. */
-        RATE;
+        RATE,
+        /** As {@link #REACHED}, but nobody waits for the map to say so. It is sent from the second level on. */
+        SAVED;
 
         private boolean isUrgent() {
             return this == BETTER_COPY
@@ -66,9 +68,9 @@ public record Report(int shard, long revision, Kind kind, int node, long stamp) 
         return anyIs(message, Kind::isUrgent);
     }
 
-    /** Whether the message tells of nothing but load. */
-    public static boolean allAreRates(byte[] message) {
-        return !anyIs(message, kind -> kind != Kind.RATE);
+    /** Whether the message tells of nothing but load and progress. */
+    public static boolean allAreRoutine(byte[] message) {
+        return !anyIs(message, kind -> kind != Kind.RATE && kind != Kind.SAVED);
     }
 
     private static boolean anyIs(byte[] message, Predicate<Kind> test) {

@@ -72,7 +72,7 @@ public final class ObjectSpace implements AutoCloseable {
         this.backend = new ClusterBackend(this, threads, nodeName);
     }
 
-    /** For a node, which may drop saved fields only while that says that no node runs another version of the application. */
+    /** The values of fields that are no longer saved are dropped only while that says that no node runs another version of the application. */
     public void dropFieldsOnlyIf(BooleanSupplier isOnlyVersion) {
         catalog.isOnlyVersion = isOnlyVersion;
     }

@@ -1,6 +1,7 @@
 package dev.weft.replication;
 
 import dev.weft.loop.log.LoopLog;
+import dev.weft.membership.Levels;
 import dev.weft.membership.View;
 import dev.weft.model.Stamp;
 import dev.weft.placement.Domain;
@@ -53,6 +54,9 @@ final class Leader implements Flusher.Copies {
     /** A full copy rests this long after each chunk while either end is short of cores. */
     private static final long CHUNK_REST_NANOS = 30_000_000;
 
+    /** How long after a save the controllers are told of it. */
+    private static final long PROGRESS_NANOS = 500_000_000;
+
     private static final long NOT_YET = Long.MAX_VALUE;
 
     private enum Phase {
@@ -88,6 +92,7 @@ final class Leader implements Flusher.Copies {
     /** The map is to hear of this stamp once it is saved. */
     private long toWitness;
 
+    private boolean isProgressDue;
     private boolean stable;
     private int betterCopy = Node.NONE;
     private boolean lossLogged;
@@ -467,8 +472,23 @@ final class Leader implements Flusher.Copies {
         if (toWitness > entry.reached() && saved >= toWitness) {
             tellReached(toWitness);
         }
+        if (!isProgressDue && saved > entry.floor() && site.level() >= Levels.SECOND) {
+            isProgressDue = true;
+            site.loop.schedule(PROGRESS_NANOS, this::tellProgress);
+        }
         if (!reported) {
             reportNews();
+        }
+    }
+
+    /**
+     * If both disks of a save go back, only the controllers can tell. A report that a new revision overtakes is ignored, and
+     * the view with that revision makes the next one due.
+     */
+    private void tellProgress() {
+        isProgressDue = false;
+        if (equals(replica.leader) && saved > entry.floor()) {
+            site.outbox.report(new Report(replica.shard, entry.revision(), Kind.SAVED, Node.NONE, saved));
         }
     }
 

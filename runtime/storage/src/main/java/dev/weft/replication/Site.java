@@ -23,6 +23,7 @@ final class Site {
     final Change change = new Change();
 
     private Shards.@Nullable Listener listener;
+    private final Membership membership;
     private final Runnable tick;
     private boolean tickDue;
     private long lastSession;
@@ -34,7 +35,12 @@ final class Site {
         this.flushTimer = new FlushTimer(loop);
         this.condition = new ConditionWatch(loop, store, outbox::report);
         this.oldVersions = new OldVersions(this, membership);
+        this.membership = membership;
         this.tick = tick;
+    }
+
+    int level() {
+        return membership.level();
     }
 
     /** There is one listener, as a hand-over has one note. */

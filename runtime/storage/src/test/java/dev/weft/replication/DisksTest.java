@@ -3,6 +3,7 @@ package dev.weft.replication;
 import static dev.weft.replication.Timeline.MILLI;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weft.membership.Levels;
 import dev.weft.model.Ref;
 import dev.weft.placement.Health;
 import dev.weft.placement.Node;
@@ -24,6 +25,13 @@ class DisksTest {
         cluster = new Cluster(1, nodes, machines, shards);
         cluster.settleAndCheck();
         cluster.time.run(200 * MILLI);
+    }
+
+    /** At the first level no primary reports its saves. The controllers then know as little as they do of the last second's. */
+    private void startOneShardUnreported() {
+        start(3, 3, 1);
+        cluster.controllers.level = Levels.FIRST;
+        cluster.time.run(1_000 * MILLI);
     }
 
     private IntStream shards() {
@@ -202,7 +210,7 @@ class DisksTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void theLossOfTwoEmptyDisksIsNoted(boolean thirdRestarts) {
-        start(3, 3, 1);
+        startOneShardUnreported();
         FakeNode primary = cluster.primary(0);
         FakeNode third = cluster.voters(0).stream()
                 .filter(node -> !node.equals(primary))
@@ -227,7 +235,7 @@ class DisksTest {
     /** Shows the loss in two-old-disks. The cut must be true, since it decides which guests are replayed. */
     @Test
     void twoOldDisksTakeOnlyWhatTheThirdCopyLacks() {
-        start(3, 3, 1);
+        startOneShardUnreported();
         FakeNode primary = cluster.primary(0);
         FakeNode third = cluster.voters(0).stream()
                 .filter(node -> !node.equals(primary))
@@ -251,6 +259,33 @@ class DisksTest {
         assertThat(cluster.primary(0).shards.cut(0, term))
                 .isGreaterThanOrEqualTo(held)
                 .isLessThan(saved);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aShardThatLacksWhatItHasReportedWaitsForAnOperator(boolean areEmpty) {
+        start(3, 3, 1);
+        FakeNode primary = cluster.primary(0);
+        FakeNode third = cluster.voters(0).stream()
+                .filter(node -> !node.equals(primary))
+                .findFirst()
+                .orElseThrow();
+        List<MemoryDisk> bad = cluster.nodes.stream()
+                .map(node -> node.equals(third) ? node.disk : areEmpty ? new MemoryDisk() : node.disk.copy())
+                .toList();
+        primary.stallLinks(third.self(), 5_000 * MILLI);
+        cluster.time.run(1_000 * MILLI);
+        for (int i = 0; i < 3; i++) {
+            cluster.crash(i, 0);
+            cluster.restart(i, bad.get(i));
+        }
+        cluster.ledgers.getFirst().waived = true;
+        cluster.time.run(15_000 * MILLI);
+        assertThat(health().served()).isZero();
+
+        acceptDataLoss();
+        cluster.await("service", () -> cluster.served(0));
+        assertThat(cluster.entry(0).lostAt()).isPositive();
     }
 
     /** Shows storage/09. */

@@ -1,5 +1,6 @@
 package dev.weft.replication;
 
+import dev.weft.membership.Levels;
 import dev.weft.membership.View;
 import dev.weft.model.Address;
 import dev.weft.model.ThreadId;
@@ -25,6 +26,7 @@ final class FakeControllers {
     private final Map<Long, FakeNode> members = new TreeMap<>();
 
     Placer placer;
+    int level = Levels.SECOND;
     Snapshot view = new Snapshot(0, 0, 0, Layout.EMPTY);
     private long nextEpoch = 1;
 

@@ -110,6 +110,50 @@ class MisreadingTest {
     }
 
     @Test
+    void anOrderThatChangesByItselfIsNotTakenForAnEdit() throws Exception {
+        for (String sign :
+                new String[] {"(System.nanoTime() > at ? -1 : 1)", "direction", "Rules.SIGNS.getOrDefault(0, -1)"}) {
+            String members = """
+                    static int direction = -1;
+                    static class Rules { static final Map<Integer, Integer> SIGNS = new HashMap<>(); }
+                    record Job(int rank, long at) implements Comparable<Job> { public int compareTo(Job o) { return SIGN * (rank - o.rank); } }
+                    List<Job> jobs = new ArrayList<>();
+                    boolean isInOrder() { return jobs.get(0).compareTo(jobs.get(1)) < 0; }
+                    """.replace("SIGN *", sign + " *");
+            String filled = members
+                    + "{ direction = 1; Rules.SIGNS.put(0, 1); long at = System.nanoTime() + 300_000_000;"
+                    + " jobs.add(new Job(1, at)); jobs.add(new Job(2, at)); }";
+            byte[] state = version(filled).fresh();
+            Thread.sleep(300);
+            assertThat(version(members + "public String toString() { return \"\" + isInOrder(); }")
+                            .load(state))
+                    .hasToString("false");
+        }
+    }
+
+    @Test
+    void aSaveSurvivesElementsThatCannotBeCompared() throws Exception {
+        String members = """
+                record Job(int lane) implements Comparable<Job> { public int compareTo(Job o) { throw new AssertionError(); } }
+                List<Job> jobs = new ArrayList<>(List.of(new Job(1), new Job(2)));
+                int rank(Job job) { return jobs.get(0).compareTo(job); }
+                """;
+        assertThat(opened(members, members, "jobs.size()")).isEqualTo("2");
+    }
+
+    @Test
+    void anEnumInAListThatIsNeverComparedMayBeReordered() throws Exception {
+        String members = """
+                enum Step { PICK, PACK }
+                List<Step> steps = new ArrayList<>(List.of(Step.PICK, Step.PACK));
+                static <T extends Comparable<T>> int rank(T one, T other) { return one.compareTo(other); }
+                int late(String name) { return rank(name, "m"); }
+                """;
+        assertThat(opened(members, members.replace("PICK, PACK }", "PACK, PICK }"), "steps"))
+                .isEqualTo("[PICK, PACK]");
+    }
+
+    @Test
     void theElementsOfAnArrayThatNoHashIndexesMayGainAField() throws Exception {
         String ring = "Price[] latest = new Price[8]; int n; int tag() { return Objects.hash(\"ring\", n); } ";
         assertThat(opened(

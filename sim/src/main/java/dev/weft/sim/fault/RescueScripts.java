@@ -67,7 +67,8 @@ public final class RescueScripts {
 
     /**
      * Two copies of a shard go back in a power cut, and the third lags. So that shard loses saved writes, which is beyond what the
-     * promises assume. Shards with at most one such copy keep every write that followed those.
+     * promises assume, and waits for an operator if the controllers knew of them. Shards with at most
+     * one such copy keep every write that followed those.
      */
     public void twoOldDisks() {
         atRest(() -> {
@@ -97,6 +98,7 @@ public final class RescueScripts {
                 }
                 cluster.machines.forEach(machine -> cutPower(machine, SECOND));
                 oldDisks.forEach((node, disk) -> node.drive().replace(disk));
+                faults.after(10 * SECOND, faults.operator::acceptDataLoss);
             });
         });
     }

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.LogicalThread;
 import dev.weft.Weft;
+import dev.weft.membership.client.Admin;
+import dev.weft.placement.Node;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Command;
 import dev.weft.tests.harness.Promises;
@@ -21,6 +23,13 @@ class ResizeTest {
             load.awaitLine("running");
             cluster.local().addNodes(1);
             cluster.awaitBalance(4);
+
+            assertThat(Command.weft("drain", "node-1", "nod-2", "--dir", cluster.dir())
+                            .awaitExit())
+                    .isOne();
+            try (Admin admin = Admin.connect(cluster.local().config())) {
+                assertThat(admin.view(Command.PATIENCE).shards().nodes()).noneMatch(Node::draining);
+            }
 
             Command lingerer = cluster.run(Lingerer.class, "node-1");
             lingerer.awaitLine("inside");

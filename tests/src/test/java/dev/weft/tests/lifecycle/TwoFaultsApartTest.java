@@ -37,7 +37,6 @@ class TwoFaultsApartTest {
 
     /** The writes cannot be brought back, but the controllers have run throughout, and could know of them. */
     @Test
-    @KnownBug(value = "two-old-disks-in-silence", failsWith = "the count, since nothing warns")
     void twoOldDisksLoseNoWritesInSilence(@TempDir Path copies) throws Exception {
         try (TestCluster cluster = TestCluster.start("two-old-disks", 3);
                 Admin admin = Admin.connect(cluster.local().config())) {

@@ -2,15 +2,12 @@ package dev.weft.values.bytecode;
 
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeElement;
-import java.lang.classfile.Instruction;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.reflect.AccessFlag;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,8 +16,6 @@ import org.jspecify.annotations.Nullable;
 public final class KeyCalls {
     /** These hash or compare the object's parts to answer for the object, and not to find a part. */
     static final Set<String> OWN_VALUE = Set.of("hashCode", "equals", "compareTo", "compare", "toString");
-
-    private static final Set<Opcode> EFFECTS = Set.of(Opcode.PUTFIELD, Opcode.PUTSTATIC, Opcode.MONITORENTER);
 
     private static final String ANY = "java/lang/Object";
 
@@ -49,33 +44,6 @@ public final class KeyCalls {
 
     public static KeyCalls of(Class<?> type) {
         return CALLS.get(type);
-    }
-
-    /** Whether the class's methods that hash and compare, and its others that those call, take no monitor and assign no field. */
-    public static boolean answersQuietly(Class<?> type) {
-        List<MethodModel> unread = new ArrayList<>();
-        ClassFiles.chain(type).forEach(model -> unread.addAll(model.methods()));
-        unread.removeIf(ClassFiles::isConstructor);
-        List<String> due = new ArrayList<>(List.of("hashCode", "compareTo", "compare"));
-        while (!due.isEmpty()) {
-            String name = due.removeLast();
-            List<MethodModel> called = unread.stream()
-                    .filter(method -> method.methodName().equalsString(name))
-                    .toList();
-            unread.removeAll(called);
-            for (MethodModel method : called) {
-                for (CodeElement element : ClassFiles.code(method)) {
-                    if (method.flags().has(AccessFlag.SYNCHRONIZED)
-                            || (element instanceof Instruction step && EFFECTS.contains(step.opcode()))) {
-                        return false;
-                    }
-                    if (element instanceof InvokeInstruction call) {
-                        due.add(call.name().stringValue());
-                    }
-                }
-            }
-        }
-        return true;
     }
 
     private void read(MethodModel method, ClassLoader loader, Set<String> followed) {

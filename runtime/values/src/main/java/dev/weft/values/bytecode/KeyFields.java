@@ -27,6 +27,8 @@ import java.util.stream.Stream;
 public final class KeyFields {
     private static final int MOST_METHODS = 500;
 
+    private static final Set<String> RANKING = Set.of("compareTo", "compare", "binarySearch");
+
     /** The origin of a hash code, and of a value that was not followed. No field has this name. */
     private static final String HASH = ".";
 
@@ -42,12 +44,13 @@ public final class KeyFields {
     private final Map<Value, String> origins = new HashMap<>(Map.of(UNKNOWN, HASH));
     private final List<Access> accesses = new ArrayList<>();
     private final List<Value> tested = new ArrayList<>();
+    private final List<Value> ranked = new ArrayList<>();
     private final Set<String> methods = new HashSet<>();
     private final ArrayDeque<MethodModel> due = new ArrayDeque<>();
     private final Class<?> type;
 
-    /** The arrays and lists that a hash indexes, and the fields whose objects are tested. */
-    public record Found(Set<String> spread, Set<String> compared) {
+    /** The arrays and lists that a hash indexes, and the fields whose objects are tested, or asked for their order. */
+    public record Found(Set<String> spread, Set<String> compared, Set<String> ordered) {
         /** A table tests the key that it finds. If no code of its own tests anything, each of its objects may be a key. */
         public boolean mayBeKeys(String row, String field) {
             return spread.contains(row) && (compared.isEmpty() || compared.contains(field));
@@ -76,7 +79,7 @@ public final class KeyFields {
                 .forEach(access -> spread.addAll(originsOf(List.of(access.row))));
         Set<String> compared = originsOf(tested);
         compared.remove(HASH);
-        return new Found(spread, compared);
+        return new Found(spread, compared, originsOf(ranked));
     }
 
     /** Returns whether the method is read. */
@@ -147,6 +150,9 @@ public final class KeyFields {
                 flow(List.of(inputs.get(slot)), local(target, slot));
             }
             flow(List.of(new Value(target, RESULT)), result);
+        }
+        if (RANKING.contains(name)) {
+            ranked.addAll(inputs);
         }
         if (isHash(name)) {
             origins.put(result, HASH);

@@ -20,7 +20,7 @@ import java.util.regex.Pattern;
  * all the code of those lookups is known. This follows that code and hashes it. Part of the stored format. Used once.
  */
 public final class TimedLookups {
-    private static final Pattern CLOCK =
+    static final Pattern CLOCK =
             Pattern.compile("java/lang/System\\.(currentTimeMillis|nanoTime)|java/time/\\w+\\.now");
 
     /** These run none of the application's code but the keys' and the table's own, which a table's checksum covers. */

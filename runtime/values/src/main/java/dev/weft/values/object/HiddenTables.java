@@ -1,6 +1,5 @@
 package dev.weft.values.object;
 
-import dev.weft.RefusedError;
 import dev.weft.values.bytecode.KeyCalls;
 import dev.weft.values.codec.KeyUse;
 import dev.weft.values.reflect.Classes;
@@ -140,11 +139,7 @@ public final class HiddenTables {
     }
 
     private static @Nullable Integer maybeAnswer(IntSupplier question) {
-        try {
-            return KeyUse.PROBE.during(question::getAsInt);
-        } catch (RuntimeException | RefusedError | StackOverflowError _) {
-            return null;
-        }
+        return KeyArrays.maybeAnswer(() -> KeyUse.PROBE.during(question::getAsInt));
     }
 
     private Object edited(Object value) {

@@ -1,9 +1,10 @@
 package dev.weft.values.object;
 
-import dev.weft.RefusedError;
+import dev.weft.ThreadFailedError;
 import dev.weft.values.bytecode.CodeHashes;
 import dev.weft.values.bytecode.KeyCalls;
 import dev.weft.values.bytecode.KeyFields;
+import dev.weft.values.bytecode.QuietAnswers;
 import dev.weft.values.format.ValueException;
 import dev.weft.values.identity.IdentityHashes;
 import dev.weft.values.naming.FormerNames;
@@ -73,7 +74,7 @@ public final class KeyArrays {
                     FormerNames.first(type.getClassLoader(), type.getName()).hashCode(),
                     isOwn && !type.isHidden(),
                     !type.isEnum() && Classes.overrides(type, "hashCode"),
-                    KeyCalls.answersQuietly(type)
+                    QuietAnswers.areGivenBy(type)
                             && !Delayed.class.isAssignableFrom(type)
                             && (isSoleOrder
                                     || Fields.of(type).stream()
@@ -86,7 +87,7 @@ public final class KeyArrays {
     private record Place(Object value, int path, String field, int depth, boolean isSpread) {}
 
     /** The keys of one class on one path. Only those in an array, or in a list of lists or with gaps, are spread by a hash. */
-    private record Group(FieldSlot field, boolean mayBeHashed, List<Object> keys) {}
+    private record Group(FieldSlot field, boolean mayBeHashed, boolean mayBeSorted, List<Object> keys) {}
 
     private record Sum(int value, Group group, String verb) {}
 
@@ -197,7 +198,7 @@ public final class KeyArrays {
                         .ifPresent(sum -> sums.put(name, new Sum(sum, group, "hashes")));
             }
             orders(holder, first).forEach((source, order) -> {
-                if ((!isSave || isPlain(order, DEPTH, false)) && mayAsk.test(false)) {
+                if (group.mayBeSorted && (!isSave || isPlain(order, DEPTH, false)) && mayAsk.test(false)) {
                     Optional.ofNullable(maybeAnswer(() -> maybeOfOrder(group.keys, order, isSave)))
                             .ifPresent(sum -> sums.put(31 * name + source.hashCode(), new Sum(sum, group, "sorts")));
                 }
@@ -206,11 +207,14 @@ public final class KeyArrays {
         return sums;
     }
 
-    private static @Nullable Integer maybeAnswer(Supplier<@Nullable Integer> question) {
+    /** Null if it throws. Then these are no keys, or the holder's own use of them fails loudly. */
+    static @Nullable Integer maybeAnswer(Supplier<@Nullable Integer> question) {
         try {
             return question.get();
-        } catch (RuntimeException | RefusedError | StackOverflowError _) {
-            return null; // these are no keys, or the holder's own use of them fails loudly
+        } catch (OutOfMemoryError | ThreadFailedError e) {
+            throw e;
+        } catch (Throwable _) {
+            return null;
         }
     }
 
@@ -262,8 +266,10 @@ public final class KeyArrays {
                 Kind kind = kindOf(place.value);
                 if (kind.isOwn) {
                     boolean mayBeHashed = place.isSpread && keyFields.mayBeKeys(name, place.field);
+                    boolean mayBeSorted = isHeap || keyFields.ordered().contains(place.field);
                     groups.computeIfAbsent(
-                                    31 * place.path + kind.name, _ -> new Group(row, mayBeHashed, new ArrayList<>()))
+                                    31 * place.path + kind.name,
+                                    _ -> new Group(row, mayBeHashed, mayBeSorted, new ArrayList<>()))
                             .keys
                             .add(place.value);
                 }

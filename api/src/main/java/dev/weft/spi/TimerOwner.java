@@ -76,6 +76,14 @@ public abstract class TimerOwner {
     /** Runs the store into the object's {@link Timers}. */
     protected abstract void change(Runnable store);
 
+    /** Comes before the timer's method. */
+    protected void calling(String timer) {}
+
+    /** Whether the firing that was undone may have come as far as this timer's method. */
+    protected boolean mayHaveBeenCalled(String timer) {
+        return true;
+    }
+
     /** See {@link Timers#set}. */
     public final void set(String name, Duration delay) {
         long now = nowMillis();
@@ -118,6 +126,9 @@ public abstract class TimerOwner {
         if (timer == null) {
             useUp(wakeUps);
             return Fired.NOTHING;
+        }
+        if (failedBefore && !mayHaveBeenCalled(timer.name())) {
+            return new Fired(null, 0, null, false); // to put it off would let later ones go ahead
         }
         Throwable thrown = failedBefore ? null : call(object, timer);
         int failures = failedBefore || thrown != null ? timer.failures() + 1 : 0;
@@ -168,6 +179,7 @@ public abstract class TimerOwner {
 
     /** The timer stays set meanwhile, since the method may release the monitor by waiting. */
     private @Nullable Throwable call(Object object, Timer timer) {
+        calling(timer.name());
         try {
             Callbacks.of(type).onTimer(object, timer.name());
             return null;

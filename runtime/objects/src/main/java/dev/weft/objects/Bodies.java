@@ -1,5 +1,6 @@
 package dev.weft.objects;
 
+import dev.weft.RefusedError;
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
 import dev.weft.objects.barrier.Parts;
@@ -8,13 +9,18 @@ import dev.weft.objects.shared.Constructions;
 import dev.weft.objects.shared.Identity;
 import dev.weft.objects.shared.SharedType;
 import dev.weft.spi.Callbacks;
+import dev.weft.spi.SharedClasses;
 import dev.weft.thread.api.Lifecycle;
 import dev.weft.thread.base.Retention;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.ThreadSegment;
+import dev.weft.thread.state.ThreadSegments;
 import dev.weft.values.Values;
 import dev.weft.values.codec.DeferredOrders;
+import dev.weft.values.object.LoadSignals;
 import dev.weft.values.reflect.JdkLocks;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 
@@ -84,7 +90,14 @@ final class Bodies implements Lifecycle {
     private void fill(Identity identity, Object body, byte[] state, boolean mayLoadKeys) {
         DeferredOrders orders = new DeferredOrders(mayLoadKeys, identity.type.callbacks.hasOnLoad());
         Runnable fill = () -> identity.setHasAddedFields(orders.collect(() -> values.load(body, state)));
-        Parts.loading(identity, () -> catalog.loading(body, fill));
+        ThreadSegment segment = ThreadSegments.of(Thread.currentThread());
+        BooleanSupplier isSignalled = segment == null ? () -> false : segment.watchStatus();
+        try {
+            LoadSignals.during(() -> Parts.loading(identity, () -> catalog.loading(body, fill)), isSignalled);
+        } catch (RefusedError e) {
+            // The exception is the signal's, and the caller's scopes know it by its class.
+            throw isSignalled.getAsBoolean() && e.getCause() != null ? SharedClasses.rethrow(e.getCause()) : e;
+        }
         identity.deferredOrders = orders.isEmpty() ? null : orders;
     }
 

@@ -22,7 +22,9 @@ import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +39,9 @@ final class TimerCalls {
 
     private final Threads threads;
     private final Messages messages;
+
+    /** For each object whose last firing from this node has not been saved, the timer whose method it called. No undoing takes that back. */
+    private final Map<Ref, String> called = new ConcurrentHashMap<>();
 
     TimerCalls(Threads threads, Messages messages) {
         this.threads = threads;
@@ -66,6 +71,12 @@ final class TimerCalls {
 
     /** The caller's side. An object that has been deleted has no timers, and is not made again. */
     Fired fire(Ref object, List<WakeUp> wakeUps, boolean failedBefore) {
+        Fired fired = visit(object, wakeUps, failedBefore);
+        called.remove(object);
+        return fired;
+    }
+
+    private Fired visit(Ref object, List<WakeUp> wakeUps, boolean failedBefore) {
         Out request = new Out().i64(FIRE).bool(failedBefore);
         wakeUps.forEach(wakeUp -> WakeUpKey.write(wakeUp, request));
         while (true) {
@@ -87,13 +98,15 @@ final class TimerCalls {
     /** As {@link #fire}, in one transaction. If the timer's method throws, all of that is undone, and a second call puts the timer off. */
     Fired fireAtomically(Ref object, List<WakeUp> wakeUps) {
         try {
-            return threads.atomically(() -> {
-                Fired fired = fire(object, wakeUps, false);
+            Fired committed = threads.atomically(() -> {
+                Fired fired = visit(object, wakeUps, false);
                 if (fired.thrown() != null) {
                     throw new ExecutionException(fired.thrown());
                 }
                 return fired;
             });
+            called.remove(object);
+            return committed;
         } catch (ExecutionException e) {
             Fired putOff = fire(object, wakeUps, true);
             return new Fired(putOff.timer(), putOff.failures(), e.getCause(), putOff.usedUp());
@@ -213,6 +226,23 @@ final class TimerCalls {
         @Override
         protected long nowMillis() {
             return threads.timerMillis();
+        }
+
+        @Override
+        protected void calling(String timer) {
+            if (isFiredFromHere()) {
+                called.put(frame.ref(), timer);
+            }
+        }
+
+        @Override
+        protected boolean mayHaveBeenCalled(String timer) {
+            return !isFiredFromHere() || timer.equals(called.get(frame.ref()));
+        }
+
+        /** Not while the object is on loan, and then nothing here would learn that its firing is saved. */
+        private boolean isFiredFromHere() {
+            return frame.segment.lifetime() != null;
         }
 
         @Override

@@ -29,6 +29,7 @@ import java.util.UUID;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Tag;
@@ -99,6 +100,58 @@ class DisturbedLoadsTest {
                 .isEqualTo(100);
     }
 
+    /** Its hook hands its takings in to the ledger of its name, once the test lets it. */
+    @Shared
+    static class Stall {
+        int takings;
+        transient int uses;
+
+        @OnLoad
+        synchronized void handIn() throws InterruptedException {
+            int amount = takings;
+            if (amount > 0) {
+                gate(this).add(1);
+                gate(this).awaitCount(2);
+                takings = 0;
+                ledger().add(amount);
+            }
+        }
+
+        private Box ledger() {
+            return Weft.get(Box.class, "ledger of " + Weft.keyOf(this));
+        }
+
+        synchronized int take(int amount) {
+            uses++;
+            return takings += amount;
+        }
+    }
+
+    @Test
+    void ifBothAreInHooksTheOneWhoseHookIsCutIsTold() throws Exception {
+        List<Stall> stalls = List.of(fresh(Stall.class), fresh(Stall.class));
+        List<Box> ledgers = stalls.stream().map(Stall::ledger).toList();
+        List<LogicalThread<Integer>> threads = new ArrayList<>();
+        for (int i = 0; i < 2; i++) {
+            Stall stall = stalls.get(i);
+            Box othersLedger = ledgers.get(1 - i);
+            stall.take(100);
+            unload(() -> stall.take(1));
+            threads.add(Weft.start(() -> Weft.atomically(() -> {
+                othersLedger.count();
+                return stall.take(0);
+            })));
+            gate(stall).awaitCount(1);
+        }
+        stalls.forEach(stall -> gate(stall).add(1));
+        assertThat(outcomeOf(threads.getFirst())).isEqualTo(0);
+        assertThat(ledgers.getFirst().count()).isEqualTo(100);
+        assertThat(outcomeOf(threads.getLast()))
+                .as("the outcome of the transaction whose hook was cut")
+                .isInstanceOfSatisfying(
+                        RefusedError.class, refusal -> assertThat(refusal).hasMessageContaining("@OnLoad"));
+    }
+
     /** It stops if its thread is interrupted, as solvers do. */
     static final class Solver {
         static volatile boolean isSlow;
@@ -112,7 +165,7 @@ class DisturbedLoadsTest {
             while (isSlow && !legs.isEmpty()) {
                 hasBegun = true;
                 if (Thread.interrupted()) {
-                    throw new CancellationException();
+                    throw legs.getFirst() == 100 ? new CancellationException() : new IllegalStateException("stopped");
                 }
             }
             return new Route(legs.stream().mapToInt(leg -> leg).sum());
@@ -135,7 +188,6 @@ class DisturbedLoadsTest {
     }
 
     @Test
-    @KnownBug(value = "cancelled-load", failsWith = "the length that a later caller reads")
     void aCancelDuringALoadLeavesNoWrongTransientField() throws Exception {
         Tour tour = fresh(Tour.class);
         Box node = Box.fresh();
@@ -151,6 +203,27 @@ class DisturbedLoadsTest {
         outcomeOf(plan);
         assertThat(tour.length()).as("the length that a later caller reads").isEqualTo(100);
         assertThat(bookings.count()).isZero();
+    }
+
+    @Test
+    void norDoesAnInterruptOrADeadlineWhateverTheInitialiserThrows() throws Exception {
+        for (boolean byDeadline : List.of(false, true)) {
+            Tour tour = fresh(Tour.class);
+            Box node = Box.fresh();
+            tour.add(7);
+            unload(() -> tour.add(1));
+            node.call(() -> Solver.hasBegun = !(Solver.isSlow = true));
+            LogicalThread<Integer> plan =
+                    Weft.start(() -> byDeadline ? Weft.within(Duration.ofSeconds(1), tour::length) : tour.length());
+            if (!byDeadline) {
+                eventually(() -> node.call(() -> Solver.hasBegun));
+                plan.interrupt();
+            }
+            endsWithin(FAILURE_LIMIT, plan);
+            node.call(() -> Solver.isSlow = false);
+            assertThat(outcomeOf(plan)).isInstanceOfAny(IllegalStateException.class, TimeoutException.class);
+            assertThat(tour.length()).as("the length that a later caller reads").isEqualTo(7);
+        }
     }
 
     /** Its constructor has another object give it a number, and then waits before it sets its capacity. */
@@ -228,7 +301,6 @@ class DisturbedLoadsTest {
     }
 
     @Test
-    @KnownBug(value = "timers-out-of-order", failsWith = "the order of the firings")
     void timersKeepTheirOrderAfterALoadThatThrew() throws Exception {
         Auction auction = fresh(Auction.class);
         unload(() -> fresh(Auction.class).step("warms the code"));
@@ -284,7 +356,17 @@ class DisturbedLoadsTest {
     @Shared
     static class Rates {
         @OnLoad
-        synchronized void fetch() throws InterruptedException {
+        void load() throws InterruptedException {
+            if (Weft.keyOf(this).startsWith("locked")) {
+                synchronized (this) {
+                    fetch();
+                }
+            } else {
+                fetch();
+            }
+        }
+
+        private void fetch() throws InterruptedException {
             gate(this).add(1);
             gate(this).awaitCount(2);
         }
@@ -295,12 +377,26 @@ class DisturbedLoadsTest {
     }
 
     @Test
-    @KnownBug(value = "try-lock-behind-a-hook", failsWith = "whether tryLock has ended")
     void tryLockKeepsItsLimitWhileTheHolderIsInTheHook() throws Exception {
-        Rates rates = fresh(Rates.class);
+        assertTryLockEnds("locked", false);
+    }
+
+    @Test
+    void alsoBehindAHookWithoutTheMonitorAndInATransaction() throws Exception {
+        assertTryLockEnds("free", false);
+        assertTryLockEnds("free, in a transaction", true);
+    }
+
+    private static boolean tryFor(Rates rates) throws InterruptedException {
+        return Weft.tryLock(rates, Duration.ofMillis(200), () -> {});
+    }
+
+    private static void assertTryLockEnds(String key, boolean inTransaction) throws Exception {
+        Rates rates = Weft.get(Rates.class, key);
         Weft.start(rates::use);
         gate(rates).awaitCount(1);
-        LogicalThread<Boolean> trying = Weft.start(() -> Weft.tryLock(rates, Duration.ofMillis(200), () -> {}));
+        LogicalThread<Boolean> trying =
+                Weft.start(() -> inTransaction ? Weft.atomically(() -> tryFor(rates)) : tryFor(rates));
         boolean hasEnded = endsWithin(Duration.ofMillis(1_500), trying);
         gate(rates).add(1);
         assertThat(hasEnded).as("whether tryLock has ended").isTrue();

@@ -29,6 +29,7 @@ import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -37,6 +38,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.logging.Logger;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The rules between an object's maker, its holder and its deleter. */
@@ -378,9 +380,40 @@ class MakingTest {
     }
 
     @Test
-    @KnownBug(value = "constructor-deadlock", failsWith = "TimeoutException: thread .* has not ended")
     void alsoIfTheMakerNeedsItForASynchronizedMethod() throws Exception {
         assertThat(weighWhileItIsMade("method", Duration.ofSeconds(3))).isEqualTo(7);
+    }
+
+    @Shared
+    static class Ramp {
+        static final CountDownLatch LOWERED = new CountDownLatch(1);
+
+        Ramp() throws InterruptedException {
+            gate(this).add(1);
+            LOWERED.await();
+        }
+
+        int width() {
+            return 3;
+        }
+    }
+
+    @Test
+    @Tag("long")
+    @KnownBug(value = "constructor-deadlock", failsWith = "TimeoutException: thread .* has not ended")
+    void alsoTheThreadThatWouldOpenTheMakersLatch() throws Exception {
+        Ramp ramp = Weft.get(Ramp.class, "{ramp}");
+        Weft.start(ramp::width);
+        gate(ramp).awaitCount(1);
+        LogicalThread<Integer> opener =
+                Weft.start(() -> Weft.get(Box.class, "{ramp}").call(() -> {
+                    try {
+                        return ramp.width();
+                    } finally {
+                        Ramp.LOWERED.countDown();
+                    }
+                }));
+        assertThat(opener.join(Promises.FAILURE_LIMIT)).isEqualTo(3);
     }
 
     @Test

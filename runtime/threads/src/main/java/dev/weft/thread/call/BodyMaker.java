@@ -219,6 +219,10 @@ public final class BodyMaker {
         } catch (Throwable e) {
             throw new Thrown(e);
         } finally {
+            Transaction transaction = segment.transaction();
+            if (transaction != null) {
+                transaction.hookEnded(resident.ref);
+            }
             if (resident.holder() == segment && segment.death() == null) {
                 saves.release(segment, resident);
             }

@@ -6,6 +6,7 @@ import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.call.CallMessages.Probe;
 import dev.weft.thread.head.Outcall;
 import dev.weft.thread.message.Inbox;
+import dev.weft.thread.state.FrameLocks;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
 import java.util.List;
@@ -126,7 +127,35 @@ public final class WaitProbes {
 
     private @Nullable ThreadId parkedFor(ThreadSegment segment) {
         ThreadId holder = lockHolderFor(segment);
+        holder = holder != null ? holder : methodHolderFor(segment);
         return holder != null ? holder : runnerFor(segment);
+    }
+
+    /**
+     * If the segment is blocked at a plain object's {@code synchronized} method: the one thread in its object that has such a monitor, and
+     * is in that class. The JVM takes the monitor before any hook could name it.
+     */
+    private static @Nullable ThreadId methodHolderFor(ThreadSegment segment) {
+        Thread thread = segment.thread();
+        if (thread == null || segment.plainMonitor() != null || thread.getState() != Thread.State.BLOCKED) {
+            return null;
+        }
+        String type = classesOnStack(segment).findFirst().orElse("");
+        List<ThreadId> holders = sharingObjectWith(segment)
+                .distinct()
+                .filter(other -> other != segment
+                        && FrameLocks.mayHavePlainMonitor(other)
+                        && classesOnStack(other).anyMatch(type::equals))
+                .map(other -> other.id)
+                .limit(2)
+                .toList();
+        return holders.size() == 1 ? holders.getFirst() : null;
+    }
+
+    private static Stream<String> classesOnStack(ThreadSegment segment) {
+        return Stream.ofNullable(segment.thread())
+                .flatMap(thread -> Stream.of(thread.getStackTrace()))
+                .map(StackTraceElement::getClassName);
     }
 
     /** If the segment waits for a future with no limit: the thread that is working that out. */

@@ -99,9 +99,10 @@ public final class Monitors {
     public void checkSignals(ThreadSegment segment, ResidentObject resident) {
         SegmentSignals signals = segment.signals();
         if (signals != null) {
-            signals.checkEntry(
-                    resident,
-                    resident.holder() == null ? heldByStuckThread.test(resident.ref) : resident.holder() != segment);
+            boolean isHeld =
+                    resident.holder() == null ? heldByStuckThread.test(resident.ref) : resident.holder() != segment;
+            // A hook or a constructor keeps the thread out as a holder does.
+            signals.checkEntry(resident, isHeld || (resident.maker() != null && resident.maker() != segment));
         }
     }
 

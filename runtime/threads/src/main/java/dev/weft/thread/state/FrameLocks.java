@@ -65,6 +65,16 @@ public final class FrameLocks {
         return frame.locks().plainMonitors > 0 || frame.segment.locks.held() > 0;
     }
 
+    /** Under the lock. It may be out of date for a thread that runs. */
+    public static boolean mayHavePlainMonitor(ThreadSegment segment) {
+        for (Frame frame = segment.frame; frame != null; frame = frame.outer) {
+            if (frame.locks().plainMonitors > 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** As {@link #mayHoldPrivateLock}, with permits and stamps. A new copy of the object would have all of those free. */
     static boolean mayExcludeOthers(Frame frame) {
         return mayHoldPrivateLock(frame) || frame.locks().mayHavePermitsOrStamps();

@@ -5,6 +5,7 @@ import dev.weft.spi.InterruptWatch;
 import dev.weft.thread.head.InterruptLog;
 import dev.weft.thread.head.ReportTrail;
 import java.util.Arrays;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,9 @@ public abstract sealed class SegmentInterrupts extends SegmentDeps implements So
     private boolean hurried;
 
     private boolean interrupting;
+
+    /** How often the status has been set here. Read without the lock. */
+    private volatile int statusesSet;
 
     private InterruptLog interrupts = InterruptLog.NONE;
     private ReportTrail trail = ReportTrail.NONE;
@@ -90,7 +94,16 @@ public abstract sealed class SegmentInterrupts extends SegmentDeps implements So
 
     // The interrupt status
 
+    /** For its own thread. The condition is that the status is set now, or has been since, even if it is cleared again. */
+    public final BooleanSupplier watchStatus() {
+        int before = statusesSet;
+        boolean wasSet = isInterrupted();
+        return () -> wasSet || statusesSet != before;
+    }
+
+    @SuppressWarnings("NonAtomicVolatileUpdate") // it is written under the lock
     public final void interruptJavaThread() {
+        statusesSet++;
         ThreadSegment segment = segment();
         segment.letInterruptPassPolls();
         if (waitsForLock()) {

@@ -250,7 +250,7 @@ public final class SegmentSignals extends Signals {
 
     /** Setting the status wakes the thread, but it may have been set already. */
     public void wakeIfQueued() {
-        if (segment.place() == Monitor.Place.QUEUED) {
+        if (segment.place() == Monitor.Place.QUEUED || segment.awaitedBody() != null || segment.awaitedHold() != null) {
             segment.wake();
         }
     }

@@ -24,6 +24,8 @@ public final class Transaction {
 
     private static final int NO_SHARD = -1;
 
+    private static final String CUT_HOOK = "The transaction is undone, because a deadlock ended the @OnLoad hook of ";
+
     /** The order is part of the wire format. */
     private enum State {
         OPEN,
@@ -231,6 +233,21 @@ public final class Transaction {
     /** Under the lock, while the thread waits. */
     public void restart() {
         state = State.RESTARTING;
+    }
+
+    /** A load hook has ended. If a restart has made its calls throw, what it did before stays, so the caller must hear of that. */
+    public void hookEnded(Ref ref) {
+        if (isRestarting()) {
+            refusal = CUT_HOOK + ref + ", and every other transaction in it was in a hook too. What the hook had done"
+                    + " stays, as after any exception. Use that object once before the transaction, or let its hook take no other monitor.";
+        }
+    }
+
+    /** Comes before it runs again. */
+    public void refuseIfHookWasCut() {
+        if (refusal.startsWith(CUT_HOOK)) {
+            throw new RefusedError(refusal);
+        }
     }
 
     public boolean isRestarting() {

@@ -78,9 +78,12 @@ public final class KeptMonitors {
         }
     }
 
-    private static void awaitMaker(ThreadSegment segment, ResidentObject resident) {
+    private void awaitMaker(ThreadSegment segment, ResidentObject resident) {
         if (resident.maker() != null) {
-            segment.awaitHoldOf(resident, () -> resident.maker() == null);
+            segment.awaitHoldOf(resident, () -> {
+                monitors.checkSignals(segment, resident);
+                return resident.maker() == null;
+            });
         }
     }
 

@@ -92,6 +92,7 @@ public final class Transactions {
                         throw thrown;
                     }
                     signals.restore(thrown);
+                    attempt.refuseIfHookWasCut();
                     continue;
                 }
             }

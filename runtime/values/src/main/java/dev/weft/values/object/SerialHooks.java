@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -193,15 +194,17 @@ public final class SerialHooks {
         }
     }
 
-    /** Whether a file, the network or a database has failed, so that the same values may load at the next try. */
+    /** Whether the thread has had a signal, or a file, the network or a database has failed, so that the same values may load at the next try. */
     static boolean isFromOutside(ValueException failure) {
-        return Stream.iterate(failure.getCause(), Objects::nonNull, Throwable::getCause)
-                .limit(MOST_CAUSES)
-                .anyMatch(cause -> cause instanceof SQLException
-                        || cause instanceof InterruptedException
-                        || (cause instanceof IOException
-                                && cause.getClass() != IOException.class
-                                && !(cause instanceof ObjectStreamException)));
+        return LoadSignals.any()
+                || Stream.iterate(failure.getCause(), Objects::nonNull, Throwable::getCause)
+                        .limit(MOST_CAUSES)
+                        .anyMatch(cause -> cause instanceof SQLException
+                                || cause instanceof InterruptedException
+                                || cause instanceof CancellationException
+                                || (cause instanceof IOException
+                                        && cause.getClass() != IOException.class
+                                        && !(cause instanceof ObjectStreamException)));
     }
 
     /** What stands for a copy that lacks its transient fields. */

@@ -1,5 +1,6 @@
 package dev.weft.objects;
 
+import dev.weft.OnLoad;
 import dev.weft.RefusedError;
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
@@ -18,8 +19,10 @@ import dev.weft.thread.state.ThreadSegments;
 import dev.weft.values.Values;
 import dev.weft.values.codec.DeferredOrders;
 import dev.weft.values.object.LoadSignals;
+import dev.weft.values.object.UnmadeFields;
 import dev.weft.values.reflect.JdkLocks;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
@@ -32,6 +35,9 @@ final class Bodies implements Lifecycle {
 
     /** How many objects are saved under a class's name. */
     private final ToIntFunction<String> objectCounts;
+
+    /** The bodies whose constructors are running, and whether each has been saved meanwhile. */
+    private final Map<Identity, Boolean> halfMade = new ConcurrentHashMap<>();
 
     Bodies(ObjectSpace space, Catalog catalog, Values values) {
         this.space = space;
@@ -50,17 +56,30 @@ final class Bodies implements Lifecycle {
         Identity identity = new Identity(catalog.typeOf(frame.ref()), frame.ref());
         space.knownClasses.requireNoOrphans(identity.type, space.threads);
         identity.setConstructing(true);
+        halfMade.put(identity, false);
         try {
             Object body = Constructions.construct(identity, frame);
+            if (Boolean.TRUE.equals(halfMade.remove(identity))) {
+                values.setHalfMade(body, false);
+            }
             identity.noteFirstValues();
             identity.type.callbacks.onLoad(body);
             identity.noteFirstValues();
             return body;
         } finally {
+            halfMade.remove(identity);
             SemaphorePermits.settle(frame);
             identity.setConstructing(false);
             identity.left();
         }
+    }
+
+    @Override
+    public void savingUnfinished(Object body) {
+        halfMade.computeIfPresent(Identity.require(body), (_, _) -> {
+            values.setHalfMade(body, true);
+            return true;
+        });
     }
 
     @Override
@@ -96,7 +115,7 @@ final class Bodies implements Lifecycle {
             LoadSignals.during(() -> Parts.loading(identity, () -> catalog.loading(body, fill)), isSignalled);
         } catch (RefusedError e) {
             // The exception is the signal's, and the caller's scopes know it by its class.
-            throw isSignalled.getAsBoolean() && e.getCause() != null ? SharedClasses.rethrow(e.getCause()) : e;
+            throw SharedClasses.rethrow(isSignalled.getAsBoolean() && e.getCause() != null ? e.getCause() : e);
         }
         identity.deferredOrders = orders.isEmpty() ? null : orders;
     }
@@ -116,6 +135,7 @@ final class Bodies implements Lifecycle {
     public boolean loaded(Object body) {
         Identity identity = Identity.require(body);
         Callbacks callbacks = identity.type.callbacks;
+        UnmadeFields.requireSetFor(body, OnLoad.class);
         callbacks.onLoad(body);
         identity.noteFirstValues();
         return callbacks.hasOnLoad();

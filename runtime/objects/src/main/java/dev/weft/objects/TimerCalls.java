@@ -1,5 +1,6 @@
 package dev.weft.objects;
 
+import dev.weft.OnTimer;
 import dev.weft.RefusedError;
 import dev.weft.Timers;
 import dev.weft.model.Ref;
@@ -18,6 +19,7 @@ import dev.weft.thread.api.Threads;
 import dev.weft.thread.jvm.WriteBarrier;
 import dev.weft.thread.state.Frame;
 import dev.weft.timers.WakeUpKey;
+import dev.weft.values.object.UnmadeFields;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.util.ArrayList;
@@ -185,6 +187,7 @@ final class TimerCalls {
             throw new RefusedError(body.getClass().getName() + " no longer has a field of type Timers. Put it back, or"
                     + " declare it transient to drop the timers");
         }
+        UnmadeFields.requireSetFor(body, OnTimer.class);
         Timers timers = callbacks.timersOf(body);
         return timers == null ? Fired.NOTHING : new Owner(frame, timers, false).fire(body, wakeUps, failedBefore);
     }

@@ -11,6 +11,7 @@ import dev.weft.values.graph.ObjectTables;
 import dev.weft.values.lending.BorrowedValues;
 import dev.weft.values.lending.LentValues;
 import dev.weft.values.naming.AppClasses;
+import dev.weft.values.object.UnmadeFields;
 import dev.weft.values.registry.CodecRegistry;
 import dev.weft.values.revision.StateSaver;
 import dev.weft.values.undo.BodyFields;
@@ -79,6 +80,15 @@ public final class ValueCodec implements Values {
             return saver.save(body);
         } catch (RefusedError e) {
             return refused.unchangedState(body, e);
+        }
+    }
+
+    @Override
+    public void setHalfMade(Object body, boolean isHalfMade) {
+        if (isHalfMade) {
+            UnmadeFields.list(body, codecs.ofBody(body.getClass()));
+        } else {
+            UnmadeFields.unlist(body, codecs.ofBody(body.getClass()));
         }
     }
 

@@ -44,6 +44,9 @@ public interface Values {
     /** The body's state. */
     byte[] save(Object body);
 
+    /** Has the body's saves list the fields that its constructor has yet to set, or with false, no longer; see {@code UnmadeFields}. */
+    void setHalfMade(Object body, boolean isHalfMade);
+
     /** Fills the fields of a blank body. Returns whether the state lacked any, in it or in a part, which so got defaults. */
     boolean load(Object body, byte[] state);
 

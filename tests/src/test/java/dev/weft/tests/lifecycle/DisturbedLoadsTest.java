@@ -20,7 +20,6 @@ import dev.weft.Timers;
 import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Faults;
-import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -212,7 +211,8 @@ class DisturbedLoadsTest {
             Box node = Box.fresh();
             tour.add(7);
             unload(() -> tour.add(1));
-            node.call(() -> Solver.hasBegun = !(Solver.isSlow = true));
+            node.call(() -> Solver.hasBegun = false);
+            node.call(() -> Solver.isSlow = true);
             LogicalThread<Integer> plan =
                     Weft.start(() -> byDeadline ? Weft.within(Duration.ofSeconds(1), tour::length) : tour.length());
             if (!byDeadline) {
@@ -231,6 +231,8 @@ class DisturbedLoadsTest {
     static class Dock {
         private final int capacity;
         int number;
+        int ships = 0;
+        transient int uses;
 
         Dock() throws Exception {
             Dock self = this;
@@ -245,6 +247,11 @@ class DisturbedLoadsTest {
             return number;
         }
 
+        synchronized int berth() {
+            uses++;
+            return number + ships++;
+        }
+
         int capacity() {
             return capacity;
         }
@@ -255,7 +262,6 @@ class DisturbedLoadsTest {
     }
 
     @Test
-    @KnownBug(value = "half-made-object", failsWith = "the final field.*but was: 0")
     void aFieldThatAFailedConstructorHadYetToSetIsNotServed() throws Exception {
         Dock dock = Weft.get(Dock.class, "north");
         Faults.spawn("first-user", DisturbedLoadsTest.class, "useDock");
@@ -268,6 +274,40 @@ class DisturbedLoadsTest {
         } else {
             assertThat(outcome).as("the final field").isEqualTo(4);
         }
+        assertThat(dock.berth()).as("the fields that are as they should be").isOne();
+        unload(dock::berth);
+        assertThatThrownBy(() -> dock.number(dock.capacity)).hasMessageContaining("Dock.capacity");
+        gate(dock).add(1);
+        Weft.delete(Dock.class, "north");
+        assertThat(dock.capacity()).isEqualTo(4);
+    }
+
+    /** As a dock, but its constructor ends, and gives its field zero. */
+    @Shared
+    static class Slip {
+        private final int depth;
+        int number;
+        transient int uses;
+
+        Slip() throws Exception {
+            Slip self = this;
+            Box.fresh().locked(() -> self.number(1));
+            depth = number - 1;
+        }
+
+        synchronized int number(int given) {
+            uses++;
+            number = given;
+            return number + depth;
+        }
+    }
+
+    @Test
+    void aConstructorThatEndsLeavesNoSuchField() {
+        Slip slip = fresh(Slip.class);
+        slip.number(2);
+        unload(() -> slip.number(3));
+        assertThat(slip.number(4)).isEqualTo(4);
     }
 
     /** Its hook throws once, at its second load. */

@@ -8,6 +8,7 @@ import dev.weft.values.bytecode.ClassFiles;
 import dev.weft.values.bytecode.Fingerprints;
 import dev.weft.values.bytecode.WholeCode;
 import dev.weft.values.naming.Captures;
+import dev.weft.values.object.UnmadeFields;
 import dev.weft.values.reflect.JdkValues;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
@@ -170,6 +171,9 @@ public final class Operation {
 
     /** Runs exactly this member, overridden or not, on the frame's body. */
     public @Nullable Object run(Frame frame, @Nullable Object[] arguments) throws Throwable {
+        if (!writes) {
+            UnmadeFields.requireSetFor(frame.body(), member);
+        }
         MethodHandle target = handle;
         if (target != null && isMethod()) {
             FieldMarks.met(frame);

@@ -15,6 +15,9 @@ public interface Lifecycle {
     /** Runs the constructor of {@code frame.ref()}, and calls {@link Frame#bind} before any code can use the body. */
     Object construct(Frame frame) throws Throwable;
 
+    /** The body is about to be saved before its making has ended, which it may never do. */
+    default void savingUnfinished(Object body) {}
+
     /**
      * A body with that saved state. Runs no constructor. Throws if this version of the class would misread it. If
      * loading runs application code, such as a comparator, {@code bind} is given the body first.

@@ -136,6 +136,7 @@ public final class BodyMaker {
             }
         }
         if (savesNow && (call.written != 0 || unfinished == null || !Arrays.equals(unfinished, entering(call)))) {
+            app.lifecycle().savingUnfinished(call.body());
             saves.saveMade(segment, resident);
         }
     }

@@ -294,6 +294,7 @@ public final class EvolvedCodec extends TypeCodec {
         } else {
             reader.hold(extra);
             today.carried().put(node.value(), this, extra);
+            UnmadeFields.loaded(node.value(), today, extra);
         }
         today.fillRest(node, part, reader);
     }

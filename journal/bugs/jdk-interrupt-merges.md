@@ -10,6 +10,9 @@ It was a known issue (K38), and a model's test showed it.
 
 **Cost.** Each `within` makes a few small objects and uses a thread-local. So a node's call that has used it keeps its Java thread until it returns.
 
-**Our wrong guess.** We expected that to cover `shutdownNow` too. But `ThreadPoolExecutor` does not interrupt a worker whose status is set.
+**Our wrong guess.** We expected that to cover `shutdownNow` too. But `ThreadPoolExecutor` does not interrupt a worker whose status is set. So the woven call now interrupts those itself (`PoolWorkers`).
 
-**Tests.** `MixedSignalsTest.theInterruptOfACancelledFutureOutlastsADeadline` and `SignalsTest.anInterruptOfAnOrdinaryThreadOutlastsItsDeadline`.
+**Left.** A real selector or channel takes the watch's place. The runtime puts it back as it sets the status (`InterruptWatches`), which is too early if the deadline ends that very wait.
+A plain JVM can do neither. Nor is an interrupt heard that comes within the microsecond in which `within` ends.
+
+**Tests.** `MixedSignalsTest.theInterruptOfACancelledFutureOutlastsADeadline`, the two after it, and `SignalsTest.anInterruptOfAnOrdinaryThreadOutlastsItsDeadline`.

@@ -31,8 +31,12 @@ public final class Cancellation {
 
     public static <V extends @Nullable Object, X extends Exception> V within(
             Signals signals, Duration limit, Action<V, X> body) throws X, TimeoutException {
-        try (var _ = InterruptWatch.open(signals::statusWasSet)) {
+        InterruptWatch outer = signals.watch;
+        try (InterruptWatch watch = InterruptWatch.open(signals::statusWasSet)) {
+            signals.watch = watch;
             return withinWatch(signals, limit, body);
+        } finally {
+            signals.watch = outer;
         }
     }
 

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * Hears each {@link Thread#interrupt} of the calling thread by another, even from the JDK's code, and even if the status is set already.
  *
  * <p>The JDK tells only a selector or a channel of that, if the thread says that it is blocked in one. So a watch poses as a selector.
- * A thread can name only one, and thus a watch hears nothing more once its thread has blocked in a real one.
+ * A thread can name only one, and thus a watch hears nothing more once its thread has blocked in a real one, unless the runtime names it again.
  */
 public final class InterruptWatch implements AutoCloseable {
     private static final ThreadLocal<@Nullable InterruptWatch> INNERMOST = new ThreadLocal<>();
@@ -20,6 +20,8 @@ public final class InterruptWatch implements AutoCloseable {
     private final @Nullable InterruptWatch outer = INNERMOST.get();
     private final Listener selector = new Listener();
     private final Runnable action;
+
+    private volatile boolean isOpen = true;
 
     private InterruptWatch(Runnable action) {
         this.action = action;
@@ -33,8 +35,14 @@ public final class InterruptWatch implements AutoCloseable {
         return watch;
     }
 
+    /** What the thread must name. Null once the watch has begun to close, which is before it takes that name back. */
+    public @Nullable AbstractSelector selector() {
+        return isOpen ? selector : null;
+    }
+
     @Override
     public void close() {
+        isOpen = false;
         INNERMOST.set(outer);
         if (outer == null) {
             selector.stop();

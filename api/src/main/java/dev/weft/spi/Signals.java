@@ -95,6 +95,9 @@ public abstract class Signals {
     /** The status as this class last left it. */
     private volatile boolean shown;
 
+    /** That of the innermost {@code within} on this member. */
+    protected volatile @Nullable InterruptWatch watch;
+
     private long uses;
     private long cancelUse;
 

@@ -4,6 +4,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.lang.reflect.Field;
 import java.net.URI;
+import java.nio.channels.spi.AbstractSelector;
 import java.util.AbstractMap;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -29,6 +30,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.DelayQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -36,6 +38,7 @@ import java.util.concurrent.Phaser;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.atomic.DoubleAccumulator;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.locks.AbstractOwnableSynchronizer;
@@ -52,6 +55,9 @@ public enum JdkField {
     TRUSTED_LOOKUP(MethodHandles.Lookup.class, "IMPL_LOOKUP", MethodHandles.Lookup.class),
     THREAD_LOCALS(Thread.class, "threadLocals", Object.class),
     THREAD_INHERITABLE_LOCALS(Thread.class, "inheritableThreadLocals", Object.class),
+    THREAD_INTERRUPT_LOCK(Thread.class, "interruptLock", Object.class),
+    THREAD_BLOCKER(Thread.class, "nioBlocker", Object.class),
+    SELECTOR_INTERRUPTOR(AbstractSelector.class, "interruptor", Object.class),
     THREAD_RANDOM_SEED(Thread.class, "threadLocalRandomSeed", long.class),
     VIRTUAL_THREAD_SCHEDULER(JdkClass.VIRTUAL_THREAD, "scheduler", Executor.class),
     THROWABLE_BACKTRACE(Throwable.class, "backtrace", Object.class),
@@ -168,6 +174,10 @@ public enum JdkField {
     PHASER_STATE(Phaser.class, "state", long.class),
     FUTURE_TASK_RUNNER(FutureTask.class, "runner", Thread.class),
     FUTURE_TASK_STATE(FutureTask.class, "state", int.class),
+    DELEGATED_EXECUTOR("java.util.concurrent.Executors$DelegatedExecutorService", "e", ExecutorService.class),
+    POOL_LOCK(ThreadPoolExecutor.class, "mainLock", ReentrantLock.class),
+    POOL_WORKERS(ThreadPoolExecutor.class, "workers", HashSet.class),
+    POOL_WORKER_THREAD("java.util.concurrent.ThreadPoolExecutor$Worker", "thread", Thread.class),
     LONG_ACCUMULATOR_FUNCTION(LongAccumulator.class, "function", Object.class),
     LONG_ACCUMULATOR_IDENTITY(LongAccumulator.class, "identity", long.class),
     DOUBLE_ACCUMULATOR_FUNCTION(DoubleAccumulator.class, "function", Object.class),

@@ -17,6 +17,9 @@ import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.Selector;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -250,13 +253,18 @@ class MixedSignalsTest {
     }
 
     /** The JDK interrupts a pool's thread whose status a deadline has set, and the body then returns. */
-    private static void assertOutlastsADeadline(BiConsumer<ExecutorService, Future<?>> interrupt) throws Exception {
+    private static void assertOutlastsADeadline(
+            Duration limit, Runnable first, BiConsumer<ExecutorService, Future<?>> interrupt) throws Exception {
         CountDownLatch isLate = new CountDownLatch(1);
         AtomicBoolean sent = new AtomicBoolean();
         CompletableFuture<Boolean> status = new CompletableFuture<>();
         try (ExecutorService pool = Executors.newSingleThreadExecutor()) {
             Future<?> task = pool.submit(() -> {
-                var _ = Weft.within(Duration.ZERO, () -> {
+                var _ = Weft.within(limit, () -> {
+                    first.run();
+                    while (!Thread.currentThread().isInterrupted()) {
+                        Thread.onSpinWait();
+                    }
                     isLate.countDown();
                     while (!sent.get()) {
                         Thread.onSpinWait();
@@ -274,14 +282,32 @@ class MixedSignalsTest {
 
     @Test
     void theInterruptOfACancelledFutureOutlastsADeadline() throws Exception {
-        assertOutlastsADeadline((_, task) -> task.cancel(true));
+        assertOutlastsADeadline(Duration.ZERO, () -> {}, (_, task) -> task.cancel(true));
+    }
+
+    @Test
+    void theInterruptOfShutdownNowOutlastsADeadline() throws Exception {
+        assertOutlastsADeadline(Duration.ZERO, () -> {}, (pool, _) -> pool.shutdownNow());
+    }
+
+    private static void select(long millis) {
+        try (Selector selector = Selector.open()) {
+            selector.select(millis);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Test
+    void soDoesACancelledFuturesAfterAWaitInASelector() throws Exception {
+        assertOutlastsADeadline(Duration.ofSeconds(1), () -> select(1), (_, task) -> task.cancel(true));
     }
 
     @Test
     @Tag("long")
     @KnownBug(value = "jdk-interrupt-merges", failsWith = "whether the pool's interrupt is left")
-    void theInterruptOfShutdownNowOutlastsADeadline() throws Exception {
-        assertOutlastsADeadline((pool, _) -> pool.shutdownNow());
+    void andAfterOneThatTheDeadlineHasEnded() throws Exception {
+        assertOutlastsADeadline(SHORT, () -> select(EVENTUALLY.toMillis()), (_, task) -> task.cancel(true));
     }
 
     @Test

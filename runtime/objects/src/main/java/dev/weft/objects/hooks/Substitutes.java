@@ -282,8 +282,11 @@ public final class Substitutes {
         return executor.remove(Tasks.queued(task, executor.getQueue()));
     }
 
+    /** The status of a worker that the pool skips may be a deadline's, which would take the pool's interrupt with it. */
     public static List<Runnable> shutdownNow(ExecutorService executor) {
+        List<Thread> skipped = PoolWorkers.interruptedIn(executor);
         List<Runnable> waiting = executor.shutdownNow();
+        skipped.forEach(ThreadSubstitutes::interrupt);
         return executor.getClass().getClassLoader() != null
                 ? waiting
                 : waiting.stream().map(Tasks::unwrap).collect(Collectors.toCollection(ArrayList::new));

@@ -5,7 +5,9 @@ import dev.weft.loop.Loop;
 import dev.weft.membership.Levels;
 import dev.weft.membership.Membership;
 import dev.weft.model.ThreadId;
+import dev.weft.spi.InterruptWatch;
 import dev.weft.spi.Signals;
+import dev.weft.thread.jvm.InterruptWatches;
 import dev.weft.thread.message.Baggage;
 import dev.weft.wire.Bytes;
 import dev.weft.wire.In;
@@ -220,6 +222,10 @@ public final class SegmentSignals extends Signals {
     @Override
     protected void setStatus(boolean set) {
         if (set) {
+            InterruptWatch innermost = watch;
+            if (innermost != null && segment.thread != null) {
+                InterruptWatches.renew(innermost, segment.thread);
+            }
             segment.interruptJavaThread();
         } else {
             segment.clearInterrupt();

@@ -7,3 +7,16 @@ The listener made no call, so nothing compared its captured values.
 
 The write barrier now refuses the store. [The design](../callbacks.md#kept-listeners) says why a first attempt, which compared the copies, was dropped.
 [A limit](../../docs/known-issues.md#a-kept-listeners-own-data-is-not-guarded) lists the copies that cannot be told from a listener's own data.
+
+## What its own field holds
+
+A model's test showed that `dock.listen(new Signer(booking)); dock.fire(); return booking.carrier` lost the listener's change, if `booking` was only in a local variable.
+A field of an inner class counted as its own data unless it led into the sender's state.
+
+`ReusedValues` now reads the class and those around it. A field is guarded if some code fills it from a variable that is read again later, also through a constructor, a setter or a private helper.
+Guarding every field that a parameter fills would refuse `new Collector(new ArrayList<>())`, which the manual recommends, and a job that is handed over.
+
+It is still open for a value that is wrapped or comes from a call, since `new ArrayList<>(items)` and `List.of(booking)` look alike.
+
+The tests are `CallbackCopiesTest.norIsAKeptListenersChangeToWhatItsOwnFieldHolds`, `howeverThatFieldWasFilled` and `aKeptJobMayChangeWhatItsMakerHasHandedOver`. `alsoIfTheValueIsInsideAnother` is marked.
+The answer is for the class, so one such use guards that field in all its objects. The first sending of each class reads its nest's code, which was not timed.

@@ -140,6 +140,100 @@ class CallbackCopiesTest {
             return booking.carrier;
         }
 
+        private abstract static class Base implements Runnable {
+            Booking booking;
+
+            Base(Booking booking) {
+                this.booking = booking;
+            }
+
+            @Override
+            public void run() {
+                booking.carrier = "Kestrel";
+            }
+        }
+
+        @SuppressWarnings("ClassCanBeStatic") // only an inner class is a callback
+        private final class Heir extends Base {
+            Heir(long unused, Booking booking) {
+                super(booking);
+            }
+        }
+
+        private Runnable heirFor(Booking booking) {
+            return new Heir(0, booking);
+        }
+
+        private final class Settable implements Runnable {
+            private Booking booking;
+
+            void set(Booking next) {
+                booking = next;
+            }
+
+            @Override
+            public void run() {
+                booking.carrier = name();
+            }
+        }
+
+        private final class OfAList implements Runnable {
+            private final List<Booking> bookings;
+
+            OfAList(List<Booking> bookings) {
+                this.bookings = bookings;
+            }
+
+            @Override
+            public void run() {
+                bookings.getFirst().carrier = name();
+            }
+        }
+
+        String signByAnotherKeptListener(Dock dock, String way) {
+            Booking booking = new Booking();
+            Settable settable = new Settable();
+            settable.set(booking);
+            try {
+                dock.listen(
+                        switch (way) {
+                            case "inherited, from a helper" -> heirFor(booking);
+                            case "from a setter" -> settable;
+                            default -> new OfAList(List.of(booking));
+                        });
+                dock.fire();
+            } catch (RefusedError e) {
+                return "refused";
+            }
+            return booking.carrier;
+        }
+
+        private final class Job implements Runnable {
+            private final List<String> steps;
+
+            Job(List<String> steps) {
+                this.steps = steps;
+            }
+
+            @Override
+            public void run() {
+                steps.removeFirst();
+                calls += steps.size();
+            }
+        }
+
+        int handOver(Dock dock, List<String> given) {
+            dock.listen(new Job(given));
+            dock.listen(new Job(new ArrayList<>(List.of("load", "seal"))));
+            for (int i = 0; i < 2; i++) {
+                List<String> steps = new ArrayList<>(List.of("load"));
+                steps.add("seal");
+                dock.listen(new Job(steps));
+            }
+            dock.fire();
+            return calls;
+        }
+
         void visit(Dock dock) {
             dock.withVisits(this::count);
         }
@@ -195,11 +289,33 @@ class CallbackCopiesTest {
     }
 
     @Test
-    @KnownBug(value = "kept-listener", failsWith = "\\[the sender's booking].*\"nobody\"")
     void norIsAKeptListenersChangeToWhatItsOwnFieldHolds() {
         assertThat(carrier().signByAKeptListener(dock()))
                 .as("the sender's booking")
                 .isIn("Kestrel", "refused");
+    }
+
+    @Test
+    void howeverThatFieldWasFilled() {
+        for (String way : List.of("inherited, from a helper", "from a setter")) {
+            assertThat(carrier().signByAnotherKeptListener(Weft.get(Dock.class, key + way), way))
+                    .as(way)
+                    .isIn("Kestrel", "refused");
+        }
+    }
+
+    @Test
+    @KnownBug(value = "kept-listener", failsWith = "\\[the sender's booking].*\"nobody\"")
+    void alsoIfTheValueIsInsideAnother() {
+        assertThat(carrier().signByAnotherKeptListener(dock(), "in a list"))
+                .as("the sender's booking")
+                .isIn("Kestrel", "refused");
+    }
+
+    @Test
+    void aKeptJobMayChangeWhatItsMakerHasHandedOver() {
+        assertThat(carrier().handOver(dock(), new ArrayList<>(List.of("load", "seal"))))
+                .isEqualTo(4);
     }
 
     @Test

@@ -5,6 +5,7 @@ import dev.weft.objects.barrier.PartType;
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Identity;
 import dev.weft.thread.state.Frame;
+import dev.weft.values.bytecode.ReusedValues;
 import dev.weft.values.object.Reachable;
 import dev.weft.values.reflect.FieldSlot;
 import dev.weft.values.reflect.Fields;
@@ -18,7 +19,8 @@ import java.util.function.Predicate;
 
 /**
  * Decides which of a copied callback's objects stand for originals, so that {@link KeptCopies} guards them. All that it has captured
- * does. An inner object's declared and inherited fields hold its own data, but for the parts of the object that has sent it.
+ * does. An inner object's declared and inherited fields hold its own data, but for the parts of the object that has sent it,
+ * and for what its maker goes on to use ({@link ReusedValues}).
  */
 final class KeptCallbacks implements CapturedCopies {
     @Override
@@ -38,6 +40,12 @@ final class KeptCallbacks implements CapturedCopies {
         data.removeIf(one -> !(one instanceof Iterator));
         data.stream().filter(KeptCopies::needsGuarding).forEach(copies::add);
         if (isInnerListener) {
+            List<?> reused = ReusedValues.fieldsOf(callback.getClass()).stream()
+                    .map(slot -> slot.get(callback))
+                    .toList();
+            KeptCopies.reachedFrom(reused, _ -> true).stream()
+                    .filter(KeptCopies::needsGuarding)
+                    .forEach(copies::add);
             data.addAll(KeptCopies.reachedFrom(values(callback, false), one -> !(one instanceof Semaphore)));
             if (KeptCopies.needsGuarding(callback)) {
                 data.add(callback);

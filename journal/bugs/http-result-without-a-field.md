@@ -4,6 +4,6 @@ A model's test found it.
 
 - **How it showed.** A result whose class and superclass each had a field `id` came with one of them. A subclass of `AtomicReference` came as its value alone.
 - **Cause.** Jackson collects fields by name, and writes a reference as what it refers to.
-- **Fix.** Both get `resultError`. A list that extends `AbstractList` still loses its other fields, since nothing tells them from those that hold its elements. That is the open bug `http-result-lacks-fields`.
+- **Fix.** Both get `resultError`. For a list that extends `AbstractList`, see [the later fix](http-result-lacks-fields.md).
 - **Test.** `JsonWritingTest.anObjectThatHidesAFieldIsRefused` and `aReferenceWithFieldsOfItsOwnIsRefused`, seen failing.
 - **Cost.** Such a method must return a record, or the field needs another name.

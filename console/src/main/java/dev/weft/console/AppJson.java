@@ -17,6 +17,7 @@ import tools.jackson.core.exc.StreamConstraintsException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JavaType;
 import tools.jackson.databind.MapperFeature;
+import tools.jackson.databind.ObjectWriter;
 import tools.jackson.databind.cfg.CoercionAction;
 import tools.jackson.databind.cfg.CoercionInputShape;
 import tools.jackson.databind.cfg.ConstructorDetector;
@@ -59,7 +60,8 @@ final class AppJson {
                     context.addSerializerModifier(new JsonWriting())
                             .addDeserializerModifier(new JsonReading())
                             .addKeyDeserializers(new JsonReading())
-                            .appendAnnotationIntrospector(new JsonReading.RequiredPrimitives());
+                            .appendAnnotationIntrospector(new JsonReading.RequiredPrimitives())
+                            .appendAnnotationIntrospector(new HidingMarks());
                 }
             })
             .build();
@@ -87,6 +89,15 @@ final class AppJson {
      * object is written once for each way to it.
      */
     static String write(@Nullable Object value) {
+        return write(value, MAPPER.writer());
+    }
+
+    /** The same, for a value that holds a method's result of that declared type. */
+    static String write(@Nullable Object value, JavaType resultType) {
+        return write(value, MAPPER.writer().withAttribute(Lookalikes.RESULT_TYPE, resultType));
+    }
+
+    private static String write(@Nullable Object value, ObjectWriter writer) {
         ByteArrayOutputStream text = new ByteArrayOutputStream() {
             @Override
             public synchronized void write(byte[] bytes, int from, int length) {
@@ -96,7 +107,7 @@ final class AppJson {
                 super.write(bytes, from, length);
             }
         };
-        MAPPER.writeValue(text, value);
+        writer.writeValue(text, value);
         return text.toString(StandardCharsets.UTF_8);
     }
 

@@ -20,7 +20,7 @@ import tools.jackson.databind.type.TypeFactory;
  *
  * @param type the shared class, which may have inherited the method
  */
-record ExposedMethod(Class<?> type, Method method, List<JavaType> parameterTypes) {
+record ExposedMethod(Class<?> type, Method method, List<JavaType> parameterTypes, JavaType resultType) {
     private record Name(ClassLoader application, String type, String method, int arguments) {}
 
     /** Only those that exist, so callers cannot make it grow without end. */
@@ -31,7 +31,7 @@ record ExposedMethod(Class<?> type, Method method, List<JavaType> parameterTypes
         return FOUND.computeIfAbsent(new Name(application, className, name, arguments), _ -> {
             Class<?> type = sharedClass(className, application);
             Method method = exposed(type, className, name, arguments);
-            return new ExposedMethod(Objects.requireNonNull(type), method, parameterTypes(type, method));
+            return of(Objects.requireNonNull(type), method);
         });
     }
 
@@ -79,15 +79,17 @@ record ExposedMethod(Class<?> type, Method method, List<JavaType> parameterTypes
     }
 
     /** With the type arguments that the shared class gives to the method's own class. */
-    private static List<JavaType> parameterTypes(Class<?> type, Method method) {
+    private static ExposedMethod of(Class<?> type, Method method) {
         Method declared = declared(method).orElseThrow();
         TypeFactory factory = AppJson.MAPPER.getTypeFactory();
         TypeBindings bindings = factory.constructType(type)
                 .findSuperType(declared.getDeclaringClass())
                 .getBindings();
-        return Stream.of(declared.getGenericParameterTypes())
+        List<JavaType> parameters = Stream.of(declared.getGenericParameterTypes())
                 .map(parameter -> factory.resolveMemberType(parameter, bindings))
                 .toList();
+        return new ExposedMethod(
+                type, method, parameters, factory.resolveMemberType(declared.getGenericReturnType(), bindings));
     }
 
     /** The method itself, or the one that a bridge makes public. A bridge has no generic types of its own. */

@@ -209,7 +209,7 @@ final class Gateway {
         } catch (Throwable thrown) {
             return Outcomes.threw(thrown);
         }
-        return Outcomes.returned(result);
+        return Outcomes.returned(result, call.target().resultType());
     }
 
     /** A thread that dies before its first instruction never says so, hence the limit. */

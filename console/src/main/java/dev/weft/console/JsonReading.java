@@ -88,7 +88,7 @@ final class JsonReading extends ValueDeserializerModifier implements KeyDeserial
             return new FromText(type, AppJson.noJsonFor(type), (_, _) -> null);
         }
         if (usual instanceof BeanDeserializerBase) {
-            return new Shaped(usual, JsonToken.START_OBJECT);
+            return new Shaped(new KeptConstants(usual, new ConstantFields(type)), JsonToken.START_OBJECT);
         }
         if (type == Path.class) {
             return new FromText(type, "give it as a string", (in, _) -> Path.of(in.getString()));
@@ -232,6 +232,31 @@ final class JsonReading extends ValueDeserializerModifier implements KeyDeserial
             return in.hasToken(start)
                     ? super.deserialize(in, context)
                     : context.reportInputMismatch(handledType(), "it must begin with %s", start.asString());
+        }
+    }
+
+    /** Refuses another value for a constant field, since the method would read the constant all the same. */
+    private static final class KeptConstants extends DelegatingDeserializer {
+        private final ConstantFields constants;
+
+        KeptConstants(ValueDeserializer<?> usual, ConstantFields constants) {
+            super(usual);
+            this.constants = constants;
+        }
+
+        @Override
+        protected ValueDeserializer<?> newDelegatingInstance(ValueDeserializer<?> usual) {
+            return new KeptConstants(usual, constants);
+        }
+
+        @Override
+        public Object deserialize(JsonParser in, DeserializationContext context) {
+            Object read = super.deserialize(in, context);
+            constants
+                    .changedIn(read)
+                    .ifPresent(field -> context.reportInputMismatch(
+                            handledType(), "the field %s is a constant; leave it out", field.getName()));
+            return read;
         }
     }
 

@@ -3,6 +3,7 @@ package dev.weft.console;
 import dev.weft.LogicalThread;
 import dev.weft.Weft;
 import dev.weft.values.object.Reachable;
+import dev.weft.values.reflect.Classes;
 import dev.weft.values.reflect.Fields;
 import java.io.File;
 import java.lang.reflect.Field;
@@ -15,6 +16,7 @@ import java.time.format.DateTimeFormatterBuilder;
 import java.util.Collection;
 import java.util.Date;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
@@ -76,7 +78,10 @@ final class JsonWriting extends ValueSerializerModifier {
         boolean losesData = byFields
                 ? AppJson.hidesItsFields(type) || keepsDataInTransients(type) || repeatsAName(type)
                 : addsFieldsToAContainer(type);
-        return losesData ? new Refusal() : usual;
+        if (losesData) {
+            return new Refusal();
+        }
+        return byFields ? Lookalikes.around(usual, type) : usual;
     }
 
     /** Jackson leaves transient fields out. */
@@ -90,17 +95,20 @@ final class JsonWriting extends ValueSerializerModifier {
         return ownFields(type).anyMatch(field -> !isTransient(field) && !names.add(field.getName()));
     }
 
-    /** The JDK's class has the elements, so a subclass's fields hold something else, which Jackson leaves out. */
+    /** Jackson writes only the elements. If a class of the JDK has those, all of a subclass's fields hold something else. */
     private static boolean addsFieldsToAContainer(Class<?> type) {
+        List<Field> fields =
+                ownFields(type).filter(field -> !isTransient(field)).toList();
+        if (fields.isEmpty() || !Classes.isAny(type, Collection.class, Map.class, AtomicReference.class)) {
+            return false;
+        }
         Class<?> base = type;
         while (!base.getModule().isNamed() && base.getSuperclass() != null) {
             base = base.getSuperclass();
         }
-        return (Collection.class.isAssignableFrom(base)
-                        || Map.class.isAssignableFrom(base)
-                        || base == AtomicReference.class)
-                && !Modifier.isAbstract(base.getModifiers())
-                && !ownFields(type).allMatch(JsonWriting::isTransient);
+        return (Classes.isAny(base, Collection.class, Map.class, AtomicReference.class)
+                        && !Modifier.isAbstract(base.getModifiers()))
+                || fields.stream().anyMatch(new ExtraFields(type)::includes);
     }
 
     /** The instance fields that the application and its libraries have declared. */

@@ -6,6 +6,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JavaType;
 import tools.jackson.databind.node.ObjectNode;
 
 /** How a call ended, as the JSON that its claim keeps and callers get. */
@@ -14,9 +15,9 @@ final class Outcomes {
 
     private Outcomes() {}
 
-    static String returned(@Nullable Object result) {
+    static String returned(@Nullable Object result, JavaType declared) {
         try {
-            return AppJson.write(state("succeeded").putPOJO("result", result));
+            return AppJson.write(state("succeeded").putPOJO("result", result), declared);
         } catch (RuntimeException | StackOverflowError | LinkageError e) {
             String why = e instanceof JacksonException unfit ? unfit.getOriginalMessage() : e.toString();
             return AppJson.write(

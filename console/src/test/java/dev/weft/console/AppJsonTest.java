@@ -1,5 +1,6 @@
 package dev.weft.console;
 
+import static dev.weft.console.JsonWritingTest.returned;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -366,7 +367,7 @@ class AppJsonTest {
                 new AtomicIntegerArray(2),
                 new Timestamp(5),
                 List.of(new StringJoiner(",").add("a")))) {
-            assertThat(Outcomes.returned(result))
+            assertThat(returned(result))
                     .as(result.getClass().getName())
                     .startsWith("{\"state\":\"succeeded\",\"resultError\":");
         }
@@ -430,16 +431,16 @@ class AppJsonTest {
     /** Shows connect3/05. */
     @Test
     void aResultWhoseDataJacksonWouldLeaveOutIsRefused() {
-        assertThat(Outcomes.returned(new Bag())).contains("resultError");
-        assertThat(Outcomes.returned(new Page())).contains("resultError");
-        assertThat(Outcomes.returned(new Names())).contains("\"result\":[]");
+        assertThat(returned(new Bag())).contains("resultError");
+        assertThat(returned(new Page())).contains("resultError");
+        assertThat(returned(new Names())).contains("\"result\":[]");
     }
 
     /** Shows clients/05, which is review/04. */
     @Test
     void aResultBeyondWhatJacksonReadsIsGivenWhole() {
         BigInteger large = BigInteger.TEN.pow(1_500);
-        assertThat(Outcomes.ofCall("a", "1-2", Outcomes.returned(Map.of("k".repeat(60_000), large))))
+        assertThat(Outcomes.ofCall("a", "1-2", returned(Map.of("k".repeat(60_000), large))))
                 .isEqualTo("{\"id\":\"a\",\"thread\":\"1-2\",\"state\":\"succeeded\",\"result\":{\"%s\":%s}}"
                         .formatted("k".repeat(60_000), large));
     }

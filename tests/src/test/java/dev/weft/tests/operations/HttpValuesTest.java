@@ -3,6 +3,10 @@ package dev.weft.tests.operations;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonIgnoreType;
+import com.fasterxml.jackson.annotation.JsonIncludeProperties;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.google.common.collect.Range;
 import dev.weft.Exposed;
 import dev.weft.Shared;
@@ -61,6 +65,52 @@ class HttpValuesTest {
         String password = "hunter2";
     }
 
+    record Pin(String owner, @JsonIgnore String pin) {}
+
+    @JsonIgnoreType
+    record Key(String bits) {}
+
+    record Card(String holder, String cardNumber) {}
+
+    @JsonIgnoreProperties({"pass_phrase", "otp"})
+    static class Account {
+        String passPhrase = "hunter2";
+
+        @JsonProperty("otp")
+        String code = "hunter2";
+
+        @JsonProperty(access = JsonProperty.Access.WRITE_ONLY)
+        String answer = "hunter2";
+
+        private String salt = "hunter2";
+        Pin pin = new Pin("ada", "hunter2");
+        Key key = new Key("hunter2");
+
+        @JsonIgnoreProperties("cardNumber")
+        List<Card> cards = List.of(new Card("ada", "hunter2"));
+
+        @JsonIncludeProperties("holder")
+        Card card = new Card("ada", "hunter2");
+
+        @JsonIgnore(false)
+        int visits = 3;
+
+        @JsonIgnore
+        public String getSalt() {
+            return salt;
+        }
+    }
+
+    interface Shape {}
+
+    static class Round {
+        record Circle(int size) implements Shape {}
+    }
+
+    static class Angular {
+        record Square(int size) implements Shape {}
+    }
+
     @Shared
     public static class Desk {
         @Exposed
@@ -84,6 +134,21 @@ class HttpValuesTest {
         }
 
         @Exposed
+        public Shape shape(boolean round) {
+            return round ? new Round.Circle(1) : new Angular.Square(1);
+        }
+
+        @Exposed
+        public Account account() {
+            return new Account();
+        }
+
+        @Exposed
+        public String logIn(User user) {
+            return user.password;
+        }
+
+        @Exposed
         public User user() {
             return new User();
         }
@@ -101,13 +166,11 @@ class HttpValuesTest {
     }
 
     @Test
-    @KnownBug(value = "http-result-lacks-fields", failsWith = "a list with a total.*\"result\":\\[\"S-1\",\"S-2\"\\]")
     void aListOfTheApplicationsKeepsItsOtherFields() throws Exception {
         assertThat(run("find").text()).as("a list with a total").containsAnyOf("4711", "resultError");
     }
 
     @Test
-    @KnownBug(value = "http-constant-field", failsWith = "what the method read.*500 EUR")
     void aMethodReadsTheValueThatWasSentForAConstantField() throws Exception {
         Web.Answer answer = run("charge", Map.of("cents", 500, "currency", "USD"));
         if (answer.status() == 400) {
@@ -119,7 +182,6 @@ class HttpValuesTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"verdict", "hours"})
-    @KnownBug(value = "http-result-lacks-its-class", failsWith = "two results of different classes.*succeeded")
     void resultsThatDifferOnlyInAClassAreToldApart(String method) throws Exception {
         Web.Answer one = run(method, true);
         if (!one.json().has("resultError")) {
@@ -130,12 +192,31 @@ class HttpValuesTest {
     }
 
     @Test
-    @KnownBug(value = "http-sends-ignored-fields", failsWith = "a result with an ignored field.*\"password\":")
     void aFieldThatIsMarkedJsonIgnoreIsNotSent() throws Exception {
         assertThat(run("user").text())
                 .as("a result with an ignored field")
                 .containsAnyOf("ada", "resultError")
                 .doesNotContain("hunter2");
+    }
+
+    @Test
+    void jacksonsOtherMarksHideFieldsToo() throws Exception {
+        assertThat(run("account").json().get("result"))
+                .hasToString(
+                        "{\"card\":{\"holder\":\"ada\"},\"cards\":[{\"holder\":\"ada\"}],\"pin\":{\"owner\":\"ada\"},\"visits\":3}");
+    }
+
+    @Test
+    void anArgumentMayGiveAHiddenFieldAndRepeatAConstant() throws Exception {
+        assertThat(run("logIn", Map.of("password", "secret")).field("result")).isEqualTo("secret");
+        assertThat(run("charge", Map.of("cents", 5, "currency", "EUR")).field("result"))
+                .isEqualTo("5 EUR");
+    }
+
+    @Test
+    @KnownBug(value = "http-result-lacks-its-class", failsWith = "two results of different classes.*succeeded")
+    void resultsOfClassesThatAreDeclaredApartAreToldApart() throws Exception {
+        resultsThatDifferOnlyInAClassAreToldApart("shape");
     }
 
     private static Web.Answer run(String method, Object... arguments) throws Exception {

@@ -1,0 +1,117 @@
+package dev.weft.console;
+
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonIncludeProperties;
+import dev.weft.values.reflect.Fields;
+import java.lang.annotation.Annotation;
+import java.lang.reflect.Field;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JavaType;
+import tools.jackson.databind.SerializationConfig;
+import tools.jackson.databind.cfg.MapperConfig;
+import tools.jackson.databind.introspect.Annotated;
+import tools.jackson.databind.introspect.AnnotatedClass;
+import tools.jackson.databind.introspect.AnnotatedMember;
+import tools.jackson.databind.introspect.NopAnnotationIntrospector;
+
+/**
+ * Keeps out of a result what Jackson's annotations hide. An application with its own Jackson has its own classes for them, which
+ * the console's Jackson does not know, so they are found by name.
+ */
+final class HidingMarks extends NopAnnotationIntrospector {
+    private static final long serialVersionUID = 1;
+    private static final String PACKAGE = "com.fasterxml.jackson.annotation.";
+
+    @Override
+    public boolean isAnnotationBundle(Annotation mark) {
+        return find(Stream.of(mark.annotationType().getAnnotations()), "JacksonAnnotationsInside")
+                .isPresent();
+    }
+
+    @Override
+    public boolean hasIgnoreMarker(MapperConfig<?> config, AnnotatedMember member) {
+        return says(find(config, member, "JsonIgnore"), "value", "true")
+                || says(find(config, member, "JsonProperty"), "access", "WRITE_ONLY")
+                || find(config, member, "JsonBackReference").isPresent();
+    }
+
+    @Override
+    public @Nullable Boolean isIgnorableType(MapperConfig<?> config, AnnotatedClass type) {
+        return says(find(config, type, "JsonIgnoreType"), "value", "true") ? true : null;
+    }
+
+    @Override
+    public JsonIgnoreProperties.Value findPropertyIgnoralByName(MapperConfig<?> config, Annotated place) {
+        Optional<Annotation> mark = find(config, place, "JsonIgnoreProperties");
+        return mark.isEmpty() || says(mark, "allowGetters", "true")
+                ? JsonIgnoreProperties.Value.empty()
+                : JsonIgnoreProperties.Value.forIgnoredProperties(listed(mark.get(), place.getType()));
+    }
+
+    @Override
+    public JsonIncludeProperties.Value findPropertyInclusionByName(MapperConfig<?> config, Annotated place) {
+        return find(config, place, "JsonIncludeProperties")
+                .map(mark -> only(listed(mark, place.getType())))
+                .orElse(JsonIncludeProperties.Value.all());
+    }
+
+    private static JsonIncludeProperties.Value only(Set<String> names) {
+        return new JsonIncludeProperties.Value(names, null) {
+            private static final long serialVersionUID = 1;
+        };
+    }
+
+    /** The mark lists names as the application's own JSON has them, so the fields that those stand for are added. */
+    private static Set<String> listed(Annotation mark, JavaType type) {
+        List<String> listed = List.of((String[]) element(mark, "value").orElseThrow());
+        List<String> letters = listed.stream().map(HidingMarks::letters).toList();
+        Set<String> names = new HashSet<>(listed);
+        for (JavaType part = type; part != null; part = part.getContentType()) {
+            for (Field field : Fields.of(part.getRawClass())) {
+                Optional<Annotation> renaming = find(Stream.of(field.getAnnotations()), "JsonProperty");
+                if (letters.contains(letters(field.getName()))
+                        || listed.stream().anyMatch(name -> says(renaming, "value", name))) {
+                    names.add(field.getName());
+                }
+            }
+        }
+        return names;
+    }
+
+    /** The same for {@code cardNumber} and {@code card_number}. */
+    private static String letters(String name) {
+        return name.replaceAll("[-_.]", "").toLowerCase(Locale.ROOT);
+    }
+
+    private static Optional<Annotation> find(MapperConfig<?> config, Annotated place, String name) {
+        return config instanceof SerializationConfig ? find(place.annotations(), name) : Optional.empty();
+    }
+
+    private static Optional<Annotation> find(Stream<Annotation> marks, String name) {
+        return marks.filter(mark -> mark.annotationType().getName().equals(PACKAGE + name))
+                .findFirst();
+    }
+
+    private static boolean says(Optional<Annotation> mark, String element, String value) {
+        return mark.flatMap(found -> element(found, element))
+                .map(Object::toString)
+                .equals(Optional.of(value));
+    }
+
+    /** Empty if the application's Jackson is too old to have that element. */
+    private static Optional<Object> element(Annotation mark, String name) {
+        try {
+            return Optional.of(mark.annotationType().getMethod(name).invoke(mark));
+        } catch (NoSuchMethodException _) {
+            return Optional.empty();
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException("cannot read " + mark, e);
+        }
+    }
+}

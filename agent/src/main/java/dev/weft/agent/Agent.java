@@ -4,6 +4,7 @@ import dev.weft.Session;
 import dev.weft.config.ClusterConfig;
 import dev.weft.inprocess.InProcessSession;
 import dev.weft.jdk.JdkInternals;
+import dev.weft.jdk.JdkMethod;
 import dev.weft.loop.CompleterPatch;
 import dev.weft.loop.JvmExit;
 import dev.weft.loop.SocketPatch;
@@ -14,16 +15,20 @@ import dev.weft.model.Address;
 import dev.weft.net.HostNames;
 import dev.weft.spi.Backends;
 import dev.weft.weave.AppCode;
+import dev.weft.weave.SystemClasses;
 import dev.weft.weave.Transformer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.instrument.Instrumentation;
 import java.lang.management.ManagementFactory;
+import java.lang.module.FindException;
 import java.net.InetAddress;
 import java.net.URISyntaxException;
 import java.net.URL;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -45,9 +50,11 @@ public final class Agent {
     public static void premain(@Nullable String options, Instrumentation instrumentation) throws URISyntaxException {
         HostNames.cacheBriefly();
         requireJdk();
-        Set<Module> runtime = Set.of(Agent.class.getModule());
-        Map<String, Set<Module>> opens = Map.of("java.lang", runtime, "java.lang.invoke", runtime);
-        instrumentation.redefineModule(Object.class.getModule(), Set.of(), Map.of(), opens, Set.of(), Map.of());
+        open(instrumentation, Object.class.getModule(), Set.of("java.lang", "java.lang.invoke"));
+        requireSqlTypes();
+        for (Module module : SystemClasses.applicationModules()) {
+            open(instrumentation, module, module.getPackages());
+        }
         SocketPatch.agentmain(null, instrumentation);
         SocketPatch.install();
         CompleterPatch.install();
@@ -58,6 +65,23 @@ public final class Agent {
         refuseCachedClasses(transformer, instrumentation);
         instrumentation.addTransformer(transformer);
         Backends.provide(Agent::connect, () -> InProcessSession.start(callersCode()));
+    }
+
+    private static void open(Instrumentation instrumentation, Module module, Set<String> packages) {
+        // The API is a module of its own if it is on the module path.
+        Set<Module> weft = Set.copyOf(List.of(Agent.class.getModule(), Session.class.getModule()));
+        Map<String, Set<Module>> opens = new HashMap<>();
+        packages.forEach(name -> opens.put(name, weft));
+        instrumentation.redefineModule(module, Set.of(), Map.of(), opens, Set.of(), Map.of());
+    }
+
+    /** The codec knows them. A JVM that starts a module has only the modules which that one requires. */
+    private static void requireSqlTypes() {
+        try {
+            JdkMethod.LOAD_MODULE.call("java.sql");
+        } catch (FindException e) {
+            exit("Weft needs the JDK's module java.sql, which this JVM lacks. Add it to the runtime image.");
+        }
     }
 
     private static void requireJdk() {

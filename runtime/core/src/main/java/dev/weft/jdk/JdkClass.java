@@ -12,6 +12,7 @@ public enum JdkClass {
     CONTINUATION("jdk.internal.vm.Continuation"),
     TIMER_THREAD("java.util.TimerThread"),
     SHUTDOWN("java.lang.Shutdown"),
+    MODULES("jdk.internal.module.Modules"),
     UNSAFE("jdk.internal.misc.Unsafe"),
     SOCKET_POLLER("sun.nio.ch.Poller"),
     INSTRUMENTATION("sun.instrument.InstrumentationImpl"),

@@ -18,6 +18,7 @@ public enum JdkMethod {
     ADD_SHUTDOWN_SLOT(JdkClass.SHUTDOWN, "add", "(IZLjava/lang/Runnable;)V"),
     POLL_SOCKET(JdkClass.SOCKET_POLLER, "poll", "(IIJLjava/util/function/BooleanSupplier;)V"),
     LOAD_AGENT(JdkClass.INSTRUMENTATION, "loadAgent", "(Ljava/lang/String;)V"),
+    LOAD_MODULE(JdkClass.MODULES, "loadModule", "(Ljava/lang/String;)Ljava/lang/Module;"),
     SET_ARRAY_ELEMENT(JdkClass.ARRAY_ACCESSOR, "setElementL", "([Ljava/lang/Object;ILjava/lang/Object;)V"),
 
     // Raw memory

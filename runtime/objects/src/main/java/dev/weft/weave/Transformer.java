@@ -22,7 +22,6 @@ import java.net.URISyntaxException;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.ProtectionDomain;
 import java.util.ArrayList;
@@ -67,11 +66,7 @@ public final class Transformer implements ClassFileTransformer {
 
     private Transformer(boolean weavesSystem) {
         this.weavesSystem = weavesSystem;
-        for (Module module : ModuleLayer.boot().modules()) {
-            if (module.getName().startsWith("java.") || module.getName().startsWith("jdk.")) {
-                jdkPackages.addAll(module.getPackages());
-            }
-        }
+        SystemClasses.jdkModules().forEach(module -> jdkPackages.addAll(module.getPackages()));
         Guard.install();
     }
 
@@ -80,14 +75,8 @@ public final class Transformer implements ClassFileTransformer {
         this(true);
         agentsClasses.addAll(new ClassPath(List.of(runtimeJar)).names());
         agentsClasses.addAll(classesOfLaterAgents());
-        List<Path> entries = Stream.of(System.getProperty("java.class.path", "").split(File.pathSeparator))
-                .filter(entry -> !entry.isEmpty())
-                .map(entry -> Path.of(entry).toAbsolutePath().normalize())
-                .filter(Files::exists)
-                .toList();
-        ClassPath classPath = new ClassPath(entries.stream()
-                .filter(path -> Files.isDirectory(path) || path.toString().endsWith(".jar"))
-                .toList());
+        List<Path> entries = SystemClasses.entries();
+        ClassPath classPath = ClassPath.ofLoader(entries);
         Stream.of(List.of(runtimeJar), agentsJars(), entries, classPath.paths())
                 .flatMap(List::stream)
                 .distinct()
@@ -105,7 +94,7 @@ public final class Transformer implements ClassFileTransformer {
         Weaving.byAgent(this::weave);
     }
 
-    /** An empty entry of the class path is the working folder, which is not among the inputs, and nor is a module path. */
+    /** An empty entry of the class path is the working folder, which is not among the inputs, and nor is how modules are resolved. */
     private static @Nullable WovenCache maybeCache(List<Path> inputs, ClassPath classPath) {
         String folder = System.getProperty("weft.wovenCache", System.getProperty("user.home") + "/.cache/weft/woven");
         boolean hasOtherInputs = System.getProperty("jdk.module.path") != null

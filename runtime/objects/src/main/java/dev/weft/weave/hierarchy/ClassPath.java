@@ -2,18 +2,23 @@ package dev.weft.weave.hierarchy;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.net.JarURLConnection;
 import java.net.URI;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileSystemLoopException;
 import java.nio.file.FileVisitOption;
+import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -34,7 +39,9 @@ public final class ClassPath {
 
     private final Map<Path, Root> roots = new LinkedHashMap<>();
     private final Map<String, Root> classes = new TreeMap<>();
-    private final FileVisitOption[] links;
+
+    /** True for what a JVM's own loader reads, which passes over what cannot be opened. */
+    private final boolean isLenient;
 
     /** A jar, which stays open so that replacing the file changes nothing here, or else a folder. */
     public record Root(
@@ -54,8 +61,8 @@ public final class ClassPath {
     }
 
     /** An entry that is missing or broken is an IllegalArgumentException. */
-    public ClassPath(List<Path> entries, FileVisitOption... links) {
-        this.links = links;
+    public ClassPath(List<Path> entries) {
+        this(false);
         for (Path entry : entries) {
             if (!Files.exists(entry)) {
                 throw new IllegalArgumentException("the application jar " + entry + " does not exist");
@@ -64,13 +71,17 @@ public final class ClassPath {
         }
     }
 
+    private ClassPath(boolean isLenient) {
+        this.isLenient = isLenient;
+    }
+
     /**
      * An application as its user names it, where a folder also stands for the jars in it. One that no node could run is
      * an IllegalArgumentException, so that a cluster never starts without its classes.
      */
     public static ClassPath ofApplication(List<Path> entries) {
         ClassPath classPath =
-                new ClassPath(entries.stream().flatMap(AppFolders::withJars).toList(), FileVisitOption.FOLLOW_LINKS);
+                new ClassPath(entries.stream().flatMap(AppFolders::withJars).toList());
         classPath.classes.forEach((name, root) -> {
             if (name.startsWith("BOOT-INF/classes/") || name.startsWith("WEB-INF/classes/")) {
                 throw new IllegalArgumentException(
@@ -85,13 +96,20 @@ public final class ClassPath {
         return classPath;
     }
 
-    /** What a loader finds on this machine, also in nested jars. Like the loader, it passes over what cannot be opened. */
+    /** What one of the JDK's loaders finds in these entries. */
+    public static ClassPath ofLoader(List<Path> entries) {
+        ClassPath classPath = new ClassPath(true);
+        entries.forEach(classPath::add);
+        return classPath;
+    }
+
+    /** What the loader finds on this machine, also in nested jars. */
     public static ClassPath ofLoader(URLClassLoader loader) {
-        ClassPath classPath = new ClassPath(List.of());
+        ClassPath classPath = new ClassPath(true);
         for (URL url : loader.getURLs()) {
             try {
                 classPath.add(url);
-            } catch (IOException | UncheckedIOException | IllegalArgumentException _) {
+            } catch (IOException | IllegalArgumentException _) {
                 // A shared class that no scan has seen is still checked when it loads.
             }
         }
@@ -125,17 +143,48 @@ public final class ClassPath {
         }
         try {
             if (Files.isDirectory(path)) {
-                try (Stream<Path> files = Files.walk(path, links)) {
-                    index(
-                            new Root(path, path.toUri().toURL(), null, null),
-                            files.map(file -> path.relativize(file).toString()));
-                }
+                index(new Root(path, path.toUri().toURL(), null, null), filesIn(path).stream());
             } else {
                 addJar(path);
             }
         } catch (IOException e) {
-            throw broken(path, e);
+            if (!isLenient) {
+                throw broken(path, e);
+            }
         }
+    }
+
+    /** Follows links, as a loader does. One that leads back up has no further classes. */
+    private List<String> filesIn(Path folder) throws IOException {
+        List<String> files = new ArrayList<>();
+        Files.walkFileTree(folder, Set.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, new SimpleFileVisitor<>() {
+            private final Set<Path> followed = new HashSet<>();
+
+            // A working folder may hold a maze of links, so only the first to each place is followed.
+            @Override
+            public FileVisitResult preVisitDirectory(Path inner, BasicFileAttributes attributes) throws IOException {
+                return isLenient && Files.isSymbolicLink(inner) && !followed.add(inner.toRealPath())
+                        ? FileVisitResult.SKIP_SUBTREE
+                        : FileVisitResult.CONTINUE;
+            }
+
+            @Override
+            public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+                if (!isLenient || (attributes.isRegularFile() && Files.isReadable(file))) {
+                    files.add(folder.relativize(file).toString());
+                }
+                return FileVisitResult.CONTINUE;
+            }
+
+            @Override
+            public FileVisitResult visitFileFailed(Path file, IOException failure) throws IOException {
+                if (!isLenient && !(failure instanceof FileSystemLoopException)) {
+                    throw failure;
+                }
+                return FileVisitResult.CONTINUE;
+            }
+        });
+        return files;
     }
 
     private void addJar(Path path) throws IOException {

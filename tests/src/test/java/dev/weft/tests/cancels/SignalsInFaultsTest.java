@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.weft.LogicalThread;
+import dev.weft.RefusedError;
 import dev.weft.ThreadFailedError;
 import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
@@ -201,7 +202,6 @@ class SignalsInFaultsTest {
     }
 
     @Test
-    @KnownBug(value = "success-joined-as-failure", failsWith = "what the join throws.*ExecutionException")
     void aThreadThatHasSucceededIsNotJoinedAsFailedWhileItsOriginIsPaused() throws Exception {
         Faults.spawn("payer", SignalsInFaultsTest.class, "pay");
         LogicalThread<?> payment = Desk.named("payment").await();
@@ -215,5 +215,51 @@ class SignalsInFaultsTest {
         } else {
             assertThat(outcome).isEqualTo("paid");
         }
+    }
+
+    static void payAndStartAnother() throws Exception {
+        Desk.named("unfinished").put(Weft.start(SignalsInFaultsTest::sleep));
+        for (int i = 0; i < Long.SIZE; i++) {
+            LogicalThread<String> payment = Weft.start(() -> "paid");
+            Desk.named("payment " + i).put(payment);
+            payment.join();
+        }
+        Desk.named("unfinished").gate().add(1);
+        sleep();
+    }
+
+    @Test
+    void norOnceItsOriginIsDeadThoughOneThatWasRunningIs() throws Exception {
+        Faults.spawn("dying-payer", SignalsInFaultsTest.class, "payAndStartAnother");
+        Desk.named("unfinished").gate().awaitCount(1);
+        LogicalThread<?> unfinished = Desk.named("unfinished").await();
+        assertHeldUp(unfinished);
+        Faults.killClient("dying-payer");
+        assertThatThrownBy(unfinished::join).hasCauseInstanceOf(ThreadFailedError.class);
+        for (int i = 0; i < Long.SIZE; i++) {
+            assertThatThrownBy(Desk.named("payment " + i).await()::join)
+                    .isInstanceOf(RefusedError.class)
+                    .hasMessageContaining("has ended and did not fail");
+        }
+    }
+
+    static void payAndExit() throws Exception {
+        LogicalThread<String> payment = Weft.start(() -> "paid");
+        payment.join();
+        Desk.named("old payment").put(payment);
+    }
+
+    @Test
+    @KnownBug(value = "success-joined-as-failure", failsWith = "what the join throws.*ExecutionException")
+    void norOnceEveryNodeHasRestartedToo() throws Exception {
+        Faults.spawn("old-payer", SignalsInFaultsTest.class, "payAndExit");
+        Faults.awaitSuccess("old-payer");
+        LogicalThread<?> payment = Desk.named("old payment").await();
+        for (String node : List.of("node-1", "node-2", "node-3", "node-4")) {
+            Faults.kill(node);
+            Faults.start(node);
+            Faults.awaitReady();
+        }
+        assertThat(catchThrowable(payment::join)).as("what the join throws").isInstanceOf(Error.class);
     }
 }

@@ -3,8 +3,10 @@ package dev.weft.thread.lifecycle;
 import dev.weft.ThreadFailedError;
 import dev.weft.membership.View;
 import dev.weft.model.ThreadId;
+import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.lifecycle.LifecycleMessages.AskBusy;
+import dev.weft.thread.lifecycle.LifecycleMessages.AskEnded;
 import dev.weft.thread.lifecycle.LifecycleMessages.Join;
 import dev.weft.thread.lifecycle.LifecycleMessages.Joined;
 import dev.weft.thread.lifecycle.LifecycleMessages.Unjoin;
@@ -23,11 +25,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Asks the origin of another thread how that thread ended, or whether it is alive, and keeps each question until it is
- * answered. If the origin is evicted, the view gives the answer instead. {@link Origin} is the side that answers.
+ * answered. If the origin is evicted, the view and its {@link Witnesses} give the answer instead. {@link Origin} is the side that answers.
  */
 public final class Joins {
     /** Completes with the origin's reply, or with a {@link ThreadFailedError} if this member is expelled first. */
     public record Query(long number, long member, ThreadId thread, boolean probe, CompletableFuture<Reply> reply) {}
+
+    /** A witness that is silent for this long must not make the error late. */
+    private static final long WITNESS_NANOS = 1_000 * Limits.MILLI;
 
     private final LocalMember local;
     private final ThreadSegments segments;
@@ -48,6 +53,7 @@ public final class Joins {
 
     public void register(Inbox inbox) {
         inbox.on(Joined.TAG, (_, in) -> answered(Joined.read(in)));
+        new Witnesses(local).register(inbox);
     }
 
     /** A process that has joined again still knows how the threads of its earlier incarnations ended. */
@@ -59,7 +65,47 @@ public final class Joins {
                 probe,
                 number -> new Join(number, thread, probe, true));
         return new Query(
-                asked.number, asked.member, thread, probe, asked.reply.thenCompose(reply -> whenSafe(thread, reply)));
+                asked.number,
+                asked.member,
+                thread,
+                probe,
+                asked.reply.thenCompose(reply -> unlessEnded(thread, reply)));
+    }
+
+    private CompletableFuture<Reply> unlessEnded(ThreadId thread, Reply reply) {
+        CompletableFuture<Reply> safe = whenSafe(thread, reply);
+        return reply.kind() == Reply.Kind.FAILED && local.isGone(thread.origin())
+                ? askWitnesses(thread)
+                        .thenCompose(
+                                hasEnded -> hasEnded ? CompletableFuture.completedFuture(resultLost(thread)) : safe)
+                : safe;
+    }
+
+    /** Completes with whether any says that the thread has ended. */
+    private CompletableFuture<Boolean> askWitnesses(ThreadId thread) {
+        CompletableFuture<Boolean> hasEnded = new CompletableFuture<>();
+        List<Query> asked = Witnesses.of(thread.origin(), Witnesses.ASKED, local).stream()
+                .map(witness -> ask(witness, thread, true, number -> new AskEnded(number, thread)))
+                .toList();
+        CompletableFuture<?>[] answers = asked.stream()
+                .map(query -> query.reply.thenApply(reply -> reply.yes() && hasEnded.complete(true)))
+                .toArray(CompletableFuture<?>[]::new);
+        var _ = CompletableFuture.allOf(answers)
+                .handle((_, expelled) ->
+                        expelled == null ? hasEnded.complete(false) : hasEnded.completeExceptionally(expelled));
+        local.loop.schedule(WITNESS_NANOS, () -> {
+            hasEnded.complete(false);
+            asked.forEach(query -> close(query.number));
+        });
+        return hasEnded;
+    }
+
+    private Reply resultLost(ThreadId thread) {
+        return Reply.of(
+                Reply.Kind.REFUSED,
+                "thread " + thread + " has ended and did not fail, but only its origin has its result: "
+                        + local.view().describeGone(thread.origin())
+                        + ". Join it again if that process comes back, or keep results in shared objects");
     }
 
     /** An evicted origin cannot keep an error back until its thread has heard. Only the view tells the nodes. */
@@ -148,7 +194,7 @@ public final class Joins {
     }
 
     public void expelled(String reason) {
-        open.values().forEach(query -> query.reply.completeExceptionally(new ThreadFailedError(reason)));
+        List.copyOf(open.values()).forEach(query -> query.reply.completeExceptionally(new ThreadFailedError(reason)));
         open.clear();
         noticed.completeExceptionally(new ThreadFailedError(reason));
     }

@@ -1,6 +1,7 @@
 package dev.weft.thread.lifecycle;
 
 import dev.weft.model.ThreadId;
+import dev.weft.thread.message.Baggage;
 import dev.weft.thread.message.Message;
 import dev.weft.thread.message.Reply;
 import dev.weft.wire.In;
@@ -43,6 +44,35 @@ public final class LifecycleMessages {
 
         public static Unjoin read(In in) {
             return new Unjoin(in.varint(), ThreadId.read(in));
+        }
+
+        @Override
+        public void write(Out out) {
+            thread.write(out.u8(TAG).varint(query));
+        }
+    }
+
+    /** From an origin to its {@link Witnesses}: the {@link ThreadNumbers} of threads that have ended without failing. */
+    @SuppressWarnings("ArrayRecordComponent")
+    public record Ends(long[] pairs) implements Message {
+        public static final int TAG = 23;
+
+        public static Ends read(In in) {
+            return new Ends(Baggage.readNumbers(in));
+        }
+
+        @Override
+        public void write(Out out) {
+            Baggage.writeNumbers(out.u8(TAG), pairs);
+        }
+    }
+
+    /** Asks a witness whether it was told of that thread. {@link Joined} answers. */
+    public record AskEnded(long query, ThreadId thread) implements Message {
+        public static final int TAG = 24;
+
+        public static AskEnded read(In in) {
+            return new AskEnded(in.varint(), ThreadId.read(in));
         }
 
         @Override

@@ -41,6 +41,7 @@ public final class Origin {
     private final ResidentObjects residents;
     private final Meters meters;
     private final JoinResults results;
+    private final EndReports reports;
     private final EndedThreads endedThreads = new EndedThreads();
     /** Those of this process's earlier incarnations, the newest first. */
     private final Map<Long, EndedThreads> endedEarlier = new LinkedHashMap<>();
@@ -59,6 +60,7 @@ public final class Origin {
         this.residents = residents;
         this.meters = meters;
         this.results = new JoinResults(local);
+        this.reports = new EndReports(local);
         this.waiting = new StartQueue(local.loop, this::hasRoom);
         this.joinedNanos = local.loop.nanoTime();
         this.inFlight = new InFlight(local, this::sawFault);
@@ -232,6 +234,7 @@ public final class Origin {
             return;
         }
         lifetime.end(value, thrown);
+        reports.ended(lifetime);
         lifetime.wakeJoiners(local.loop);
         if (thrown instanceof ThreadFailedError) {
             sawFault(local.loop.heldNanos());
@@ -327,6 +330,7 @@ public final class Origin {
     /** Nothing announces the end of an ordinary thread. */
     public void tick() {
         ordinary.removeIf(this::endIfOver);
+        reports.briefNewWitnesses();
     }
 
     private boolean endIfOver(ThreadSegment segment) {

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,6 +67,7 @@ public final class Lifetime implements Outcome {
 
     private @Nullable Runnable whenEnded;
 
+    private volatile @Nullable Consumer<Lifetime> whenNamed;
     private volatile boolean ended;
     private volatile boolean named;
     private volatile @Nullable Remains remains;
@@ -115,8 +117,21 @@ public final class Lifetime implements Outcome {
     /** The application has the thread's ID, or a handle that goes by it, and so may ask for the result. Needs no lock. */
     @Override
     public void markNamed() {
+        boolean isNew = !named;
         named = true;
         pinIfNamed();
+        Consumer<Lifetime> action = whenNamed;
+        if (isNew && action != null) {
+            action.accept(this);
+        }
+    }
+
+    /** Runs the action now if the thread is named, and otherwise once it is. In a race it may run twice. */
+    public void whenNamed(Consumer<Lifetime> action) {
+        whenNamed = action;
+        if (named) {
+            action.accept(this);
+        }
     }
 
     public boolean isNamed() {

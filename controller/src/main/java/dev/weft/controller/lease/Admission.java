@@ -120,7 +120,7 @@ final class Admission {
         }
         long forked = state.placer().forkedShards(joiner.join.joinBytes());
         if (forked > 0) {
-            String reason = "the cluster has gone back to old disks: it serves " + forked
+            String reason = "the cluster has gone back to old disks: it has served " + forked
                     + " shards without the later writes that node "
                     + profile.name()
                     + " may have. To keep the cluster's data, empty this node's data folder. To keep this node's,"

@@ -32,6 +32,7 @@ public final class Entry {
     private int term;
     private int settled;
     private long reached;
+    private long servedAt;
     private int generation;
     private long fence;
     private int replicaSetVersion;
@@ -85,6 +86,11 @@ public final class Entry {
     /** The last term known to have been served. */
     public int settled() {
         return settled;
+    }
+
+    /** The time of day, in milliseconds, at which that term began, or an earlier one. It rises within one history, and is 0 at the first level. */
+    long servedAt() {
+        return servedAt;
     }
 
     public int generation() {
@@ -254,6 +260,12 @@ public final class Entry {
         return next;
     }
 
+    Entry begunAt(long millis) {
+        Entry next = unrevised();
+        next.servedAt = Math.max(servedAt + 1, millis);
+        return next;
+    }
+
     Entry withRate(WriteRate reported) {
         Entry next = unrevised();
         next.rate = reported;
@@ -310,6 +322,7 @@ public final class Entry {
         Entry next = copy();
         next.term = Math.max(term, line.term());
         next.settled = Math.max(settled, line.settled());
+        next.servedAt = Math.max(servedAt, line.servedAt());
         next.generation = Math.max(generation, line.generation());
         next.doubted = true;
         if (line.replicaSetVersion() > replicaSetVersion) {
@@ -356,6 +369,7 @@ public final class Entry {
         next.term = term;
         next.settled = settled;
         next.reached = reached;
+        next.servedAt = servedAt;
         next.generation = generation;
         next.fence = fence;
         next.replicaSetVersion = replicaSetVersion;
@@ -405,10 +419,11 @@ public final class Entry {
             entry.mayLackWrites = in.bool();
             entry.rate = WriteRate.unpack(in.varint());
         }
+        entry.servedAt = version < 5 ? 0 : in.varint();
         return entry;
     }
 
-    void write(Out out) {
+    void write(Out out, int version) {
         out.varint(revision)
                 .varint(term)
                 .varint(settled)
@@ -431,6 +446,9 @@ public final class Entry {
                 .varint(lostAt)
                 .bool(mayLackWrites)
                 .varint(rate.packed());
+        if (version >= 5) {
+            out.varint(servedAt);
+        }
     }
 
     private static IntList readNodes(In in) {

@@ -15,10 +15,20 @@ import java.util.List;
  *     to where it went
  */
 public record JoinHistory(long since, List<Line> lines) implements Writable {
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
+
+    /** It lacks {@link Line#servedAt}, which is never set at the first level. */
+    private static final int FIRST_LEVELS_VERSION = 1;
 
     /** The parts of an {@link Entry} that must never go back. Nodes are named, as ids are forgotten with the map. */
-    public record Line(int shard, int term, int settled, int generation, int replicaSetVersion, List<String> voters) {
+    public record Line(
+            int shard,
+            int term,
+            int settled,
+            int generation,
+            int replicaSetVersion,
+            List<String> voters,
+            long servedAt) {
         public static Line of(int shard, Layout layout) {
             Entry entry = layout.entry(shard);
             List<String> voters = entry.voters()
@@ -26,7 +36,13 @@ public record JoinHistory(long since, List<Line> lines) implements Writable {
                     .mapToObj(node -> layout.nodes().get(node).name())
                     .toList();
             return new Line(
-                    shard, entry.term(), entry.settled(), entry.generation(), entry.replicaSetVersion(), voters);
+                    shard,
+                    entry.term(),
+                    entry.settled(),
+                    entry.generation(),
+                    entry.replicaSetVersion(),
+                    voters,
+                    entry.servedAt());
         }
 
         /** Whether this proves that the controllers have forgotten something. */
@@ -36,13 +52,24 @@ public record JoinHistory(long since, List<Line> lines) implements Writable {
                     || generation > entry.generation();
         }
 
-        /** Whether the shard is being served, or has been in a later term than this one. */
-        boolean isOvertakenBy(Entry entry) {
-            return entry.serving() || entry.settled() > term;
+        /**
+         * Whether the map has served the shard in another history than this line's. Within one history, what was served later has
+         * no lower numbers. So the times tell a map that has gone back and served again from one that has only forgotten.
+         */
+        boolean hasForkedFrom(Layout layout) {
+            Entry entry = layout.entry(shard);
+            Line present = of(shard, layout);
+            if (present.servedAt > servedAt) {
+                return contradicts(present) || settled > present.settled;
+            }
+            if (present.servedAt != 0 && present.servedAt < servedAt && present.replicaSetVersion > replicaSetVersion) {
+                return true;
+            }
+            return (entry.serving() || present.settled > term) && contradicts(present);
         }
 
         /** Whether the present voters cannot have followed these. */
-        boolean contradicts(Line present) {
+        private boolean contradicts(Line present) {
             return replicaSetVersion > present.replicaSetVersion
                     || (replicaSetVersion == present.replicaSetVersion && !voters.equals(present.voters));
         }
@@ -56,14 +83,21 @@ public record JoinHistory(long since, List<Line> lines) implements Writable {
 
     public static JoinHistory read(In in) {
         int version = in.u8();
-        if (version != VERSION) {
+        if (version < 1 || version > VERSION) {
             throw new IllegalArgumentException(
-                    "a node's history has format " + version + ", but this Weft reads " + VERSION);
+                    "a node's history has format " + version + ", but this Weft reads 1 to " + VERSION);
         }
         long since = in.varint();
         List<Line> lines = new ArrayList<>();
         for (int left = in.count(); left > 0; left--) {
-            lines.add(new Line(in.count(), in.count(), in.count(), in.count(), in.count(), readNames(in)));
+            lines.add(new Line(
+                    in.count(),
+                    in.count(),
+                    in.count(),
+                    in.count(),
+                    in.count(),
+                    readNames(in),
+                    version < 2 ? 0 : in.varint()));
         }
         return new JoinHistory(since, lines);
     }
@@ -76,7 +110,8 @@ public record JoinHistory(long since, List<Line> lines) implements Writable {
 
     @Override
     public void write(Out out) {
-        out.u8(VERSION).varint(since).varint(lines.size());
+        boolean hasTimes = lines.stream().anyMatch(line -> line.servedAt != 0);
+        out.u8(hasTimes ? VERSION : FIRST_LEVELS_VERSION).varint(since).varint(lines.size());
         for (Line line : lines) {
             out.varint(line.shard)
                     .varint(line.term)
@@ -85,6 +120,9 @@ public record JoinHistory(long since, List<Line> lines) implements Writable {
                     .varint(line.replicaSetVersion);
             out.u8(line.voters.size());
             line.voters.forEach(out::string);
+            if (hasTimes) {
+                out.varint(line.servedAt);
+            }
         }
     }
 }

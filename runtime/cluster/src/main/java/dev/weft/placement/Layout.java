@@ -20,8 +20,8 @@ public final class Layout implements ShardMap {
 
     private static final int VERSION = 5;
 
-    /** It lacks only {@link Node#stopping}, which no node is at the first level. */
-    private static final int VERSION_WITHOUT_STOPS = 4;
+    /** It lacks only {@link Node#stopping} and {@link Entry#servedAt}, which are never set at the first level. */
+    private static final int FIRST_LEVELS_VERSION = 4;
 
     private final Node[] nodes;
     private final Entry[] entries;
@@ -214,10 +214,12 @@ public final class Layout implements ShardMap {
 
     /** Writes what changed after that epoch; with 0, everything. */
     public void writeSince(long epoch, Out out) {
-        out.u8(Arrays.stream(nodes).anyMatch(Node::stopping) ? VERSION : VERSION_WITHOUT_STOPS);
-        out.varint(nodes.length).varint(entries.length);
+        boolean needsNewest = Arrays.stream(entries).anyMatch(entry -> entry.servedAt() != 0)
+                || Arrays.stream(nodes).anyMatch(Node::stopping);
+        int version = needsNewest ? VERSION : FIRST_LEVELS_VERSION;
+        out.u8(version).varint(nodes.length).varint(entries.length);
         writeChanged(nodes, Node::revision, Node::write, epoch, out);
-        writeChanged(entries, Entry::changed, Entry::write, epoch, out);
+        writeChanged(entries, Entry::changed, (entry, to) -> entry.write(to, version), epoch, out);
     }
 
     /** Reads what {@link #writeSince} wrote for this layout's epoch or an earlier one. */

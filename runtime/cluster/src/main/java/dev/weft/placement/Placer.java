@@ -117,8 +117,7 @@ public final class Placer {
     }
 
     /**
-     * How many shards have been served although the joiner remembers a change of their voters that this map never made.
-     * Their histories have forked, and recovery would overwrite one with the other.
+     * How many shards have one history here, and another in the joiner's memory. Recovery would overwrite one with the other.
      */
     public long forkedShards(byte[] joinBytes) {
         List<JoinHistory.Line> lines;
@@ -128,8 +127,7 @@ public final class Placer {
             return 0; // the join itself refuses such bytes, with the reason
         }
         return lines.stream()
-                .filter(line -> line.shard() < layout.count() && line.isOvertakenBy(layout.entry(line.shard())))
-                .filter(line -> line.contradicts(JoinHistory.Line.of(line.shard(), layout)))
+                .filter(line -> line.shard() < layout.count() && line.hasForkedFrom(layout))
                 .count();
     }
 
@@ -224,6 +222,7 @@ public final class Placer {
                         (rules == Rules.OF_LOG_FORMAT_2 ? entry.revised() : entry).withReached(report.stamp());
                     case SPARE_COPY, CONDITION -> throw new IllegalStateException(report + " is not the primary's");
                     case SAVED -> entry.withReached(report.stamp());
+                    case BEGUN -> entry.begunAt(report.stamp());
                     case RATE -> entry.withRate(WriteRate.unpack(report.stamp()));
                     case QUORUM_EMPTY -> entry.afterLoss();
                     case MOVE_STUCK -> entry.cancelled();

@@ -40,7 +40,9 @@ public record Report(int shard, long revision, Kind kind, int node, long stamp) 
         /** The stamp stands for its {@link WriteRate}. */
         RATE,
         /** As {@link #REACHED}, but nobody waits for the map to say so. It is sent from the second level on. */
-        SAVED;
+        SAVED,
+        /** The stamp is the time of day at which its term has begun. From the second level on, it comes just before the news of service. */
+        BEGUN;
 
         private boolean isUrgent() {
             return this == BETTER_COPY

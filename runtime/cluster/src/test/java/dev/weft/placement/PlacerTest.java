@@ -528,7 +528,7 @@ class PlacerTest {
     @Test
     void aNodeFromALargerClusterIsRefused() {
         Out bytes = new Out();
-        new JoinHistory(0, List.of(new JoinHistory.Line(5, 1, 1, 0, 1, List.of("a")))).write(bytes);
+        new JoinHistory(0, List.of(new JoinHistory.Line(5, 1, 1, 0, 1, List.of("a"), 0))).write(bytes);
         assertThatThrownBy(() -> placer.joined(1, "a", new Location("m", ""), "", bytes.toBytes()))
                 .hasMessageContaining("shard count");
         assertThat(placer.commit(1)).isEqualTo(Placer.Outcome.UNCHANGED);
@@ -647,17 +647,55 @@ class PlacerTest {
     }
 
     private static byte[] otherHistory() {
+        return history(9, 40, 0);
+    }
+
+    private static byte[] history(int term, int replicaSetVersion, long servedAt) {
         Out history = new Out();
-        new JoinHistory(0, List.of(new JoinHistory.Line(0, 9, 9, 3, 40, List.of("retired", "gone", "n0"))))
+        List<String> voters = List.of("retired", "gone", "n0");
+        new JoinHistory(0, List.of(new JoinHistory.Line(0, term, term, 3, replicaSetVersion, voters, servedAt)))
                 .write(history);
         return history.toBytes();
     }
 
+    private void serveOneShardAtAndStop(long millis) {
+        start(3, 3, 1);
+        Out begun = new Out();
+        new Report(0, placer.layout().entry(0).revision(), Report.Kind.BEGUN, Node.NONE, millis).write(begun);
+        placer.reported(placer.layout().primary(0), begun.toBytes());
+        IntStream.range(0, 3).forEach(this::stopMachine);
+        Out saved = new Out();
+        placer.write(saved);
+        placer = Placer.read(new In(saved.toBytes()));
+    }
+
     @Test
     void aNodeWithAForgottenHistoryIsRefusedWhileNothingIsServed() {
-        start(3, 3, 1);
-        IntStream.range(0, 3).forEach(this::stopMachine);
-        assertThat(placer.forkedShards(otherHistory()))
+        serveOneShardAtAndStop(2_000);
+        assertThat(placer.forkedShards(history(9, 40, 1_000)))
+                .as("other voters")
+                .isOne();
+        assertThat(placer.forkedShards(history(9, 0, 1_000))).as("more terms").isOne();
+        assertThat(placer.forkedShards(history(1, 0, 3_000)))
+                .as("served later, with older voters")
+                .isOne();
+    }
+
+    @Test
+    void aNodeThatKnowsMoreOrLessOfTheSameHistoryIsLetIn() {
+        serveOneShardAtAndStop(2_000);
+        assertThat(placer.forkedShards(history(9, 40, 3_000))).isZero();
+        assertThat(placer.forkedShards(history(9, 40, 2_000))).isZero();
+        assertThat(placer.forkedShards(history(1, 0, 1_000))).isZero();
+    }
+
+    @Test
+    void aNodeIsRefusedThoughTheClusterHasOutrunItsForgottenHistory() {
+        serveOneShardAtAndStop(2_000);
+        placer.goOnAbove(20);
+        IntStream.range(0, 3).forEach(this::join);
+        settle();
+        assertThat(placer.forkedShards(history(9, 0, 1_000)))
                 .as("if two-histories is fixed, require one, and take its line from the known issues")
                 .isZero();
         Assumptions.abort("the known bug two-histories shows");

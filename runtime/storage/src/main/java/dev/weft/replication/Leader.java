@@ -568,6 +568,10 @@ final class Leader implements Flusher.Copies {
         } else if (phase == Phase.BEREFT) {
             report(Kind.QUORUM_EMPTY, Node.NONE);
         } else if (hasStarted() && !entry.serving()) {
+            if (site.level() >= Levels.SECOND) {
+                long now = Math.max(0, site.timeOfDayMillis());
+                site.outbox.report(new Report(replica.shard, entry.revision(), Kind.BEGUN, Node.NONE, now));
+            }
             report(whole() ? Kind.WHOLE : Kind.SERVING, Node.NONE);
         } else if (adopted() && (!entry.target().isEmpty() || entry.successor() != Node.NONE)) {
             if (moveReady()) {

@@ -39,6 +39,11 @@ final class Site {
         this.tick = tick;
     }
 
+    /** By the controllers' clocks, of which a member has heard a majority. */
+    long timeOfDayMillis() {
+        return membership.agreedMillis(0);
+    }
+
     int level() {
         return membership.level();
     }

@@ -118,7 +118,8 @@ class AppCheckTest {
 
     @Test
     void aHashThatCallsTheJdkIsCompared() throws Exception {
-        assertThat(check(version("\"from \"", "\"at \""), 1)).contains("a App$Lane in a App$Table hashes otherwise");
+        assertThat(check(version("\"from \"", "\"at \""), 1))
+                .contains("a App$Lane in App$Table.lanes hashes otherwise");
     }
 
     @Test

@@ -118,6 +118,19 @@ class LostDisksTest {
             local.start("node-2");
             awaitInLog(cluster, "the cluster has gone back to old disks");
 
+            // It is refused also while nothing is served.
+            local.down();
+            Path log = cluster.dir().resolve("logs/node-2.log");
+            int seen = Files.readString(log).length();
+            for (LocalProcess process : first) {
+                if (process.role() == Role.CONTROLLER) {
+                    local.start(process.name());
+                }
+            }
+            local.start("node-2");
+            awaitInLog(cluster, "(?s)^.{" + seen + "}.*(gone back to old disks|Joined as)");
+            assertThat(Files.readString(log).substring(seen)).doesNotContain("Joined as");
+
             local.down();
             for (LocalProcess process : first) {
                 Folders.delete(process.dataDir());

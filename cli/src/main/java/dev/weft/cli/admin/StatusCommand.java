@@ -68,9 +68,7 @@ public final class StatusCommand implements Callable<Integer> {
         Report report;
         try (Admin admin = Admin.connect(dir.config());
                 MigrationWatch migration = new MigrationWatch(dir.config())) {
-            status = waitSeconds > 0
-                    ? admin.awaitReady(Duration.ofSeconds(waitSeconds))
-                    : admin.status(Tool.ANSWER_LIMIT);
+            status = waitSeconds > 0 ? afterWait(admin) : admin.status(Tool.ANSWER_LIMIT);
             Survey survey = migration.survey(status);
             report = report(status, MigrationStatus.of(survey, false), MemoryUse.of(survey));
         }
@@ -80,6 +78,13 @@ public final class StatusCommand implements Callable<Integer> {
             print(report, status);
         }
         return report.ready() ? 0 : 1;
+    }
+
+    /** A wait that is in vain still ends with the report, which says what is wrong. */
+    private ClusterStatus afterWait(Admin admin) {
+        Duration wait = Duration.ofSeconds(waitSeconds);
+        long due = System.nanoTime() + wait.toNanos();
+        return admin.await(status -> status.ready() || System.nanoTime() - due > 0, wait.plus(Tool.ANSWER_LIMIT));
     }
 
     private static Report report(ClusterStatus status, MigrationStatus migration, List<MemoryUse> memory) {

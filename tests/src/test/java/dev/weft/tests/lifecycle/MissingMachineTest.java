@@ -34,6 +34,10 @@ class MissingMachineTest {
                     .contains("Of 32 shards, 0 are served", "machine " + missing.machine() + " (node-4)")
                     .contains("`weft accept-data-loss --yes`, which loses nothing");
 
+            Command waited = Command.weft("status", "--json", "--wait", 1, "--dir", cluster.dir());
+            assertThat(waited.awaitExit()).isOne();
+            assertThat(waited.output()).contains("\"whyNotReady\"");
+
             Command.weft("accept-data-loss", "--yes", "--dir", cluster.dir()).awaitSuccess();
             assertThat(Command.weft("status", "--wait", 60, "--dir", cluster.dir())
                             .awaitSuccess())

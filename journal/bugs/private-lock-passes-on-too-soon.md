@@ -23,4 +23,6 @@ lock after a failure too, as in Java. Until an upgrade from 0.5.0 is finalized, 
 
 A plain wait would have made a deadlock of plain monitors on two nodes proof against `weft kill`. So a callee that is stuck at one gives its locks up, and is stopped by its polls.
 
+The first version delayed a failover by 2 s if the holder was two nodes from the lost one: the node between waited for the holder's part, and that for the barrier. It now lists the thread as soon as it is asked.
+
 **What is left.** A call that fails may have been the unlocking, so a thread whose error comes out of a call keeps such a lock for only 5 s.

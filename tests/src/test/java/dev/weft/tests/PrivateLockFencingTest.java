@@ -1,5 +1,6 @@
 package dev.weft.tests;
 
+import dev.weft.tests.harness.Promises;
 import static dev.weft.tests.harness.Promises.EVENTUALLY;
 import static dev.weft.tests.harness.Promises.FAILURE_LIMIT;
 import static dev.weft.tests.harness.Promises.retrying;
@@ -191,6 +192,23 @@ class PrivateLockFencingTest {
                 List.copyOf(boxes.subList(1, 3)),
                 home,
                 _ -> Faults.kill(doomed));
+    }
+
+    /** The barrier would otherwise wait 2 s for the holder, which waits for the barrier. */
+    @Test
+    @Tag("long")
+    void aHolderTwoNodesFromALostOneDoesNotDelayTheFailover() throws Exception {
+        List<Box> boxes = Box.apart(3);
+        Dock dock = dockBeside(boxes.getFirst());
+        Box middle = boxes.get(1);
+        Box last = boxes.getLast();
+        String doomed = last.node();
+        Weft.start(() -> dock.under(Guard.REENTRANT_LOCK, () -> middle.call(() -> last.awaitCount(last.add(1) + 1))));
+        last.awaitCount(1);
+        long start = System.nanoTime();
+        Faults.kill(doomed);
+        retrying(last::count);
+        assertThat(Promises.since(start)).isLessThan(Duration.ofSeconds(2));
     }
 
     private static long lockBoth(Dock first, Dock second, Box met) throws Exception {

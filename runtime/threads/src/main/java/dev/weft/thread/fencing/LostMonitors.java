@@ -147,6 +147,11 @@ final class LostMonitors {
         }
     }
 
+    /** Whether another member holds its report back until this part has stopped. */
+    boolean isAsked() {
+        return !askers.isEmpty();
+    }
+
     /** The thread can run in no object or monitor here any more. Call again after each question. */
     void stoppedHere() {
         askers.forEach((long asker) -> cluster.send(asker, new Stopped(thread, true)));

@@ -1,6 +1,5 @@
 package dev.weft.tests;
 
-import dev.weft.tests.harness.Promises;
 import static dev.weft.tests.harness.Promises.EVENTUALLY;
 import static dev.weft.tests.harness.Promises.FAILURE_LIMIT;
 import static dev.weft.tests.harness.Promises.retrying;
@@ -20,6 +19,7 @@ import dev.weft.tests.ObjectFailoverTest.Library;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Faults;
 import dev.weft.tests.harness.OnCluster;
+import dev.weft.tests.harness.Promises;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;

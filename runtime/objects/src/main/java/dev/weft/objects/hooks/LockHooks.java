@@ -29,6 +29,10 @@ public final class LockHooks {
         WaitSubstitutes.acquireUninterruptibly(semaphore, permits);
     }
 
+    public static void awaitPermitsOfSuper(Semaphore semaphore, int permits) {
+        WaitSubstitutes.acquireAsTheJdkDoes(semaphore, permits);
+    }
+
     /** See {@link SemaphorePermits#moving}. The class is null unless the call is on {@code super}. */
     public static int movingPermits(Semaphore semaphore, @Nullable Class<?> onSuper, String method, int count) {
         return SemaphorePermits.moving(onSuper != null ? onSuper : semaphore.getClass(), method, count);

@@ -5,6 +5,7 @@ import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.task.OwnJoins;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.Standing;
+import dev.weft.values.jdk.BorrowedPermits;
 import java.lang.invoke.VarHandle;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +16,7 @@ import java.util.concurrent.Phaser;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.AbstractQueuedSynchronizer;
 import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
 
@@ -115,6 +117,20 @@ public final class WaitSubstitutes {
         } else if (semaphore.isFair() || !semaphore.tryAcquire(permits)) {
             untilDiscarded(frame, () -> {
                 semaphore.acquire(permits);
+                return 0;
+            });
+        }
+    }
+
+    /** For a call on {@code super}, which must run no override. */
+    static void acquireAsTheJdkDoes(Semaphore semaphore, int permits) {
+        AbstractQueuedSynchronizer sync = BorrowedPermits.syncOf(semaphore);
+        Frame frame = CurrentThreads.frame();
+        if (frame == null) {
+            sync.acquireShared(permits);
+        } else {
+            untilDiscarded(frame, () -> {
+                sync.acquireSharedInterruptibly(permits);
                 return 0;
             });
         }

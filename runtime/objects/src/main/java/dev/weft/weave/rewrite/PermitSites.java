@@ -1,6 +1,7 @@
 package dev.weft.weave.rewrite;
 
 import dev.weft.objects.barrier.SemaphorePermits;
+import java.lang.classfile.Label;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
 import java.lang.classfile.instruction.InvokeInstruction;
@@ -50,12 +51,21 @@ final class PermitSites {
             site.code.aload(semaphore).iload(count);
             site.hook("releasingPermits");
         }
+        Label acquired = site.code.newLabel();
+        if (onSuper && call.name().equalsString("acquireUninterruptibly")) {
+            // The count is above 0 only if the call is to the JDK's own method.
+            Label overridden = site.code.newLabel();
+            site.code.iload(count).ifle(overridden).iload(count);
+            site.hook("awaitPermitsOfSuper");
+            site.code.goto_(acquired).labelBinding(overridden);
+        }
         site.loadArguments(type, slots);
         switch (onSuper ? "" : call.name().stringValue() + type.descriptorString()) {
             case "acquireUninterruptibly()V" -> site.hook("awaitPermit");
             case "acquireUninterruptibly(I)V" -> site.hook("awaitPermits");
             default -> site.code.with(call);
         }
+        site.code.labelBinding(acquired);
         if (!releases) {
             // The result is whether it got them, or how many.
             if (TypeKind.from(type.returnType()).asLoadable() == TypeKind.INT) {

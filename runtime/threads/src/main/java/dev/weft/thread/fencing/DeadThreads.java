@@ -326,7 +326,8 @@ final class DeadThreads {
 
     /** The barrier must not wait for a thread that goes on only after it. A member that asks about this part has lost a callee. */
     private static boolean awaitsBarrier(DeadThread thread) {
-        return thread.awaitsTurn || (thread.heldAt != null && (thread.calls.awaitsBarrier() || thread.lostMonitors.isAsked()));
+        return thread.awaitsTurn
+                || (thread.heldAt != null && (thread.calls.awaitsBarrier() || thread.lostMonitors.isAsked()));
     }
 
     private boolean isOverdue(DeadThread thread, boolean runsHere) {

@@ -107,7 +107,12 @@ public final class BorrowedPermits {
             had = permits.end(borrower, Integer.MAX_VALUE);
             permits.repaidInHold.remove(borrower);
         }
-        ((AbstractQueuedSynchronizer) SYNC.require(semaphore)).releaseShared(had);
+        syncOf(semaphore).releaseShared(had);
+    }
+
+    /** What the JDK's own methods work on. */
+    public static AbstractQueuedSynchronizer syncOf(Semaphore semaphore) {
+        return (AbstractQueuedSynchronizer) SYNC.require(semaphore);
     }
 
     /** The semaphore must be of the JDK's own class. */

@@ -9,6 +9,7 @@ import dev.weft.member.Member;
 import dev.weft.member.MemberOptions;
 import dev.weft.spi.ContextCarrier;
 import dev.weft.thread.SavedStates;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -18,10 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,16 +37,15 @@ final class Gateway {
     private static final Duration KEPT_FOR = Duration.ofHours(24);
     private static final Duration SWEEP_EVERY = Duration.ofHours(1);
     private static final Duration LONGEST_RUN = Duration.ofSeconds(60);
-    private static final int TURNS = 4_096;
+    private static final Duration SETTLE_EVERY = Duration.ofSeconds(1);
     private static final int MAX_RUNNING = 50_000;
 
     private final MemberOptions options;
     private final Class<? extends Claim> claims;
     private final Room room = new Room(MAX_RUNNING, Runtime.getRuntime().maxMemory() / 8);
-
-    /** By the hash of a claim. */
-    private final List<Lock> turns =
-            Stream.<Lock>generate(ReentrantLock::new).limit(TURNS).toList();
+    private final UnsavedOutcomes unsaved =
+            new UnsavedOutcomes(Runtime.getRuntime().maxMemory() / 32, Path.of(System.getProperty("java.io.tmpdir")));
+    private final Turns turns = new Turns();
 
     final ClusterClient client;
 
@@ -187,13 +184,31 @@ final class Gateway {
         }
     }
 
-    private static void claimAndRun(Claim claim, String digest, Invocation call, CompletableFuture<Entry> claimed) {
+    private void claimAndRun(Claim claim, String digest, Invocation call, CompletableFuture<Entry> claimed) {
         String self = Weft.currentThread().id();
         Entry entry = Objects.requireNonNull(Entry.of(Weft.uncancellable(() -> claim.claim(digest, self))));
         claimed.complete(entry);
         if (entry.thread().equals(self)) {
-            String outcome = outcomeOf(call);
-            Weft.uncancellable(() -> claim.settle(self, outcome, System.currentTimeMillis()));
+            unsaved.keep(outcomeOf(call)).saveWith(outcome -> settle(claim, self, outcome));
+        }
+    }
+
+    /** A full memory may refuse the outcome. The method has run, so the call goes on running until there is room. */
+    private static void settle(Claim claim, String self, String outcome) {
+        for (int tries = 0; ; tries++) {
+            try {
+                Weft.uncancellable(() -> claim.settle(self, outcome, System.currentTimeMillis()));
+                return;
+            } catch (RefusedError e) {
+                if (tries == 0) {
+                    LOG.warn("The outcome of call {} waits to be saved: {}", Weft.keyOf(claim), e.getMessage());
+                }
+            }
+            try {
+                Thread.sleep(SETTLE_EVERY);
+            } catch (InterruptedException _) {
+                // It is too late to cancel the call.
+            }
         }
     }
 
@@ -263,13 +278,7 @@ final class Gateway {
 
     /** A call's readers all wake at its end, and its node would make a copy of the outcome for each at once. */
     private @Nullable Entry inTurn(Claim claim, Supplier<List<String>> fetch) {
-        Lock turn = turns.get(Math.floorMod(Weft.keyOf(claim).hashCode(), TURNS));
-        turn.lock();
-        try {
-            return Entry.of(fetch.get());
-        } finally {
-            turn.unlock();
-        }
+        return Entry.of(turns.take(Weft.keyOf(claim), fetch));
     }
 
     private Entry existing(String key, Claim claim) {

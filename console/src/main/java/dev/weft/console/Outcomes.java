@@ -20,9 +20,19 @@ final class Outcomes {
             return AppJson.write(state("succeeded").putPOJO("result", result), declared);
         } catch (RuntimeException | StackOverflowError | LinkageError e) {
             String why = e instanceof JacksonException unfit ? unfit.getOriginalMessage() : e.toString();
-            return AppJson.write(
-                    state("succeeded").put("resultError", "the result cannot be written as JSON: " + cut(why)));
+            return resultError("the result cannot be written as JSON: " + cut(why));
         }
+    }
+
+    /** An outcome with no result stays as it is, since its message is short. */
+    static String withoutResult(String outcome, String why) {
+        return outcome.startsWith("{\"state\":\"succeeded\",\"result\":")
+                ? resultError("the result is lost, since " + why)
+                : outcome;
+    }
+
+    private static String resultError(String why) {
+        return AppJson.write(state("succeeded").put("resultError", why));
     }
 
     static String running() {

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 public final class Ref implements Writable {
     public static final int MAX_KEY_BYTES = 4096;
 
+    /** The class of the objects that remember the calls over HTTP. */
+    public static final String CLAIM_TYPE = "dev.weft.claims.SharedClaim";
+
     private final byte[] bytes;
     private final long hash;
 

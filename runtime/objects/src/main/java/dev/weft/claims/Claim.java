@@ -1,5 +1,6 @@
 package dev.weft.claims;
 
+import dev.weft.model.Ref;
 import java.util.List;
 
 /**
@@ -15,7 +16,7 @@ import java.util.List;
  */
 public interface Claim {
     /** The shared class. It is woven like the application's, so it must come from the application's loader. */
-    String CLASS = "dev.weft.claims.SharedClaim";
+    String CLASS = Ref.CLAIM_TYPE;
 
     /** Claims the key unless it is claimed. The caller has won if the entry names its thread. */
     List<String> claim(String request, String thread);

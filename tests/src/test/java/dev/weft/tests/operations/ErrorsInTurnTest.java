@@ -132,7 +132,6 @@ class ErrorsInTurnTest {
     }
 
     @Test
-    @KnownBug(value = "http-errors-in-turn", failsWith = "the time until the last caller's answer")
     void allWhoWaitForOneCallAreAnsweredInTime() throws Exception {
         try (TestCluster cluster = TestCluster.start("waiting-callers", ClusterSpec.of(3, List.of(APP)));
                 Web web = Web.startWith(cluster, APP);

@@ -9,7 +9,6 @@ import dev.weft.RefusedError;
 import dev.weft.Shared;
 import dev.weft.Weft;
 import dev.weft.local.ClusterSpec;
-import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.TestApps;
 import dev.weft.tests.harness.TestCluster;
 import java.nio.file.Path;
@@ -62,6 +61,11 @@ class FullMemoryCallsTest {
                 Thread.sleep(100);
             }
             return use();
+        }
+
+        @Exposed
+        public String reportAfter(Crate gate) throws InterruptedException {
+            return "line ".repeat(100_000) + useAfter(gate);
         }
     }
 
@@ -127,7 +131,6 @@ class FullMemoryCallsTest {
     }
 
     @Test
-    @KnownBug(value = "full-memory-fails-a-call", failsWith = "the call's outcome.*\"failed\".*because the memory of")
     void aCallThatSucceedsWhileTheMemoryIsFullIsStoredAsSucceeded() throws Exception {
         try (Web web = Web.startWith(cluster, APP)) {
             String uses = Web.callOf(Crate.class, "booked", "uses");
@@ -136,6 +139,9 @@ class FullMemoryCallsTest {
             assertThat(web.call("booking", 0, Web.callOf(Crate.class, "booked", "useAfter", "gate"))
                             .status())
                     .isEqualTo(202);
+            String reports = Web.callOf(Crate.class, "reported", "uses");
+            web.run(reports);
+            web.call("report", 0, Web.callOf(Crate.class, "reported", "reportAfter", "gate"));
             cluster.run(Packer.class).awaitSuccess();
 
             web.run(Web.callOf(Crate.class, "gate", "use"));
@@ -143,15 +149,17 @@ class FullMemoryCallsTest {
             assertThat(web.get("v1/calls/booking?wait=10").text())
                     .as("the call's outcome")
                     .doesNotContain("\"failed\"");
+            Await.until(() -> web.run(reports).field("result"), "1"::equals);
+            assertThat(web.get("v1/calls/report?wait=3").field("state")).isNotEqualTo("failed");
 
             cluster.run(Unpacker.class).awaitSuccess();
             Web.Answer stored = Await.until(() -> web.get("v1/calls/booking"), answer -> answer.status() == 200);
             assertThat(stored.text()).as("the call's outcome").contains("\"succeeded\"");
+            assertThat(web.get("v1/calls/report?wait=30").field("result")).endsWith("line 1");
         }
     }
 
     @Test
-    @KnownBug(value = "full-memory-refuses-ids", failsWith = "transaction-key\\[[^\n]* because the memory of")
     void aTransactionWithAnIdMayDeleteAndWriteWhatAddsNothing() throws Exception {
         cluster.run(Packer.class).awaitSuccess();
         cluster.run(CleanUp.class).awaitSuccess();

@@ -116,7 +116,6 @@ class LargeAnswersTest {
     }
 
     @Test
-    @KnownBug(value = "results-exhaust-the-console", failsWith = "the ended console.*OutOfMemoryError", racy = true)
     void theConsoleOutlivesManyLargeResultsAtOnce() throws Exception {
         try (TestCluster cluster = start("many-results", LARGE_HEAP);
                 Web web = Web.start(cluster, List.of(APP), SMALL_HEAP);

@@ -1,8 +1,10 @@
 package dev.weft.thread.resident;
 
 import dev.weft.RefusedError;
+import dev.weft.model.Ref;
 import dev.weft.store.memory.MemoryBudget;
 import dev.weft.thread.base.LocalMember;
+import dev.weft.thread.change.TransactionKeys;
 import dev.weft.thread.state.ResidentBody.Making;
 import dev.weft.thread.state.ResidentObject;
 
@@ -10,6 +12,11 @@ import dev.weft.thread.state.ResidentObject;
 public final class Growth {
     /** Numbers are stored in as few bytes as they need, so a write that only counts or sets a time may add this many. */
     private static final int SLIGHT_BYTES = 16;
+
+    /** A transaction's ID or a call's outcome of up to this size may use the reserve. */
+    private static final int RECORD_BYTES = 1 << 10;
+
+    private static final byte[] CLAIMS = Ref.prefix(Ref.CLAIM_TYPE);
 
     private Growth() {}
 
@@ -21,15 +28,22 @@ public final class Growth {
         byte[] last = resident.state();
         long more = last == null ? state.length : state.length - last.length;
         if (more > 0 && resident.making() != Making.LOADING) {
-            boolean slight = last != null && more <= SLIGHT_BYTES;
-            String node = local.shards()
-                    .room()
-                    .nodeWithout(resident.shard, slight ? more : more + MemoryBudget.FOR_SLIGHT_GROWTH);
+            String node =
+                    local.shards().room().nodeWithout(resident.shard, more + toLeave(resident.ref, last == null, more));
             if (node != null) {
                 throw refusal(
                         resident.ref + (last == null ? " cannot be made" : " cannot grow by " + more + " bytes"), node);
             }
         }
+    }
+
+    /** How much of the reserve that growth must leave to others. Records of work that has been let in may use half of it. */
+    private static long toLeave(Ref ref, boolean isNew, long more) {
+        if (!isNew && more <= SLIGHT_BYTES) {
+            return 0;
+        }
+        boolean isRecord = isNew ? TransactionKeys.isId(ref) : ref.startsWith(CLAIMS);
+        return isRecord && more <= RECORD_BYTES ? MemoryBudget.FOR_SLIGHT_GROWTH / 2 : MemoryBudget.FOR_SLIGHT_GROWTH;
     }
 
     /** The same, for a page of a backup. */

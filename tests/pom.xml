@@ -189,7 +189,7 @@
           </execution>
         </executions>
       </plugin>
-      <!-- An application's own logging and coverage. They stay off the tests' class path, which has the runtime's. -->
+      <!-- An application's own logging, coverage and Scala. They stay off the tests' class path, which has the runtime's, or stand-ins. -->
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
         <version>3.8.1</version>
@@ -215,6 +215,34 @@
               </artifactItems>
               <stripVersion>true</stripVersion>
               <outputDirectory>${project.build.directory}/logback</outputDirectory>
+            </configuration>
+          </execution>
+          <execution>
+            <id>scala</id>
+            <phase>process-test-resources</phase>
+            <goals>
+              <goal>copy</goal>
+            </goals>
+            <configuration>
+              <artifactItems>
+                <artifactItem>
+                  <groupId>org.scala-lang</groupId>
+                  <artifactId>scala-compiler</artifactId>
+                  <version>2.13.18</version>
+                </artifactItem>
+                <artifactItem>
+                  <groupId>org.scala-lang</groupId>
+                  <artifactId>scala-reflect</artifactId>
+                  <version>2.13.18</version>
+                </artifactItem>
+                <artifactItem>
+                  <groupId>org.scala-lang</groupId>
+                  <artifactId>scala-library</artifactId>
+                  <version>2.13.18</version>
+                </artifactItem>
+              </artifactItems>
+              <stripVersion>true</stripVersion>
+              <outputDirectory>${project.build.directory}/scala</outputDirectory>
             </configuration>
           </execution>
           <execution>

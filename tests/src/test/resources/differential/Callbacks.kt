@@ -5,6 +5,9 @@ import dev.weft.Shared
 import java.util.function.BiFunction
 import java.util.function.Consumer
 import java.util.function.Supplier
+import kotlin.coroutines.Continuation
+import kotlin.coroutines.EmptyCoroutineContext
+import kotlin.coroutines.startCoroutine
 
 class Booking(var note: String = "new")
 
@@ -56,8 +59,17 @@ inline fun Dock.visit(crossinline action: (Booking) -> Unit) = each { action(it)
 
 fun Carrier.countersign(booking: Booking) = sign(booking)
 
+fun Carrier.remember(booking: Booking) = seen.add(booking.note)
+
+interface Recording {
+    val seen: MutableList<String>
+
+    fun record(dock: Dock) = dock.each { seen.add(it.note) }
+}
+
 @Shared
-class Carrier : BiFunction<Dock, String, Unit>, Supplier<String> {
+class Carrier : Recording, BiFunction<Dock, String, Unit>, Supplier<String> {
+    override val seen = mutableListOf<String>()
     private var name = "Kestrel"
     private val own = Booking()
 
@@ -73,7 +85,17 @@ class Carrier : BiFunction<Dock, String, Unit>, Supplier<String> {
 
     fun part(index: Int = 0) = listOf(own)[index]
 
-    @Synchronized override fun get() = name + own.note
+    @Synchronized override fun get() = name + own.note + seen
+
+    fun note(booking: Booking, into: MutableList<String> = seen) {
+        into.add(booking.note)
+    }
+
+    inner class Visitor {
+        private fun notes() = seen
+
+        fun visit(dock: Dock) = dock.each { notes().add(it.note) }
+    }
 
     private fun besideAnother(dock: Dock, other: Carrier) = dock.each { other.get().let { part(0).note = it } }
 
@@ -123,6 +145,16 @@ class Carrier : BiFunction<Dock, String, Unit>, Supplier<String> {
             "defaultFromAMethod" -> dock.markAfterAHop(this)
             "defaultInAnInterface" -> dock.open()
             "defaultThatIsALambda" -> dock.perform()
+            "lambdaInAnInterface" -> record(dock)
+            "lambdaInACoroutine" ->
+                suspend { dock.each { seen.add(it.note) } }
+                    .startCoroutine(Continuation(EmptyCoroutineContext) { it.getOrThrow() })
+            "lambdaInAnInnerClass" -> Visitor().visit(dock)
+            "referenceWhoseDefaultIsAPart" -> dock.each(::note)
+            "partByAnExtension" -> dock.each { remember(it) }
+            "partOfEitherObject" ->
+                dock.each { (if (it.note == "new") this else dev.weft.Weft.get(Carrier::class.java, "another")).seen.add("if") }
+            "partByASafeCall" -> dock.each { booking -> takeIf { booking.note == "new" }?.seen?.add("safe") }
             else -> error(way)
         }
     }

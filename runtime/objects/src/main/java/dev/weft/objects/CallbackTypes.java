@@ -1,9 +1,11 @@
 package dev.weft.objects;
 
 import dev.weft.Shared;
+import dev.weft.objects.shared.DefaultsStubs;
 import dev.weft.objects.shared.SharedInterfaces;
 import dev.weft.objects.shared.SharedObject;
 import dev.weft.values.naming.AppLambdas;
+import dev.weft.values.naming.Captures;
 import dev.weft.values.reflect.Classes;
 import dev.weft.values.reflect.Fields;
 import dev.weft.values.reflect.JdkValues;
@@ -56,7 +58,7 @@ final class CallbackTypes {
     }
 
     private static boolean isOuterObject(Field field) {
-        return field.isSynthetic() && field.getName().startsWith("this$");
+        return field.isSynthetic() && Captures.isOuterObject(field.getName());
     }
 
     /** Whether objects of this class are callbacks, and may hold something that can change. */
@@ -89,8 +91,16 @@ final class CallbackTypes {
                 && Fields.of(type).stream().noneMatch(CallbackTypes::isOuterObject);
     }
 
-    /** The class whose code makes objects of the type. Kotlin names it only in the name of a class that it has inlined there. */
+    /** The class or interface in whose source objects of the type are made. Kotlin may keep an interface's code in a class beside it. */
     private static @Nullable Class<?> maybeHost(Class<?> type) {
+        Class<?> holder = maybeHolder(type);
+        return holder == null || DefaultsStubs.typeServedBy(holder.getName()).equals(holder.getName())
+                ? holder
+                : holder.getEnclosingClass();
+    }
+
+    /** The class whose code makes objects of the type. Kotlin names it only in the name of a class that it has inlined there. */
+    private static @Nullable Class<?> maybeHolder(Class<?> type) {
         if (type.isHidden()) {
             return AppLambdas.maybeHost(type);
         }

@@ -22,9 +22,7 @@ public final class InnerMethods {
             Map<String, Operation> all = new HashMap<>();
             for (Method method : type.getDeclaredMethods()) {
                 if (!Modifier.isStatic(method.getModifiers())) {
-                    String descriptor = MethodType.methodType(method.getReturnType(), method.getParameterTypes())
-                            .descriptorString();
-                    all.put(method.getName() + descriptor, Operation.ofInner(method));
+                    all.put(signatureOf(method), Operation.ofInner(method));
                 }
             }
             return all;
@@ -33,6 +31,12 @@ public final class InnerMethods {
 
     private InnerMethods() {}
 
+    static String signatureOf(Method method) {
+        return method.getName()
+                + MethodType.methodType(method.getReturnType(), method.getParameterTypes())
+                        .descriptorString();
+    }
+
     /** The class goes as its distance from the object's, since an edit may give an anonymous class another name. */
     public static @Nullable Object[] values(
             Class<?> owner, String signature, Object inner, @Nullable Object[] arguments) {
@@ -40,16 +44,24 @@ public final class InnerMethods {
         for (Class<?> type = inner.getClass(); type != owner; type = type.getSuperclass()) {
             distance++;
         }
+        return join(distance, signature, inner, arguments);
+    }
+
+    static @Nullable Object[] join(
+            Object declarer, String method, @Nullable Object receiver, @Nullable Object[] arguments) {
         @Nullable Object[] values = new Object[BEFORE_ARGUMENTS + arguments.length];
-        values[0] = distance;
-        values[1] = signature;
-        values[2] = inner;
+        values[0] = declarer;
+        values[1] = method;
+        values[2] = receiver;
         System.arraycopy(arguments, 0, values, BEFORE_ARGUMENTS, arguments.length);
         return values;
     }
 
     /** Null if this version of the class has no such method. */
     static @Nullable Operation maybeOf(@Nullable Object[] values) {
+        if (values[0] instanceof Class<?> host) {
+            return StaticLambdas.maybeOf(host, (String) Objects.requireNonNull(values[1]));
+        }
         Class<?> owner = Objects.requireNonNull(values[2]).getClass();
         for (int left = (int) Objects.requireNonNull(values[0]); left > 0 && owner != null; left--) {
             owner = owner.getSuperclass();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.local.ClusterSpec;
 import dev.weft.tests.differential.programs.KotlinCallbacks;
+import dev.weft.tests.differential.programs.ScalaCallbacks;
 import dev.weft.tests.harness.Command;
 import dev.weft.tests.harness.ExpectedFailure;
 import dev.weft.tests.harness.KnownBug;
@@ -42,12 +43,17 @@ class DifferentialTest {
             .toList();
 
     @TestFactory
-    Stream<DynamicTest> outcomesAgree(@TempDir Path kotlinClasses) throws IOException, InterruptedException {
+    Stream<DynamicTest> outcomesAgree(@TempDir Path compiled) throws IOException, InterruptedException {
         List<Path> app = new ArrayList<>(APP);
-        if (Rounds.programs(FILTER).values().stream()
-                .anyMatch(one -> one.getDeclaringClass() == KotlinCallbacks.class)) {
-            app.addAll(KotlinCompiler.compile("differential/Callbacks.kt", kotlinClasses));
+        Compilers compilers = new Compilers(compiled);
+        if (isPicked(KotlinCallbacks.class)) {
+            compilers.kotlin("differential/Callbacks.kt");
+            compilers.kotlin("differential/Interfaces.kt", "-jvm-default=disable");
         }
+        if (isPicked(ScalaCallbacks.class)) {
+            compilers.scala("differential/Callbacks.scala");
+        }
+        app.addAll(compilers.await());
         String plain;
         String clustered;
         try (Command single = TestCluster.runSingle(app, Rounds.class, FILTER, "0", "1", "2");
@@ -68,6 +74,10 @@ class DifferentialTest {
                         () -> ExpectedFailure.run(
                                 program.getValue().getAnnotation(KnownBug.class),
                                 () -> compareRounds(program.getKey(), program.getValue(), expected, actual))));
+    }
+
+    private static boolean isPicked(Class<?> chapter) {
+        return Rounds.programs(FILTER).values().stream().anyMatch(one -> one.getDeclaringClass() == chapter);
     }
 
     private static void compareRounds(

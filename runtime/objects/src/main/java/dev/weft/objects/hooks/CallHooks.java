@@ -3,6 +3,7 @@ package dev.weft.objects.hooks;
 import dev.weft.objects.InnerMethods;
 import dev.weft.objects.ObjectSpace;
 import dev.weft.objects.OwnCall;
+import dev.weft.objects.StaticLambdas;
 import dev.weft.objects.shared.FieldMarks;
 import dev.weft.objects.shared.Identity;
 import dev.weft.thread.state.Frame;
@@ -81,6 +82,18 @@ public final class CallHooks {
             throws Throwable {
         return ObjectSpace.currentDispatch()
                 .callInner(Identity.require(outer), InnerMethods.values(owner, signature, inner, arguments));
+    }
+
+    /** Whether a lambda's static body that may get a part of this object must be sent there. */
+    public static boolean sendsLambda(@Nullable Object outer) {
+        return isAway(outer) && ObjectSpace.canSendStubs();
+    }
+
+    /** Runs such a body on the object's owner. */
+    public static @Nullable Object callLambda(
+            Object outer, Class<?> host, String signature, @Nullable Object[] arguments) throws Throwable {
+        return ObjectSpace.currentDispatch()
+                .callInner(Identity.require(outer), StaticLambdas.values(host, signature, arguments));
     }
 
     /** Whether this is a live body, or a scan's private copy, that the calling thread is not in. */

@@ -3,16 +3,20 @@ package dev.weft.weave.analysis;
 import dev.weft.objects.shared.Use;
 import dev.weft.values.bytecode.Listing;
 import dev.weft.values.bytecode.Operands;
+import dev.weft.values.naming.Captures;
 import dev.weft.weave.code.Names;
 import dev.weft.weave.hierarchy.Hierarchy;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
+import java.lang.classfile.TypeKind;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.StoreInstruction;
 import java.lang.classfile.instruction.TypeCheckInstruction;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
@@ -21,7 +25,7 @@ import java.util.stream.IntStream;
 
 /**
  * Finds out whether a callback may get a part of its own object: as a method's result, from a field, or through a lambda that it
- * makes. It follows the object through casts, locals, a compiler's static methods, and the constructors of nested classes.
+ * makes. It follows the object through casts, locals, branches, helpers, and the constructors of nested classes.
  */
 public final class PartsOfSelf {
     private final Hierarchy hierarchy;
@@ -56,7 +60,16 @@ public final class PartsOfSelf {
     }
 
     private boolean viaOuterObject() {
-        return IntStream.range(0, listing.size()).anyMatch(i -> CallsToSelf.givesOuter(listing, i) && viaValueOf(i));
+        return IntStream.range(0, listing.size())
+                .anyMatch(i -> (CallsToSelf.givesOuter(listing, i) || givesRenamedThis(i)) && viaValueOf(i));
+    }
+
+    /** Kotlin gives {@code this} another name in inlined code. */
+    private boolean givesRenamedThis(int index) {
+        return listing.at(index) instanceof FieldInstruction read
+                && Captures.isThis(read.name().stringValue())
+                && read.typeSymbol().isClassOrInterface()
+                && hierarchy.isShareable(Names.of(read.typeSymbol()));
     }
 
     private boolean viaLocal(int store, int slot) {
@@ -69,7 +82,12 @@ public final class PartsOfSelf {
             return false;
         }
         followed.set(producer);
-        return value.consumers.stream().anyMatch(consumer -> viaUse(consumer, value));
+        return viaUsesOf(value);
+    }
+
+    private boolean viaUsesOf(Operands.Value value) {
+        return value.consumers.stream().anyMatch(consumer -> viaUse(consumer, value))
+                || value.merges().stream().anyMatch(this::viaUsesOf);
     }
 
     private boolean viaUse(int index, Operands.Value self) {
@@ -85,24 +103,47 @@ public final class PartsOfSelf {
                         && !hierarchy.isImmutable(read.typeSymbol())
                         && new Uses(listing, operands).of(index) != Use.PEEK;
             case InvokeInstruction call
-            when call.opcode() == Opcode.INVOKESTATIC ->
-                isShared(self)
-                        && call.name().stringValue().contains("$")
-                        && viaParameter(call, place, isDropped(index));
-            case InvokeInstruction call
             when call.name().equalsString(Names.CONSTRUCTOR) ->
                 call.owner().asInternalName().contains("$") && viaParameter(call, place, true);
+            case InvokeInstruction call
+            when call.opcode() == Opcode.INVOKESTATIC || place > 0 ->
+                isHelper(call, place, self) && viaParameter(call, place, isDropped(index));
             case InvokeInstruction call ->
-                place == 0
-                        && isShared(self)
-                        && !call.name().equalsString("getClass")
+                !call.name().equalsString("getClass")
                         && !hierarchy.isImmutable(call.typeSymbol().returnType())
-                        && !isDropped(index);
+                        && !isDropped(index)
+                        && (isShared(self)
+                                || (call.owner().asSymbol().equals(self.type) && viaParameter(call, 0, false)));
             case null, default -> false;
         };
     }
 
-    /** False for an inner object, whose own methods each have a prologue. */
+    /**
+     * Whether the method runs where it is called, and is a compiler's own or knows what it gets in that slot. One that takes any
+     * object, as a logger does, is not followed.
+     */
+    private boolean isHelper(InvokeInstruction call, int slot, Operands.Value self) {
+        boolean isStatic = call.opcode() == Opcode.INVOKESTATIC;
+        ClassDesc type = typeInSlot(call.typeSymbol(), isStatic ? slot : slot - 1);
+        if (!isStatic && hierarchy.isShareable(call.owner().asInternalName())) {
+            return false;
+        }
+        if (!isShared(self)) {
+            return type.equals(self.type);
+        }
+        return (isStatic && call.name().stringValue().contains("$"))
+                || (type.isClassOrInterface() && hierarchy.isShareable(Names.of(type)));
+    }
+
+    private static ClassDesc typeInSlot(MethodTypeDesc method, int slot) {
+        int parameter = 0;
+        for (int next = 0; next < slot; parameter++) {
+            next += TypeKind.from(method.parameterType(parameter)).slotSize();
+        }
+        return method.parameterType(parameter);
+    }
+
+    /** False for an inner object. Its own methods each have a prologue, so only what they return counts. */
     private boolean isShared(Operands.Value self) {
         return hierarchy.mayBeShared(self.type);
     }

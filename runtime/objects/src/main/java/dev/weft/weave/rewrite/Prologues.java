@@ -1,5 +1,6 @@
 package dev.weft.weave.rewrite;
 
+import dev.weft.objects.StaticLambdas;
 import dev.weft.objects.shared.DefaultsStubs;
 import dev.weft.objects.shared.Operation;
 import dev.weft.values.naming.Captures;
@@ -8,7 +9,7 @@ import dev.weft.weave.analysis.PartsOfSelf;
 import dev.weft.weave.analysis.Polls;
 import dev.weft.weave.code.Boxing;
 import dev.weft.weave.code.Names;
-import dev.weft.weave.hierarchy.ClassInfo.FieldInfo;
+import dev.weft.weave.hierarchy.Hierarchy;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Instruction;
@@ -23,6 +24,7 @@ import java.lang.constant.DirectMethodHandleDesc;
 import java.lang.constant.MethodHandleDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** The start of a method or a lambda that may belong to a shared object, which sends the call where it must run. */
 final class Prologues {
@@ -31,13 +33,14 @@ final class Prologues {
     private Prologues() {}
 
     static void write(WovenMethod site) {
-        if (site.is(ClassFile.ACC_STATIC) && site.owner.shareable) {
-            kotlinLambda(site);
+        if (StaticLambdas.isBody(site.method)) {
+            staticLambda(site);
         }
         if (isDefaultsStub(site)) {
             defaultsStub(site);
         }
-        if (site.is(ClassFile.ACC_STATIC | ClassFile.ACC_BRIDGE)
+        if (site.is(ClassFile.ACC_STATIC)
+                || onlyForwards(site)
                 || site.isNamed(Names.CONSTRUCTOR)
                 || site.isNamed("finalize")) {
             return;
@@ -50,6 +53,14 @@ final class Prologues {
         } else if (site.owner.shareable || !site.owner.pathToOuter.isEmpty()) {
             companion(site);
         }
+    }
+
+    /** A bridge to another method of the object leaves the prologue to that. Kotlin also has bridges to static methods. */
+    private static boolean onlyForwards(WovenMethod site) {
+        return site.is(ClassFile.ACC_BRIDGE)
+                && IntStream.range(0, site.listing.size())
+                        .noneMatch(i -> site.listing.is(i, Opcode.INVOKESTATIC)
+                                && site.operands.inputs(i).stream().anyMatch(input -> input.isThis));
     }
 
     /** A body that has no prologue to send it may run outside its object, so its calls on that object say so. */
@@ -166,9 +177,7 @@ final class Prologues {
         Label here = code.newLabel();
         int outer = site.newLocal(TypeKind.REFERENCE);
         code.aload(0);
-        for (FieldInfo link : site.owner.pathToOuter) {
-            code.getfield(ClassDesc.ofInternalName(link.owner()), link.name(), link.type());
-        }
+        site.owner.pathToOuter.follow(code);
         code.dup().astore(outer);
         site.hook("isOutside");
         code.ifeq(here).aload(outer);
@@ -186,40 +195,72 @@ final class Prologues {
     }
 
     /**
-     * Kotlin's lambda bodies are static, and take their object as an argument. One that could only be refused elsewhere is
-     * sent to that object, as a method is. Any other runs where it is called, so that its arguments are not copied.
+     * The lambda bodies of Kotlin and Scala 2 are static, and take their object, or an inner object of that, as an argument. One
+     * that may get a part is sent to the object. Any other runs where it is called, so that its arguments are not copied.
      */
-    private static void kotlinLambda(WovenMethod site) {
-        if (site.owner.info.isInterface()
-                || !Operation.isKotlinLambda(
-                        site.method.methodName().stringValue(),
-                        site.method.flags().flagsMask())) {
+    private static void staticLambda(WovenMethod site) {
+        Hierarchy hierarchy = site.owner.hierarchy;
+        String host = site.owner.info.name();
+        int own = site.owner.shareable ? Captures.parameterForThis(site.method) : -1;
+        int index = own >= 0 ? own : Captures.parameterForThis(site.method, type -> leadsToItsObject(site.owner, type));
+        if (index < 0 || site.owner.model.majorVersion() < ClassFile.JAVA_7_VERSION) {
             return;
         }
         CodeBuilder code = site.code;
-        int index = Captures.parameterForThis(site.method);
-        if (index < 0) {
-            return;
-        }
         int self = code.parameterSlot(index);
+        boolean needsItsObject = needsItsObject(site, self);
         Label here = code.newLabel();
-        code.aload(self);
-        if (needsItsObject(site, self)) {
+        if (needsItsObject
+                && own >= 0
+                && Operation.isKotlinLambda(
+                        site.method.methodName().stringValue(),
+                        site.method.flags().flagsMask())) {
+            // Such a body is an operation of the shared class, which nodes of every level have.
+            code.aload(self);
             site.hook("frameOf");
             code.ifnonnull(here).aload(self);
-            code.loadConstant(Operation.methodKey(site.owner.info.name(), Polls.signature(site.method)));
+            code.loadConstant(Operation.methodKey(host, Polls.signature(site.method)));
             finish(site, "call", here);
-        } else {
-            site.hook("isOutside");
-            code.ifeq(here).aload(self).loadConstant(handle(site)).aconst_null();
-            finish(site, "inside", here);
+            return;
         }
+        String type = Names.of(site.method.methodTypeSymbol().parameterType(index));
+        int outer = site.newLocal(TypeKind.REFERENCE);
+        Label notLive = code.newLabel();
+        code.aload(self).ifnull(here).aload(self);
+        if (!hierarchy.isShareable(type)) {
+            OuterPath.of(hierarchy, hierarchy.info(type), host).follow(code);
+        }
+        code.dup().astore(outer);
+        site.hook("isOutside");
+        code.ifeq(notLive).aload(outer).loadConstant(handle(site)).aconst_null();
+        finish(site, "inside", notLive);
+        if (needsItsObject) {
+            code.aload(outer);
+            site.hook("sendsLambda");
+            code.ifeq(here).aload(outer).loadConstant(site.owner.desc).loadConstant(Polls.signature(site.method));
+            finish(site, "callLambda", here);
+        } else {
+            code.labelBinding(here);
+        }
+    }
+
+    /** Whether a {@code this} of that type is, or is inside, the shareable object in whose source the host's code was written. */
+    private static boolean leadsToItsObject(WovenClass host, ClassDesc type) {
+        if (!type.isClassOrInterface()) {
+            return false;
+        }
+        String name = Names.of(type);
+        return OuterPath.isWrittenIn(host.info.name(), name)
+                && (host.hierarchy.isShareable(name)
+                        || !OuterPath.of(host.hierarchy, host.hierarchy.info(name), host.info.name())
+                                .isEmpty());
     }
 
     private static boolean needsItsObject(WovenMethod site, int self) {
         for (int i = 0; i < site.listing.size(); i++) {
             if (site.listing.at(i) instanceof FieldInstruction read
                     && read.opcode() == Opcode.GETFIELD
+                    && site.owner.hierarchy.isShareable(read.owner().asInternalName())
                     && !site.owner.hierarchy.isImmutable(read.typeSymbol())
                     && site.listing.at(site.operands.producer(i, 0)) instanceof LoadInstruction load
                     && load.slot() == self) {
@@ -232,7 +273,9 @@ final class Prologues {
     private static MethodHandleDesc handle(WovenMethod site) {
         return MethodHandleDesc.ofMethod(
                 site.is(ClassFile.ACC_STATIC)
-                        ? DirectMethodHandleDesc.Kind.STATIC
+                        ? (site.owner.info.isInterface()
+                                ? DirectMethodHandleDesc.Kind.INTERFACE_STATIC
+                                : DirectMethodHandleDesc.Kind.STATIC)
                         : site.owner.info.isInterface()
                                 ? DirectMethodHandleDesc.Kind.INTERFACE_SPECIAL
                                 : DirectMethodHandleDesc.Kind.SPECIAL,

@@ -6,18 +6,15 @@ import dev.weft.weave.analysis.Purity;
 import dev.weft.weave.analysis.SharedRules;
 import dev.weft.weave.code.Names;
 import dev.weft.weave.hierarchy.ClassInfo;
-import dev.weft.weave.hierarchy.ClassInfo.FieldInfo;
 import dev.weft.weave.hierarchy.Hierarchy;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.MethodModel;
 import java.lang.constant.ClassDesc;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What is known of the class being woven. */
@@ -33,8 +30,8 @@ final class WovenClass {
     /** Whether this is the topmost class of a shareable line, which gets the field for the {@link Identity}. */
     final boolean root;
 
-    /** For an inner class of a shareable class: the fields that lead out to that object. Otherwise empty. */
-    final List<FieldInfo> pathToOuter;
+    /** Empty unless this is an inner class of a shareable class. */
+    final OuterPath pathToOuter;
 
     final Map<MethodModel, Listing> listings = new LinkedHashMap<>();
     final Set<String> recursive;
@@ -67,8 +64,9 @@ final class WovenClass {
             hierarchy.addAncestors(info.name());
         }
         this.root = shareable && !info.isInterface() && !hierarchy.isWoven(superclass());
-        this.pathToOuter =
-                shareable || model.majorVersion() < ClassFile.JAVA_7_VERSION ? List.of() : pathToOuter(hierarchy, info);
+        this.pathToOuter = shareable || model.majorVersion() < ClassFile.JAVA_7_VERSION
+                ? OuterPath.NONE
+                : OuterPath.of(hierarchy, info, info.name());
         for (MethodModel method : model.methods()) {
             method.code().ifPresent(code -> listings.put(method, new Listing(code)));
         }
@@ -83,21 +81,5 @@ final class WovenClass {
 
     String superclass() {
         return Objects.requireNonNullElse(info.superclass(), Names.OBJECT);
-    }
-
-    private static List<FieldInfo> pathToOuter(Hierarchy hierarchy, ClassInfo inner) {
-        for (FieldInfo field : inner.fields()) {
-            if (field.is(ClassFile.ACC_SYNTHETIC) && field.name().startsWith("this$")) {
-                String outer = Names.of(field.type());
-                if (hierarchy.isShareable(outer)) {
-                    return List.of(field);
-                }
-                List<FieldInfo> rest = pathToOuter(hierarchy, hierarchy.info(outer));
-                return rest.isEmpty()
-                        ? rest
-                        : Stream.concat(Stream.of(field), rest.stream()).toList();
-            }
-        }
-        return List.of();
     }
 }

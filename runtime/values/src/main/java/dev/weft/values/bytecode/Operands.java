@@ -45,6 +45,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,6 +68,8 @@ public final class Operands {
 
         private boolean lost;
 
+        private List<Value> merges = List.of();
+
         private Value(@Nullable ClassDesc type, boolean isThis) {
             this.type = type;
             this.isThis = isThis;
@@ -79,6 +82,16 @@ public final class Operands {
         /** Whether it also goes somewhere that was not followed. */
         public boolean isLost() {
             return lost;
+        }
+
+        /** The unknown values that it becomes where paths meet. */
+        public List<Value> merges() {
+            return merges;
+        }
+
+        private void mergeInto(Value union) {
+            merges = Stream.concat(merges.stream(), Stream.of(union)).toList();
+            lost = true;
         }
     }
 
@@ -179,8 +192,9 @@ public final class Operands {
         for (int i = 0; earlier != null && i < merged.size(); i++) {
             Value other = earlier.size() == merged.size() ? earlier.get(i) : unknown();
             if (other != merged.get(i)) {
-                other.lost = true;
-                merged.set(i, unknown()).lost = true;
+                Value union = unknown();
+                other.mergeInto(union);
+                merged.set(i, union).mergeInto(union);
             }
         }
         arriving.put(label, merged);

@@ -23,6 +23,7 @@ import java.lang.reflect.Field;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -59,12 +60,26 @@ public final class Captures {
         return roleOfName(field.getName());
     }
 
+    /** Whether a compiler gives this name to a {@code this} that has been captured. */
+    public static boolean isThis(String name) {
+        return roleOfName(name) == Role.THIS;
+    }
+
+    /** Whether a compiler gives this name to an inner object's field for its outer object. */
+    public static boolean isOuterObject(String name) {
+        return name.startsWith("this$") || name.equals("$outer");
+    }
+
     /** The index of the parameter in which a static lambda body has an object of its class for {@code this}, or -1. */
     public static int parameterForThis(MethodModel body) {
-        ClassDesc owner = body.parent().orElseThrow().thisClass().asSymbol();
+        return parameterForThis(body, body.parent().orElseThrow().thisClass().asSymbol()::equals);
+    }
+
+    /** The same, for the first {@code this} that has one of those types. */
+    public static int parameterForThis(MethodModel body, Predicate<ClassDesc> types) {
         return IntStream.range(0, body.methodTypeSymbol().parameterCount())
-                .filter(i -> body.methodTypeSymbol().parameterType(i).equals(owner)
-                        && roleOfParameter(body, i).equals(Optional.of(Role.THIS)))
+                .filter(i -> roleOfParameter(body, i).equals(Optional.of(Role.THIS))
+                        && types.test(body.methodTypeSymbol().parameterType(i)))
                 .findFirst()
                 .orElse(-1);
     }

@@ -4,14 +4,19 @@ import dev.weft.tests.differential.Run;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 
-/** Callbacks from Kotlin's own compiler. Their classes are in {@code Callbacks.kt}, which is compiled as the suite starts. */
+/** Callbacks from Kotlin's own compiler. Their classes are in {@code Callbacks.kt} and {@code Interfaces.kt}, which are compiled as the suite starts. */
 public final class KotlinCallbacks {
     private KotlinCallbacks() {}
 
-    @SuppressWarnings("unchecked")
     private static Object show(Run run, String way) throws ClassNotFoundException {
-        Class<?> carrier = Class.forName("callbacks.Carrier");
-        Class<?> dock = Class.forName("callbacks.Dock");
+        return show(run, "callbacks", way);
+    }
+
+    /** Has the carrier of that package use a dock in that way, and shows both. */
+    @SuppressWarnings("unchecked")
+    static Object show(Run run, String inPackage, String way) throws ClassNotFoundException {
+        Class<?> carrier = Class.forName(inPackage + ".Carrier");
+        Class<?> dock = Class.forName(inPackage + ".Dock");
         var _ = ((BiFunction<Object, String, ?>) run.fresh(carrier, 1)).apply(run.fresh(dock, 0), way);
         StringBuilder shown = new StringBuilder();
         // What round 0 wrote must outlast the kill and the restart.
@@ -108,5 +113,49 @@ public final class KotlinCallbacks {
 
     public static Object defaultThatIsALambda(Run run) throws ClassNotFoundException {
         return show(run, "defaultThatIsALambda");
+    }
+
+    public static Object lambdaInAnInterface(Run run) throws ClassNotFoundException {
+        return show(run, "lambdaInAnInterface");
+    }
+
+    public static Object lambdaInACoroutine(Run run) throws ClassNotFoundException {
+        return show(run, "lambdaInACoroutine");
+    }
+
+    public static Object lambdaInAnInnerClass(Run run) throws ClassNotFoundException {
+        return show(run, "lambdaInAnInnerClass");
+    }
+
+    public static Object referenceWhoseDefaultIsAPart(Run run) throws ClassNotFoundException {
+        return show(run, "referenceWhoseDefaultIsAPart");
+    }
+
+    public static Object partByAnExtension(Run run) throws ClassNotFoundException {
+        return show(run, "partByAnExtension");
+    }
+
+    public static Object partOfEitherObject(Run run) throws ClassNotFoundException {
+        return show(run, "partOfEitherObject");
+    }
+
+    public static Object partByASafeCall(Run run) throws ClassNotFoundException {
+        return show(run, "partByASafeCall");
+    }
+
+    public static Object oldInheritedMethod(Run run) throws ClassNotFoundException {
+        return show(run, "interfaces", "inheritedMethod");
+    }
+
+    public static Object oldLambdaInAnInterface(Run run) throws ClassNotFoundException {
+        return show(run, "interfaces", "lambdaInAnInterface");
+    }
+
+    public static Object oldVariableInAnInterface(Run run) throws ClassNotFoundException {
+        return show(run, "interfaces", "variableInAnInterface");
+    }
+
+    public static Object oldClassMadeInInlinedCode(Run run) throws ClassNotFoundException {
+        return show(run, "interfaces", "classMadeInInlinedCode");
     }
 }

@@ -102,6 +102,7 @@ final class LoneNode implements AutoCloseable {
     volatile List<Ref> listed = List.of(COUNTER);
     volatile Runnable whileLoading = () -> {};
     volatile boolean restoreFails;
+    volatile boolean isSynchronized;
     volatile boolean leased = true;
     volatile long leaseLeftNanos = Long.MAX_VALUE;
     volatile boolean lacksQuorum;
@@ -329,6 +330,7 @@ final class LoneNode implements AutoCloseable {
                 }
                 yield Replaced.NOTHING;
             }
+            case "isSynchronized" -> isSynchronized;
             case "failure" -> throw new AssertionError(arguments[0]);
             default -> false;
         };

@@ -39,19 +39,54 @@ class SignalInFailoverTest {
     }
 
     @Test
+    void aCancelEndsACallThatWouldTakeTheMonitor() throws Exception {
+        node.isSynchronized = true;
+        assertIsCancelledWithin(A_WHILE, cancelledCall());
+    }
+
+    @Test
+    void soDoesADeadline() throws Exception {
+        node.isSynchronized = true;
+        assertIsCancelledWithin(A_WHILE.multipliedBy(2), callWithin(A_WHILE));
+    }
+
+    @Test
+    void andTheLimitOfTryLock() throws Exception {
+        Outcome entry = node.threads.start(
+                null,
+                () -> {
+                    long monitor = node.threads.segment().monitorName(LoneNode.COUNTER);
+                    node.threads.signals().begin(Signals.Kind.TRY_LOCK, A_WHILE, monitor);
+                    node.threads.enter(LoneNode.COUNTER);
+                    return 0;
+                },
+                _ -> Reply.EMPTY);
+        assertIsCancelledWithin(A_WHILE.multipliedBy(2), entry);
+    }
+
+    @Test
     void aCancelEndsTheCall() {
+        Outcome call = cancelledCall();
+        expectTheKnownBug(() -> assertIsCancelledWithin(A_WHILE, call));
+    }
+
+    private Outcome cancelledCall() {
         Outcome call = call(() -> {});
         for (AtomicBoolean waits = new AtomicBoolean(); !waits.get(); node.awaitTicks(1)) {
             node.underLock(wiring -> waits.set(
                     Objects.requireNonNull(wiring.segments.get(call.thread())).isBlocked()));
         }
         node.threads.cancel(call.thread());
-        expectTheKnownBug(() -> assertIsCancelledWithin(A_WHILE, call));
+        return call;
+    }
+
+    private Outcome callWithin(Duration limit) {
+        return call(() -> node.threads.signals().begin(Signals.Kind.WITHIN, limit, 0));
     }
 
     @Test
     void aDeadlineEndsTheCall() {
-        Outcome call = call(() -> node.threads.signals().begin(Signals.Kind.WITHIN, A_WHILE, 0));
+        Outcome call = callWithin(A_WHILE);
         expectTheKnownBug(() -> assertIsCancelledWithin(A_WHILE.multipliedBy(2), call));
     }
 

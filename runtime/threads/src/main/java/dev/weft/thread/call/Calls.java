@@ -14,6 +14,7 @@ import dev.weft.thread.message.CallChain;
 import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.SegmentSignals;
 import dev.weft.thread.state.StreamStep;
 import dev.weft.thread.state.TaskGroup;
 import dev.weft.thread.state.ThreadSegment;
@@ -56,6 +57,10 @@ public final class Calls {
     final class Outgoing extends Route implements BooleanSupplier, Outcall {
         private State state = State.FINDING;
         private int bounces;
+
+        /** Whether the owner would begin by taking the monitor. It is null until a signal makes that matter. */
+        private @Nullable Boolean isEntry;
+
         private final int depth;
 
         // These three are set each time that it leaves.
@@ -229,6 +234,8 @@ public final class Calls {
         while (call.segment.attempt(call)) {
             if (call.state == State.FOUND) {
                 prepareAndLeave(call);
+            } else if (call.state == State.FINDING) {
+                call.isEntry = isEntry(call); // this may load classes, so it is not part of the step
             } else if (call.state != State.ANSWERED || take(call)) {
                 return true;
             }
@@ -240,7 +247,7 @@ public final class Calls {
     private boolean leave(Outgoing call) {
         ThreadSegment segment = call.segment;
         if (!owners.find(call)) {
-            return false;
+            return checkSignals(call);
         }
         if (call.isHere()) {
             call.state = State.HERE;
@@ -257,6 +264,28 @@ public final class Calls {
         }
         call.state = State.FOUND;
         return true;
+    }
+
+    /**
+     * Part of a step. A signal that would end the entry on its owner does so here, since a failover takes seconds. Returns true if it
+     * must first be known whether the call is an entry.
+     */
+    private static boolean checkSignals(Outgoing call) {
+        ThreadSegment segment = call.segment;
+        SegmentSignals signals = segment.signals();
+        if (signals == null || segment.unservedShard() != call.shard || segment.holdingMember(call.ref) != 0) {
+            return false;
+        }
+        if (Boolean.TRUE.equals(call.isEntry)) {
+            signals.checkEntry(call.ref, true);
+        }
+        return call.isEntry == null;
+    }
+
+    private boolean isEntry(Outgoing call) {
+        return call.op == Op.INVOKE
+                ? app.invoking().isSynchronized(call.ref, call.payload)
+                : call.op == Op.ENTER || call.op == TransactionOps.KEEP;
     }
 
     /** A step: done once the call has left. */

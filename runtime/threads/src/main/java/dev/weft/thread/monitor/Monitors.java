@@ -102,7 +102,7 @@ public final class Monitors {
             boolean isHeld =
                     resident.holder() == null ? heldByStuckThread.test(resident.ref) : resident.holder() != segment;
             // A hook or a constructor keeps the thread out as a holder does.
-            signals.checkEntry(resident, isHeld || (resident.maker() != null && resident.maker() != segment));
+            signals.checkEntry(resident.ref, isHeld || (resident.maker() != null && resident.maker() != segment));
         }
     }
 

@@ -4,6 +4,7 @@ import dev.weft.loop.HiddenInterrupts;
 import dev.weft.loop.Loop;
 import dev.weft.membership.Levels;
 import dev.weft.membership.Membership;
+import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
 import dev.weft.spi.InterruptWatch;
 import dev.weft.spi.Signals;
@@ -175,11 +176,11 @@ public final class SegmentSignals extends Signals {
     }
 
     /** Comes before each try to take the monitor. A load is not the thread's own work, so no signal ends it. */
-    public void checkEntry(ResidentObject resident, boolean isTaken) {
+    public void checkEntry(Ref object, boolean isTaken) {
         boolean isDue = timerNanos != NEVER && segment.loop().heldNanos() - timerNanos >= 0;
-        if ((isDue || mayEndEntry()) && !segment.isInsideLoad() && endsEntry(segment.monitorName(resident), isTaken)) {
+        if ((isDue || mayEndEntry()) && !segment.isInsideLoad() && endsEntry(segment.monitorName(object), isTaken)) {
             throw new CancellationException(
-                    "thread " + segment.id + " was cancelled before it had the monitor of " + resident.ref);
+                    "thread " + segment.id + " was cancelled before it had the monitor of " + object);
         }
     }
 

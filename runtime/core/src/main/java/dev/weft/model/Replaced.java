@@ -1,6 +1,7 @@
 package dev.weft.model;
 
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
 /**
@@ -13,6 +14,7 @@ import java.util.function.Predicate;
  * @param toChanged those whose types allow that they once led to any object in a changed field
  * @param unmarked whether a replaced object may be immutable, so that a method can have read it and have no mark
  * @param isReachedFrom whether any of these values may lead to something stale. It is right only until the state next changes
+ * @param losesHeldLock whether a lock that is held may have left the state. The same goes for it
  */
 public record Replaced(
         long fields,
@@ -20,6 +22,7 @@ public record Replaced(
         long elsewhere,
         long toChanged,
         boolean unmarked,
-        Predicate<List<Object>> isReachedFrom) {
-    public static final Replaced NOTHING = new Replaced(0, 0, 0, 0, false, _ -> false);
+        Predicate<List<Object>> isReachedFrom,
+        BooleanSupplier losesHeldLock) {
+    public static final Replaced NOTHING = new Replaced(0, 0, 0, 0, false, _ -> false, () -> false);
 }

@@ -244,11 +244,14 @@ final class UnwindSites {
         return listing.catches.stream().anyMatch(range -> listing.covers(range, site.call));
     }
 
-    /** The weaver's own locals, which have the frame and the holds of shared monitors, give the application nothing. */
+    /**
+     * The weaver's own locals, which have the frame and the holds of shared monitors, give the application nothing. The search for
+     * other loads begins at the call itself, since its handlers may cover nothing after it.
+     */
     private boolean holdsNoPart(Site site) {
         return site.values.areAllObjects(
                 type -> type.equals(Names.desc(Frame.class)) || hierarchy.isImmutable(type),
-                slot -> listing.loadsAfter(site.test, slot).stream().allMatch(this::leavesMonitor));
+                slot -> listing.loadsAfter(site.call - 1, slot).stream().allMatch(this::leavesMonitor));
     }
 
     /** Whether the load begins one of the two exits that {@link MonitorSites} writes. */

@@ -65,7 +65,8 @@ public final class Invocations {
             if (call.segment.isInsideLoad()) {
                 call.savedAnswer = bodies.answerWithoutHold(call.resident, call.payload);
             }
-            Frame frame = entries.begin(call, app.invoking().isSynchronized(call.ref, call.payload));
+            call.isSynchronized = app.invoking().isSynchronized(call.ref, call.payload);
+            Frame frame = entries.begin(call, call.isSynchronized);
             Meters.entered(frame);
             call.unfinished = bodies.entering(frame);
             if (call.canUnwind) {
@@ -138,8 +139,17 @@ public final class Invocations {
         } finally {
             frames.end(frame);
         }
-        if (call.thrown == null && call.holds && frame.wasResultRefused()) {
+        if (call.thrown != null || !frame.wasResultRefused()) {
+            return;
+        }
+        if (call.holds) {
             saves.undoForRefusedResult(call.segment, frame.resident);
+        } else if (call.isSynchronized) {
+            try (var _ = call.segment.loop().lock()) {
+                if (frame.resident.holder() == call.segment) {
+                    frame.resident.addRefusedResult(frame);
+                }
+            }
         }
     }
 

@@ -62,6 +62,8 @@ class Route extends PendingCall {
     /** When it last looked for its object, and in the end found it. A call is timed from then, so that a failover does not count against its method. */
     long foundNanos;
 
+    boolean isSynchronized;
+
     /** The call has taken the monitor for its method, and must leave it. */
     boolean holds;
 

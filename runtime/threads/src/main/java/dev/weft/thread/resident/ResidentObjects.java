@@ -160,8 +160,7 @@ public final class ResidentObjects {
 
     /** The segment leaves a frame while it holds an application lock, which may be in that object. */
     public void pin(ThreadSegment segment, ResidentObject resident) {
-        Frame frame = Objects.requireNonNull(segment.frame());
-        ResidentLocks.addPinner(resident, segment, frame.touched() | frame.readOnly);
+        ResidentLocks.addPinner(Objects.requireNonNull(segment.frame()));
         if (segment.ownLocks().pin(resident)) {
             use(resident);
         }

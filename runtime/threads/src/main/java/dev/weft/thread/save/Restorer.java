@@ -18,7 +18,9 @@ import dev.weft.thread.state.ResidentRefusal;
 import dev.weft.thread.state.Snapshots;
 import dev.weft.thread.state.TaskGroup;
 import dev.weft.thread.state.ThreadSegment;
+import dev.weft.thread.state.UndoneReads;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -206,7 +208,7 @@ public final class Restorer {
                 leftToWorkers = resident.leftToWorkers();
             }
         }
-        if (anyMayHoldPartsUnseen(resident)) {
+        if (anyMayGoOnWithStalePart(resident, saver)) {
             app.undoing().outliving(body, state);
         }
         changes.diff.detach((leftToWorkers | changes.lentBy(Frame::isDead)) & undone);
@@ -227,13 +229,21 @@ public final class Restorer {
             restartTransients(resident, saver, holdGoes);
             return true;
         }
-        Set<Frame> stale = StaleFrames.among(framesOf(resident), replaced);
+        List<Frame> lockers = StaleFrames.underLostLocks(framesOf(resident), replaced);
+        // The saver does not fail, and nothing makes a newcomer wait for the old holder of a permit or a stamp.
+        if (lockers.stream()
+                        .anyMatch(
+                                frame -> frame.segment == saver || frame.locks().mayHavePermitsOrStamps())
+                || (saver.locks().hasPinned() && replaced.losesHeldLock().getAsBoolean())) {
+            giveUp(resident, saver, "with a private lock that a thread held");
+            return true;
+        }
+        Set<Frame> stale = new HashSet<>(lockers);
+        stale.addAll(StaleFrames.among(framesOf(resident), replaced));
         try (var _ = local.loop.lock()) {
+            stale.addAll(UndoneReads.strandedBy(resident, saver, differs ? differing | replaced.toChanged() : 0));
             List<Frame> users = resident.frames.all().stream()
-                    .filter(frame -> frame.segment != saver
-                            && (stale.contains(frame)
-                                    || (StaleFrames.mayHaveRead(frame, differing, replaced)
-                                            && FrameLocks.isStrandedByUndoing(frame))))
+                    .filter(frame -> frame.segment != saver && stale.contains(frame))
                     .toList();
             failAll(saver, users);
             // A private lock that has been replaced is free, whoever had it.
@@ -279,10 +289,11 @@ public final class Restorer {
         Snapshots.letDeadOut(resident);
     }
 
-    /** Only an unwound frame shows all that it holds. Any other may go on with a stale part, so a change to that must be refused. */
-    private boolean anyMayHoldPartsUnseen(ResidentObject resident) {
+    /** A change to such a part must be refused. Only an unwound frame shows all that it holds, and the saver's go on in any case. */
+    private boolean anyMayGoOnWithStalePart(ResidentObject resident, ThreadSegment saver) {
         return framesOf(resident).stream()
-                .anyMatch(frame -> !frame.isDead() && frame.held() != 0 && !frame.isUnwound());
+                .anyMatch(frame ->
+                        !frame.isDead() && frame.held() != 0 && (frame.segment == saver || !frame.isUnwound()));
     }
 
     /** A call that had failed before the undoing can lose its unsaved changes too. */

@@ -138,6 +138,7 @@ public final class Saves {
     private final class Release implements Kind {
         @Override
         public byte[] encode(ThreadSegment saver, ResidentObject resident) {
+            requireNoRefusedWrites(saver, resident);
             byte[] state = whole(saver, resident);
             if (resident.tasks() != null) {
                 try (var _ = local.loop.lock()) {
@@ -151,6 +152,21 @@ public final class Saves {
         @Override
         public void refused(ThreadSegment saver, ResidentObject resident) {
             restorer.undoHold(saver, resident);
+        }
+    }
+
+    /** The holder may have caught the first error, so the release is refused too, and not undone in silence. */
+    private void requireNoRefusedWrites(ThreadSegment holder, ResidentObject resident) {
+        byte[] last = resident.state();
+        if (resident.ofRefusedResults() == 0 || last == null) {
+            return;
+        }
+        Object body = Objects.requireNonNull(resident.body());
+        Snapshots.freeze(holder, resident);
+        requireNoUpdate(resident, body);
+        if (app.encoding().compare(body, last).differing(resident.ofRefusedResults()) != 0) {
+            throw new RefusedError("All that this thread wrote under the monitor of " + resident.ref
+                    + " is undone, because it re-entered a synchronized method whose result was refused.");
         }
     }
 

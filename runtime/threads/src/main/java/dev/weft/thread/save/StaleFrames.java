@@ -2,6 +2,7 @@ package dev.weft.thread.save;
 
 import dev.weft.model.Replaced;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.FrameLocks;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -19,12 +20,24 @@ final class StaleFrames {
     }
 
     private static boolean mayHold(Frame frame, Replaced replaced) {
+        List<Object> values = frame.valuesInHand();
+        if (values == null || (replaced.unmarked() && frame.hasUsedState())) {
+            return mayHoldByMarks(frame, replaced);
+        }
+        return !values.isEmpty() && replaced.isReachedFrom().test(values);
+    }
+
+    /** The frames that may have a lock, a stamp or a permit which has left the state. No value need show that. */
+    static List<Frame> underLostLocks(List<Frame> frames, Replaced replaced) {
+        List<Frame> holders = frames.stream()
+                .filter(frame -> FrameLocks.mayExcludeOthers(frame) && mayHoldByMarks(frame, replaced))
+                .toList();
+        return !holders.isEmpty() && replaced.losesHeldLock().getAsBoolean() ? holders : List.of();
+    }
+
+    private static boolean mayHoldByMarks(Frame frame, Replaced replaced) {
         if (replaced.unmarked() && frame.hasUsedState()) {
             return true;
-        }
-        List<Object> values = frame.valuesInHand();
-        if (values != null) {
-            return !values.isEmpty() && replaced.isReachedFrom().test(values);
         }
         long withLostPlaces = replaced.renewed() == 0
                 ? 0
@@ -41,13 +54,5 @@ final class StaleFrames {
             return Frame.ALL_FIELDS;
         }
         return replaced.fields() == 0 ? 0 : replaced.fields() | replaced.elsewhere();
-    }
-
-    /** False only if the frame's marks name all that it has read, and none of it is in these fields. */
-    static boolean mayHaveRead(Frame frame, long fields, Replaced replaced) {
-        return fields != 0
-                && (frame.hasReadUnmarked
-                        || frame.isExposed()
-                        || ((frame.read | frame.readOnly | frame.touched()) & (fields | replaced.toChanged())) != 0);
     }
 }

@@ -204,7 +204,7 @@ public final class Frame extends FrameStack {
         return exposed;
     }
 
-    /** If the call is the outermost on a synchronized method, its hold is undone instead of released. */
+    /** If the call is on a synchronized method, its hold is undone instead of released. */
     public void refuseResult() {
         resultRefused = true;
     }

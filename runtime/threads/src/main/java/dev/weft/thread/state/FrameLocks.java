@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * What a call does with the application's own locks: private locks, monitors of plain objects, stamps and permits.
  *
  * <p>This is a {@link LazyPart}. The frame's own thread makes and writes it without the lock. So does an undoer, in
- * {@link #isStrandedByUndoing}. Each of those two sets its own volatile flag and then reads the other's, so one sees the other.
+ * {@link #mislead}. Each of those two sets its own volatile flag and then reads the other's, so one sees the other.
  */
 public final class FrameLocks {
     /** Stands in for a missing part. Nothing writes to it. */
@@ -24,6 +24,9 @@ public final class FrameLocks {
 
     /** Writes in the object have been undone since the call last asked for a private lock. */
     private volatile boolean mayHaveReadUndone;
+
+    /** What the thread's later frames in the object, which have ended, may have read or changed. Under the lock. */
+    private long usedByCallbacks;
 
     private boolean usesStamps;
 
@@ -76,7 +79,7 @@ public final class FrameLocks {
     }
 
     /** As {@link #mayHoldPrivateLock}, with permits and stamps. A new copy of the object would have all of those free. */
-    static boolean mayExcludeOthers(Frame frame) {
+    public static boolean mayExcludeOthers(Frame frame) {
         return mayHoldPrivateLock(frame) || frame.locks().mayHavePermitsOrStamps();
     }
 
@@ -124,8 +127,20 @@ public final class FrameLocks {
         }
     }
 
-    /** Writes in the frame's object have been undone. Returns whether the call waits where no undoing can wake it. */
-    public static boolean isStrandedByUndoing(Frame frame) {
+    long usedByCallbacks() {
+        return usedByCallbacks;
+    }
+
+    static void addUsedByCallbacks(Frame frame, long fields) {
+        inflate(frame).usedByCallbacks |= fields;
+    }
+
+    boolean isMisled() {
+        return mayHaveReadUndone;
+    }
+
+    /** Under the lock: the thread may have read an undone field. Returns whether the call waits where no undoing can wake it. */
+    static boolean mislead(Frame frame) {
         FrameLocks part = inflate(frame);
         part.mayHaveReadUndone = true;
         return part.waitsPrivately;

@@ -16,6 +16,7 @@ public abstract sealed class ResidentHold extends Monitor permits ResidentBody {
     private boolean holdIsExposed;
     private boolean holdIsVoid;
     private long abandoned;
+    private long ofRefusedResults;
     private volatile @Nullable SharedHold sharedHold;
 
     /** What an undoing of the hold must take back, though no state shows it. Null for nothing. Grows under the lock. */
@@ -48,6 +49,7 @@ public abstract sealed class ResidentHold extends Monitor permits ResidentBody {
     /** All that the hold has changed so far is saved. */
     public final void holdSaved() {
         heldTouched = 0;
+        ofRefusedResults = 0;
         forgetTakeBacks();
     }
 
@@ -71,6 +73,7 @@ public abstract sealed class ResidentHold extends Monitor permits ResidentBody {
     public final void holdUndone() {
         heldTouched = 0;
         abandoned = 0;
+        ofRefusedResults = 0;
         sharedHold = null;
         token = 0; // the old one names a hold that is void
         holdIsVoid = false;
@@ -88,6 +91,7 @@ public abstract sealed class ResidentHold extends Monitor permits ResidentBody {
         kept = null;
         heldTouched = 0;
         abandoned = 0;
+        ofRefusedResults = 0;
         token = 0;
         holdIsVoid = false;
         if (sharedHold != null) {
@@ -122,6 +126,16 @@ public abstract sealed class ResidentHold extends Monitor permits ResidentBody {
     /** A frame of the holder or of one of its streams ends, with these marks. */
     public final void addToHold(long marks) {
         heldTouched |= holder == null ? 0 : marks;
+    }
+
+    /** The result of a synchronized method that the holder has re-entered is refused. */
+    public final void addRefusedResult(Frame frame) {
+        ofRefusedResults |= frame.touched() | frame.locks().usedByCallbacks();
+    }
+
+    /** The fields in which the hold may have a change that must not be saved, and cannot be undone alone. */
+    public final long ofRefusedResults() {
+        return ofRefusedResults;
     }
 
     /** A frame of the hold ends while workers of its parallel streams may still store into these fields. */

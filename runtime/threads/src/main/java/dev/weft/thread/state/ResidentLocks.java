@@ -24,8 +24,20 @@ public final class ResidentLocks {
 
     private volatile boolean used;
 
-    /** The threads that may hold a private lock in the object between their calls, with the fields that it may be in. */
-    private Map<ThreadSegment, Long> pinners = Map.of();
+    /** What a thread's ended calls have done in the object while it held a private lock. */
+    private static final class Pin {
+        /** The fields that the lock may be in. */
+        long fields;
+
+        long read;
+        boolean isMisled;
+    }
+
+    /** The threads that may hold a private lock in the object between their calls. */
+    private Map<ThreadSegment, Pin> pinners = Map.of();
+
+    /** Whether an undoing has ever looked for {@linkplain UndoneReads misled} threads. Until then a new frame need not. */
+    private boolean hasMisled;
 
     /** Dead threads that may hold a private lock or monitor which an undoing has replaced with a free one. */
     private volatile List<ThreadSegment> holdersOfOldLocks = List.of();
@@ -48,12 +60,39 @@ public final class ResidentLocks {
         return used;
     }
 
-    public static void addPinner(ResidentObject resident, ThreadSegment segment, long fields) {
-        ResidentLocks part = inflate(resident);
+    /** The frame ends while its thread holds a private lock. */
+    public static void addPinner(Frame frame) {
+        ResidentLocks part = inflate(frame.resident);
         if (part.pinners.isEmpty()) {
             part.pinners = new LinkedHashMap<>(2);
         }
-        part.pinners.merge(segment, fields, (some, more) -> some | more);
+        Pin pin = part.pinners.computeIfAbsent(frame.segment, _ -> new Pin());
+        pin.fields |= frame.touched() | frame.readOnly;
+        pin.read |= UndoneReads.readBy(frame);
+        pin.isMisled |= frame.locks().isMisled();
+    }
+
+    /** These fields are undone. Returns the pinners, but for the saver, that may have read one. */
+    static List<ThreadSegment> misleadPinners(ResidentObject resident, ThreadSegment saver, long fields) {
+        ResidentLocks part = inflate(resident);
+        part.hasMisled = true;
+        List<ThreadSegment> misled = new ArrayList<>();
+        part.pinners.forEach((segment, pin) -> {
+            if (segment != saver && (pin.read & fields) != 0) {
+                pin.isMisled = true;
+                misled.add(segment);
+            }
+        });
+        return misled;
+    }
+
+    boolean hasMisled() {
+        return hasMisled;
+    }
+
+    boolean isMisledPinner(ThreadSegment segment) {
+        Pin pin = pinners.get(segment);
+        return pin != null && pin.isMisled;
     }
 
     /** The segment must be a pinner. */
@@ -67,7 +106,8 @@ public final class ResidentLocks {
 
     /** Whether another thread than that one may hold a private lock in one of those fields between its calls. */
     public boolean isPinnedBeside(ThreadSegment segment, long fields) {
-        return pinners.entrySet().stream().anyMatch(pin -> pin.getKey() != segment && (pin.getValue() & fields) != 0);
+        return pinners.entrySet().stream()
+                .anyMatch(pin -> pin.getKey() != segment && (pin.getValue().fields & fields) != 0);
     }
 
     public static void addHoldersOfOldLocks(ResidentObject resident, List<ThreadSegment> segments) {

@@ -166,6 +166,7 @@ public final class ResidentObject extends ResidentSaver {
         Frame frame = new Frame(segment, this, body());
         FrameTasks.begin(frame);
         frames.add(frame);
+        UndoneReads.entering(frame);
         segment.setFrame(frame);
         return frame;
     }
@@ -174,6 +175,7 @@ public final class ResidentObject extends ResidentSaver {
         FrameSaves.unwatch(frame);
         FrameFailure.noteChanges(frame);
         StreamWorkers.left(frame);
+        UndoneReads.leaving(frame);
         frames.remove(frame);
         frame.segment.setFrame(frame.outer);
     }

@@ -54,6 +54,12 @@ public final class BorrowedPermits {
         }
     }
 
+    public boolean anyAreBorrowed() {
+        try (var _ = lock.lock()) {
+            return borrowed > 0;
+        }
+    }
+
     public void keep(int count) {
         try (var _ = lock.lock()) {
             addKept(count);

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Puts a body's fields back as they were saved, and replaces as few objects as it can, since threads may still refer to them.
  * A field that has not changed is left alone. One that has is put back in place as far as final fields lead, since
- * those are certainly the same objects. Below that, an object that has not changed stays, and any other is replaced.
+ * those are certainly the same objects. Below that, an object that has not changed stays, and so does a lock that is held. Any other is replaced.
  *
  * <p>A collection is put back by {@link Mending}. Where that cannot be done, a concurrent queue is replaced, since any thread may have
  * a place in it. Any other is filled afresh. Used once.
@@ -95,7 +95,9 @@ final class FieldRestorer {
                 }
             }
         }
-        boolean searchedAll = pairUnchangedBelow(changed, keep);
+        Set<Object> present = liveObjects(changed, ~0L);
+        pairHeldLocks(changed, keep, present);
+        boolean searchedAll = pairUnchangedBelow(changed, keep, present);
         pairCollections();
         noteFormerObjects(all, changed, keep);
         boolean unmarked =
@@ -133,7 +135,8 @@ final class FieldRestorer {
                 FieldTypes.mayHaveLedTo(staleClasses, all, body),
                 FieldTypes.mayHaveLedTo(changedClasses, all, body),
                 unmarked,
-                stale::isReachedFrom);
+                stale::isReachedFrom,
+                stale::mayIncludeHeldLock);
     }
 
     /** A tree fills the node of a removed key with the next one, and no comparison shows that if the key was put back. Returns the trees' fields. */
@@ -232,13 +235,49 @@ final class FieldRestorer {
         return ObjectTable.of(objects);
     }
 
+    /** What those of the changed fields lead to now. */
+    private static Set<Object> liveObjects(Map<BodyField, List<EncodedValue>> changed, long fields) {
+        Set<Object> objects = Collections.newSetFromMap(new IdentityHashMap<>());
+        changed.forEach((field, versions) -> {
+            if (field.isIn(fields)) {
+                objects.addAll(versions.getLast().objects());
+            }
+        });
+        return objects;
+    }
+
+    /**
+     * A copy of a lock is free, so one that is held stays, and is put back in place if it has changed. It even comes back
+     * if it has left the state, unless it is a part with data of its own, which may have a new owner.
+     */
+    private void pairHeldLocks(Map<BodyField, List<EncodedValue>> changed, long keep, Set<Object> present) {
+        Set<Object> kept = liveObjects(changed, keep);
+        changed.forEach((field, versions) -> {
+            for (Object then :
+                    field.isIn(keep) ? List.of() : versions.getFirst().objects()) {
+                Object original = partners.containsKey(then) ? null : maybeOriginal(then);
+                if (original != null
+                        && !kept.contains(original)
+                        && (present.contains(original) || HeldLocks.isLock(original.getClass()))
+                        && HeldLocks.includes(original)
+                        && !pairIfUnchanged(then, original)) {
+                    pairThroughFinalFields(then, original, true);
+                }
+            }
+        });
+    }
+
+    private boolean pairIfUnchanged(Object then, Object now) {
+        EncodedValue was = graphs.encode(then);
+        EncodedValue is = graphs.encode(now);
+        return is.matches(was) && pairAll(was.objects(), is.objects());
+    }
+
     /**
      * Pairs each saved object of the changed fields with its original, if that and all below it are as they were. A mutable
      * one that has left the state may have a new owner, and is not taken back. Returns whether it has looked at all.
      */
-    private boolean pairUnchangedBelow(Map<BodyField, List<EncodedValue>> changed, long keep) {
-        Set<Object> present = Collections.newSetFromMap(new IdentityHashMap<>());
-        changed.values().forEach(versions -> present.addAll(versions.getLast().objects()));
+    private boolean pairUnchangedBelow(Map<BodyField, List<EncodedValue>> changed, long keep, Set<Object> present) {
         long effort = (long) SEARCH_EFFORT * originals.size();
         for (var field : changed.entrySet()) {
             for (Object then : field.getKey().isIn(keep)
@@ -357,9 +396,7 @@ final class FieldRestorer {
             }
             TypeCodec of = codecs.of(now.getClass());
             if (refill && of.is(TypeCodec.REFILLABLE) && of instanceof CollectionCodec) {
-                EncodedValue was = graphs.encode(then);
-                EncodedValue is = graphs.encode(now);
-                if (!is.matches(was) || !pairAll(was.objects(), is.objects())) {
+                if (!pairIfUnchanged(then, now)) {
                     fixedCollections.put(then, now);
                 }
             } else if (!refill || of.is(TypeCodec.REFILLABLE)) {

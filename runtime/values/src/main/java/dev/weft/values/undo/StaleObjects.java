@@ -117,6 +117,12 @@ final class StaleObjects {
         return !entries.isEmpty() && anyIsOutside(entries, maps);
     }
 
+    boolean mayIncludeHeldLock() {
+        return unknown.stream().anyMatch(HeldLocks::isLock)
+                || former.items().stream()
+                        .anyMatch(part -> HeldLocks.includes(part) && current().find(part) < 0);
+    }
+
     private boolean hasLeft(Object value) {
         // The JDK's empty collections all share one array.
         return (former.find(value) >= 0 || unknown.contains(value.getClass()))

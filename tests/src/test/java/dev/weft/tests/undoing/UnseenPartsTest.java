@@ -1,0 +1,128 @@
+package dev.weft.tests.undoing;
+
+import static dev.weft.tests.undoing.Undone.freshKey;
+import static dev.weft.tests.undoing.Undone.outcome;
+import static dev.weft.tests.undoing.Undone.undone;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weft.RefusedError;
+import dev.weft.Shared;
+import dev.weft.Weft;
+import dev.weft.tests.harness.OnCluster;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A call that has a replaced part in a local variable neither loses a write to it, nor saves what was undone in it. */
+@OnCluster(nodes = 3)
+class UnseenPartsTest {
+    static final class Booking {
+        int pallets = 5;
+    }
+
+    @Shared
+    static class Dock {
+        private final List<Booking> bookings = new ArrayList<>();
+        private int free = 100;
+
+        /** Only the handler uses the booking after the call. */
+        String book(Bank bank) throws InterruptedException {
+            Booking booking = new Booking();
+            synchronized (this) {
+                bookings.add(booking);
+                free -= booking.pallets;
+            }
+            try {
+                bank.decline();
+            } catch (IllegalStateException _) {
+                synchronized (this) {
+                    bookings.remove(booking);
+                    free += booking.pallets;
+                }
+            }
+            return "declined";
+        }
+
+        synchronized void enlargeAll() {
+            for (Booking each : bookings) {
+                each.pallets += 20;
+                free -= 20;
+            }
+        }
+
+        synchronized String show() {
+            return free + " free, " + bookings.size() + " booked";
+        }
+    }
+
+    @Shared
+    static class Bank {
+        void decline() throws InterruptedException {
+            Turnstile.beside(this).pass();
+            throw new IllegalStateException("declined");
+        }
+    }
+
+    @Test
+    void aPartThatOnlyAHandlerUsesCounts() throws Exception {
+        Dock dock = Weft.get(Dock.class, freshKey());
+        var booker = Weft.start(() -> dock.book(Weft.get(Bank.class, Weft.keyOf(dock))));
+        Turnstile.beside(dock).awaitArrival();
+        undone(dock::enlargeAll);
+        Turnstile.beside(dock).open();
+        assertThat(outcome(booker) + ", " + dock.show())
+                .isIn("declined, 100 free, 0 booked", "failed, 95 free, 1 booked");
+    }
+
+    @Shared
+    static class Depot {
+        private final Deque<Booking> bookings = new ArrayDeque<>(List.of(new Booking()));
+
+        String dispatch(Driver driver) {
+            Booking first;
+            synchronized (this) {
+                first = bookings.getFirst();
+            }
+            driver.offer(this);
+            synchronized (this) {
+                first.pallets++;
+            }
+            return "returned";
+        }
+
+        /** A view cannot be copied, so the result is refused. */
+        synchronized Collection<String> take() {
+            bookings.removeFirst();
+            return new HashMap<String, String>().keySet();
+        }
+
+        synchronized int pallets() {
+            return bookings.getFirst().pallets;
+        }
+    }
+
+    @Shared
+    static class Driver {
+        boolean offer(Depot depot) {
+            try {
+                return depot.take().isEmpty();
+            } catch (RefusedError _) {
+                return false;
+            }
+        }
+    }
+
+    /** The caller unwinds if the driver is on another node, as most are. */
+    @Test
+    void theCallerOfARefusedHoldLosesNoWrite() throws Exception {
+        for (int i = 0; i < 20; i++) {
+            Depot depot = Weft.get(Depot.class, freshKey());
+            var caller = Weft.start(() -> depot.dispatch(Weft.get(Driver.class, freshKey())));
+            assertThat(outcome(caller) + " " + depot.pallets()).isIn("returned 6", "refused 5");
+        }
+    }
+}

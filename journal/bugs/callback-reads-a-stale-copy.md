@@ -16,3 +16,5 @@ The two are then in step, so a change after such a call is no longer an error. T
 **Tests.** `Callbacks.readsWhatItsReentryHasChanged` and `Exchanges.takesTurnsWithItsLender`. `Exchanges.readsAfterAnIndirectReentry` is marked.
 
 **Cost.** A round trip and a comparison after each call of the lender. If no lent value is its part, only the first is made.
+
+**A bug of this fix,** found by reading it. During a roll, a fetched object could get a default for an added field, and a change inside that default went nowhere. The borrower now notes those, as it does the request's (`LoansBetweenVersionsTest.alsoInsideThatOfAFetchedObject`).

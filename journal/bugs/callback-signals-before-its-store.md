@@ -26,3 +26,14 @@ The bound on comparisons is there because a loop that fills a borrowed list and 
 **Tests.** `CallbacksTest.aThreadThatGoesAheadOnACallbacksSignalOverwritesNothing`, and the programs of `Exchanges`. `norIfTheCallbackHasAttachedAnAtomic` is marked.
 
 **Cost.** A signal after a change costs a comparison of the whole loan on both sides and a round trip. A lender without the monitor also saves, if a lent value is its part.
+
+These are milliseconds for a loop of callbacks, with three nodes on four cores of a busy machine. Each range is of six warm loops, in two runs that took turns with 0.5.0.
+
+| each callback | 0.5.0 | now |
+| --- | --- | --- |
+| changes one of 2,000 parts, and calls a third object | 74–168 | 64–170 |
+| the same, for a lender without the monitor | 73–300 | 465–804 |
+| calls a third object and adds to a captured sum, 2,000 times | 72–194 | 117–304 |
+| calls a third object and adds to a captured list, 20,000 times | 726–869 | 1,654–2,008 |
+
+With an allowance of 200 parts for each signal in place of 50, the last took 4,161–4,710.

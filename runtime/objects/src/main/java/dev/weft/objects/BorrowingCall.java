@@ -26,7 +26,7 @@ public final class BorrowingCall implements AutoCloseable {
     private static final int FIRST_CREDIT = 1_000_000;
 
     /** Each signal allows so many more, which cost about as much as the trip itself. */
-    private static final int CREDIT_PER_SIGNAL = 200;
+    private static final int CREDIT_PER_SIGNAL = 50;
 
     private static final ThreadLocal<@Nullable BorrowingCall> INNERMOST = new ThreadLocal<>();
 

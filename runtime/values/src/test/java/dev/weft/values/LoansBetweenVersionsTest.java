@@ -13,7 +13,6 @@ import dev.weft.wire.Out;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,21 +26,6 @@ class LoansBetweenVersionsTest {
         @Override
         public String callName() {
             return "sign";
-        }
-
-        @Override
-        public Object maybeReenteredOwner(Object original) {
-            return null;
-        }
-
-        @Override
-        public Object maybeUnlockedOwner(Object original, Set<Long> lockedMeanwhile) {
-            return null;
-        }
-
-        @Override
-        public Runnable storingAfterRelease(List<Object> originals, Set<Long> lockedMeanwhile) {
-            return () -> {};
         }
 
         @Override
@@ -117,6 +101,32 @@ class LoansBetweenVersionsTest {
         start(1, MUTABLE, "List<List<Object>> added = List.of(new ArrayList<>());", "added.get(0).add(7);");
         lend().run();
         assertThat(afterTheRoll()).isEqualTo("[[7]]");
+    }
+
+    @Test
+    void alsoInsideThatOfAFetchedObject() throws Exception {
+        old = version(1, "static class Slip { int number; } Slip slip; public void run() { slip = new Slip(); }");
+        next = version(1, """
+                static class Slip { int number; final List<Integer> added = new ArrayList<>(); }
+                Slip slip;
+                public void run() { slip.added.add(7); }
+                public String toString() { return "" + slip.added; }""");
+        body = old.load(old.fresh());
+        Runnable booking = (Runnable) old.type.getField("first").get(body);
+        Out request = new Out();
+        LentValues lent =
+                old.codecs.codec.lend(request, new Object[] {booking}, List.of(booking), false, "the arguments");
+        BorrowedValues borrowed = next.codecs.codec.borrow(new In(request.toBytes()));
+        booking.run();
+        Out changes = new Out();
+        assertThat(lent.writeChanges(changes, "sign")).isEqualTo(LentValues.Exchange.WRITTEN);
+        borrowed.takeChanges(new In(changes.toBytes()), LENDER);
+        ((Runnable) borrowed.values()[0]).run();
+        assertThat(borrowed.findChanges("sign")).as("a change is found").isTrue();
+        Out reply = new Out();
+        borrowed.giveBack(reply, null, "the result");
+        lent.takeBack(new In(reply.toBytes()), LENDER);
+        assertThat(afterTheRoll()).isEqualTo("[7]");
     }
 
     @Test

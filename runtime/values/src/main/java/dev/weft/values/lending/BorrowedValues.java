@@ -227,6 +227,8 @@ public final class BorrowedValues {
             return;
         }
         shadow = reader.shadow();
+        reader.withDefaults().forEach(withDefaults::numberOrAdd);
+        canExchange &= withDefaults.size() == 0;
         settle();
     }
 

@@ -96,6 +96,9 @@ public final class LentValues {
     /** Whether an exchange has changed originals. */
     private boolean hasStored;
 
+    /** The objects of the last exchange that have been given defaults for fields which the other side's version lacks. */
+    private List<Object> withDefaults = List.of();
+
     /** The list grows with each exchange. */
     LentValues(GraphCodec graphs, CodecRegistry codecs, Shadow shadow, List<Object> sent) {
         this.codecs = codecs;
@@ -162,6 +165,10 @@ public final class LentValues {
 
     Shadow shadow() {
         return shadow;
+    }
+
+    List<Object> withDefaults() {
+        return withDefaults;
     }
 
     /** False if no lent value can change in this version of its class. */
@@ -275,6 +282,7 @@ public final class LentValues {
                 reportCollected(collected, read.table().objects(), lender);
                 if (goesOn) {
                     addNew(sent, read.table().objects(), secondNumbers);
+                    withDefaults = List.copyOf(read.withDefaults());
                 }
             });
         } finally {

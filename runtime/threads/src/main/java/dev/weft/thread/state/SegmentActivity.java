@@ -1,5 +1,7 @@
 package dev.weft.thread.state;
 
+import dev.weft.thread.base.Limits;
+import java.util.concurrent.locks.LockSupport;
 import dev.weft.loop.Loop;
 import dev.weft.thread.jvm.ClassInits;
 import java.lang.invoke.MethodHandles;
@@ -37,6 +39,8 @@ import org.jspecify.annotations.Nullable;
  * since a fence waits for every earlier store that has missed the cache. The lock orders a claim and a segment's turning active.
  */
 public abstract sealed class SegmentActivity extends SegmentLoading implements Loop.Gate permits SegmentParking {
+    private static final long FIRST_NAP_NANOS = 20_000;
+
     private static final VarHandle ACTIVE_IN =
             OwnFields.handle(MethodHandles.lookup(), "activeIn", ResidentObject.class);
     private static final VarHandle MOUNTED = OwnFields.handle(MethodHandles.lookup(), "mounted", boolean.class);
@@ -115,13 +119,30 @@ public abstract sealed class SegmentActivity extends SegmentLoading implements L
         // It looks again after clearing the flag: a saver that has seen the flag must not find the thread running on.
         while (mustKeepOut()) {
             keptOut = true;
-            do {
-                Thread.yield();
-            } while (mustKeepOut());
+            if (segment().isOrdinary() && Thread.currentThread().isVirtual()) {
+                napWhileKeptOut();
+            } else {
+                do {
+                    Thread.yield();
+                } while (mustKeepOut());
+            }
             keptOut = false;
             waited = true;
         }
         return waited;
+    }
+
+    /** The JDK's scheduler runs threads that yield ahead of one that wakes, so they would keep a virtual saver off its carriers for good. */
+    private void napWhileKeptOut() {
+        boolean interrupted = false;
+        for (long nap = FIRST_NAP_NANOS; mustKeepOut(); nap = Math.min(2 * nap, Limits.MILLI)) {
+            interrupted |= Thread.interrupted();
+            LockSupport.parkNanos(nap);
+        }
+        LockSupport.unpark(Thread.currentThread()); // a nap may have used the application's permit
+        if (interrupted) {
+            Thread.currentThread().interrupt();
+        }
     }
 
     @Override

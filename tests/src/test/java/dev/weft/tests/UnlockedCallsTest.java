@@ -1,5 +1,8 @@
 package dev.weft.tests;
 
+import java.util.concurrent.locks.LockSupport;
+import java.util.Collections;
+import java.util.Set;
 import static dev.weft.tests.harness.Promises.EVENTUALLY;
 import static dev.weft.tests.harness.Promises.retrying;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -140,6 +143,8 @@ class UnlockedCallsTest {
         static final CountDownLatch UNREAD_LATCH = new CountDownLatch(1);
         static final Queue<Integer> FED = new LinkedBlockingQueue<>();
         static volatile boolean done;
+        static volatile boolean relayed;
+        static volatile boolean isSearching = true;
         static volatile int round;
     }
 
@@ -238,6 +243,107 @@ class UnlockedCallsTest {
             }
         }
         assertThat(lost).as("signals whose write was lost").isEmpty();
+    }
+
+    /** How the result of a task that computes on comes to be known. */
+    enum Way {
+        A_HOLDER_RETURNS_IT,
+        A_CALL_POSTS_IT,
+        A_CALL_PUTS_IT_IN_A_STATIC,
+        AN_INTERRUPT,
+        A_WRAPPED_SET
+    }
+
+    @Shared
+    static class Searcher {
+        private volatile int best;
+        private int plain;
+
+        /** It never blocks, which would save. */
+        private static void computeOn() {
+            while (Local.isSearching) {
+                Thread.onSpinWait();
+            }
+        }
+
+        private void startAndPoll() throws InterruptedException {
+            Thread.ofPlatform().start(() -> {
+                best = 42;
+                computeOn();
+            });
+            while (best == 0) {
+                Thread.sleep(1);
+            }
+        }
+
+        synchronized void pollAsHolder() throws InterruptedException {
+            startAndPoll();
+        }
+
+        void post(Box board) throws InterruptedException {
+            startAndPoll();
+            board.add(best);
+            Thread.sleep(600_000);
+        }
+
+        void putInAStatic() throws InterruptedException {
+            startAndPoll();
+            Local.relayed = true;
+            Thread.sleep(600_000);
+        }
+
+        void awaitSignal(boolean byInterrupt) {
+            LogicalThread<?> caller = Weft.currentThread();
+            Set<String> done = Collections.newSetFromMap(new ConcurrentHashMap<>());
+            Thread.ofPlatform().start(() -> {
+                plain = 42;
+                if (byInterrupt) {
+                    caller.interrupt();
+                } else {
+                    done.add("first");
+                }
+                computeOn();
+            });
+            while (!Thread.interrupted() && done.isEmpty()) {
+                LockSupport.parkNanos(1_000_000);
+            }
+        }
+
+        int result() {
+            return best + plain;
+        }
+    }
+
+    private static Searcher searcher(Way way) {
+        return Weft.get(Searcher.class, "{searchers}" + way);
+    }
+
+    @Test
+    void soDoesATasksWriteThatHasBeenPassedOn() throws Exception {
+        Box board = Weft.get(Box.class, "{searchers}");
+        searcher(Way.A_HOLDER_RETURNS_IT).pollAsHolder();
+        Weft.start(() -> {
+            searcher(Way.A_CALL_POSTS_IT).post(board);
+            return null;
+        });
+        board.awaitCount(42);
+        Weft.start(() -> {
+            searcher(Way.A_CALL_PUTS_IT_IN_A_STATIC).putInAStatic();
+            return null;
+        });
+        while (!board.call(() -> Local.relayed)) {
+            Thread.sleep(20);
+        }
+        searcher(Way.AN_INTERRUPT).awaitSignal(true);
+        searcher(Way.A_WRAPPED_SET).awaitSignal(false);
+        Faults.kill(board.node());
+        List<Way> lost = new ArrayList<>();
+        for (Way way : Way.values()) {
+            if (retrying(searcher(way)::result) != 42) {
+                lost.add(way);
+            }
+        }
+        assertThat(lost).as("ways whose write was lost").isEmpty();
     }
 
     @Test

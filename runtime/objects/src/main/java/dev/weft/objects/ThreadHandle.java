@@ -1,5 +1,6 @@
 package dev.weft.objects;
 
+import dev.weft.objects.task.TaskSignals;
 import dev.weft.LogicalThread;
 import dev.weft.model.ThreadId;
 import dev.weft.objects.shared.ScratchCopy;
@@ -44,12 +45,14 @@ public final class ThreadHandle<V> implements LogicalThread<V> {
     @Override
     public void interrupt() {
         ScratchCopy.refuse("interrupts the thread", id);
+        TaskSignals.publishing(null);
         space().threads.interrupt(id);
     }
 
     @Override
     public void cancel() {
         ScratchCopy.refuse("cancels the thread", id);
+        TaskSignals.publishing(null);
         space().threads.cancel(id);
     }
 

@@ -98,11 +98,11 @@ interface LockingFacade extends Locking, Calling, Facade {
     }
 
     @Override
-    default void saveBeforeSignal() {
+    default void saveBeforeSignal(boolean savesOwn) {
         ThreadSegment segment = process().segment();
         if (segment.death() == null && segment.snapshots() == 0 && !ClassInits.isRunning(Thread.currentThread())) {
             try {
-                CallParts.of(segment).unlocked().signalling(Objects.requireNonNull(segment.frame()));
+                CallParts.of(segment).unlocked().signalling(Objects.requireNonNull(segment.frame()), savesOwn);
                 segment.resume();
             } catch (ThreadFailedError e) {
                 Objects.requireNonNull(segment.death()).postponeError(); // the signal may be a handler's clean-up

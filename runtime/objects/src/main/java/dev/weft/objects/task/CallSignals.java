@@ -20,16 +20,22 @@ final class CallSignals {
 
     /** Before the call signals by that object, or in a way that is not known. */
     static void publishing(Threads threads, Frame call, @Nullable Object via) {
-        if (call.isInHold() && !call.tasks().isStranger()) {
+        boolean isHolders = call.isInHold() && !call.tasks().isStranger();
+        if (isHolders && !call.resident.frames.anyPublished()) {
             return;
         }
         // Only an exposed call can have anything from outside its object in hand.
-        if (call.hasNewsForSignal()
-                && (via == null || (call.isExposed() && !TaskSignals.isInState(via)))
-                && ((via != null && wakes(via)) || call.countSignal(MOST_SAVES_THAT_WAKE_NOBODY))) {
-            threads.saveBeforeSignal();
+        if (via == null || (call.isExposed() && !TaskSignals.isInState(via))) {
+            boolean savesOwn = !isHolders
+                    && call.hasNewsForSignal()
+                    && ((via != null && wakes(via)) || call.countSignal(MOST_SAVES_THAT_WAKE_NOBODY));
+            if (savesOwn || call.countRelay(MOST_SAVES_THAT_WAKE_NOBODY)) {
+                threads.saveBeforeSignal(savesOwn);
+            }
         }
-        call.markSignalled();
+        if (!isHolders) {
+            call.markSignalled();
+        }
     }
 
     private static boolean wakes(Object via) {

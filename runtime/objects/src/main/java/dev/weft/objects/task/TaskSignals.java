@@ -1,5 +1,7 @@
 package dev.weft.objects.task;
 
+import dev.weft.objects.barrier.PartType;
+import java.util.Collections;
 import dev.weft.objects.barrier.Parts;
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Deletion;
@@ -44,6 +46,14 @@ public final class TaskSignals {
         }
     };
 
+    /** The wrappers that {@link Collections} makes signal if what they wrap does. */
+    private static final ClassValue<Boolean> WRAPS = new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+            return type.getNestHost() == Collections.class;
+        }
+    };
+
     private TaskSignals() {}
 
     /** Woven code asks first. */
@@ -59,8 +69,16 @@ public final class TaskSignals {
 
     /** Before the thread signals by a call on that object, or in a way that is not known. */
     public static void publishing(@Nullable Object via) {
-        if (!FrameMemo.isInNoFrame() && (via == null || SIGNALS.get(via.getClass()))) {
+        if (FrameMemo.isInNoFrame()) {
+            return;
+        }
+        if (via == null || SIGNALS.get(via.getClass())) {
             publishingIn(via);
+        } else if (WRAPS.get(via.getClass())) {
+            Object wrapped = PartType.behind(via, each -> JdkTypes.isConcurrent(each.getClass()));
+            if (wrapped != null) {
+                publishingIn(wrapped);
+            }
         }
     }
 

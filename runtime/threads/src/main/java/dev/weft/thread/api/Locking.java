@@ -50,8 +50,8 @@ public interface Locking {
     /** Saves the innermost frame's writes now, as its return would: for the release of a lock that is not a monitor. */
     void checkpoint();
 
-    /** The same before a call's signal. What cannot be saved just now is left to the call's return. */
-    default void saveBeforeSignal() {}
+    /** Before a call's signal: saves what others have signalled, and its own writes if asked. What cannot be saved just now is left out. */
+    default void saveBeforeSignal(boolean savesOwn) {}
 
     /** Keeps the calling Java thread as this logical thread's own here between calls, while the count is above 0. */
     void pin(int change);

@@ -224,7 +224,9 @@ public final class UnlockedWrites {
         }
         if (frame != null && !ContainerUpdates.isMidway(frame) && !frame.isInHold() && !leavesSaveToCaller(frame)) {
             try {
-                saveOrOwe(frame);
+                if (!saveOrOwe(frame)) {
+                    saveSignalled(frame);
+                }
             } catch (ThreadFailedError failure) {
                 throw lost(frame, failure);
             }
@@ -238,12 +240,16 @@ public final class UnlockedWrites {
     }
 
     /** The call is about to signal outside its object. */
-    public void signalling(Frame call) {
-        saveIfStranger(call);
-        if (call.isPaused() || !call.savesForItself() || KeptWrites.isInUpdate(call) || !needsSave(call)) {
+    public void signalling(Frame call, boolean savesOwn) {
+        if (call.isPaused()) {
             return;
         }
-        if (new ForCall(call).tryBy(call.segment)) {
+        saveSignalled(call);
+        if (!savesOwn) {
+            return;
+        }
+        saveIfStranger(call);
+        if (call.savesForItself() && !KeptWrites.isInUpdate(call) && needsSave(call) && new ForCall(call).tryBy(call.segment)) {
             call.markSavedForSignal();
             entered(call);
         }
@@ -257,10 +263,13 @@ public final class UnlockedWrites {
             }
         }
         if (!frame.isInHold() && !leavesSaveToCaller(frame)) {
-            if (!save(frame)) {
-                saveSignalled(frame);
+            boolean wasWhole = save(frame);
+            boolean mustSaveTasks =
+                    frame.resident.frames.anyPublished() && (hasRead(frame) || isAwaitingPutOffTask(frame));
+            if (!wasWhole) {
+                saveSignalled(frame, !mustSaveTasks);
             }
-            if (frame.resident.frames.anyPublished() && (hasRead(frame) || isAwaitingPutOffTask(frame))) {
+            if (mustSaveTasks) {
                 savePublished(frame);
             }
         } else if (frame.isInHold()) {
@@ -323,8 +332,12 @@ public final class UnlockedWrites {
         return (frame.read | frame.readOnly | frame.reachable()) != 0;
     }
 
-    /** The frame may tell of what it has read, and so of the writes of running calls that have signalled. */
+    /** The frame may tell of what it has read, and so of the writes of running calls and tasks that have signalled. */
     private void saveSignalled(Frame reader) {
+        saveSignalled(reader, true);
+    }
+
+    private void saveSignalled(Frame reader, boolean withTasks) {
         ResidentObject resident = reader.resident;
         if (!resident.frames.anyPublished()
                 || !(hasRead(reader) || reader.hasReadUnmarked)
@@ -334,7 +347,8 @@ public final class UnlockedWrites {
         List<Frame> calls;
         try (var _ = local.loop.lock()) {
             calls = resident.frames.unsettled();
-            calls.removeIf(call -> !call.hasSignalled()
+            calls.removeIf(call -> !(call.hasSignalled() || (withTasks && hasPublished(call)))
+|| call.segment == reader.segment
                     || call.segment == FrameTasks.callOf(reader).segment
                     || !call.savesForItself()
                     || !mayHaveChanges(call));
@@ -352,7 +366,7 @@ public final class UnlockedWrites {
         }
     }
 
-    /** Saves a running call's changes. The call may yet put right what cannot be saved, so nobody is refused for that, and nobody waits for it. */
+    /** Saves a running call's or task's changes. It may yet put right what cannot be saved, so nobody is refused for that, and nobody waits for it. */
     private final class ForCall extends ForTask {
         ForCall(Frame call) {
             super(call);
@@ -383,10 +397,7 @@ public final class UnlockedWrites {
         List<Frame> tasks;
         try (var _ = local.loop.lock()) {
             tasks = resident.frames.unsettled();
-            tasks.removeIf(task -> !task.tasks().hasPublished()
-                    || task.isInHold()
-                    || task.isDead()
-                    || task.tasks().parent() != null);
+            tasks.removeIf(task -> !hasPublished(task));
         }
         for (Frame task : tasks) {
             if (!reader.isDead() && resident.maySave(reader)) {
@@ -396,6 +407,10 @@ public final class UnlockedWrites {
                 }
             }
         }
+    }
+
+    private static boolean hasPublished(Frame task) {
+        return task.tasks().hasPublished() && !task.isInHold() && !task.isDead() && task.tasks().parent() == null;
     }
 
     /** Saves the changes of a task outside any hold, in its stead. */
@@ -444,12 +459,11 @@ public final class UnlockedWrites {
         }
     }
 
-    /** A call tells of its write by returning, so it leaves this save until then. A task may tell by leaving the lock, so it waits if it can. */
-    private void saveOrOwe(Frame frame) {
+    /** A call tells of its write by returning, so it leaves this save until then. A task may tell by leaving the lock, so it waits if it can. True if it has saved the whole object. */
+    private boolean saveOrOwe(Frame frame) {
         while (true) {
             try {
-                save(frame, false);
-                return;
+                return save(frame, false);
             } catch (Uncommitted uncommitted) {
                 if (!frame.tasks().isVisiting() || !uncommitted.awaitUnlessInTheWay(frame)) {
                     break;
@@ -462,6 +476,7 @@ public final class UnlockedWrites {
                 FrameTasks.putOff(frame);
             }
         }
+        return false;
     }
 
     /** True if it has saved the whole object. */

@@ -51,6 +51,7 @@ public abstract sealed class FrameMarks extends FrameTimes permits FramePath {
     private volatile boolean signalled;
 
     private byte countedSignals;
+    private byte countedRelays;
 
     /** The call has saved before a signal, and the barrier has seen all that it has changed since. */
     private boolean seenSinceSignal;
@@ -142,6 +143,16 @@ public abstract sealed class FrameMarks extends FrameTimes permits FramePath {
             return false;
         }
         countedSignals++;
+        return true;
+    }
+
+    /** Whether the call's signal may pass on what another thread has signalled in its object. It is so at most that many times. */
+    public final boolean countRelay(int most) {
+        ResidentObject resident = frame().resident;
+        if (countedRelays >= most || resident == null || !resident.frames.anyPublished() || !hasUsedState()) {
+            return false;
+        }
+        countedRelays++;
         return true;
     }
 

@@ -1,9 +1,9 @@
 package dev.weft.objects;
 
-import dev.weft.objects.task.TaskSignals;
 import dev.weft.LogicalThread;
 import dev.weft.model.ThreadId;
 import dev.weft.objects.shared.ScratchCopy;
+import dev.weft.objects.task.TaskSignals;
 import dev.weft.spi.Cancellation;
 import dev.weft.thread.jvm.ClassInits;
 import dev.weft.thread.state.Frame;

@@ -1,7 +1,6 @@
 package dev.weft.objects.task;
 
 import dev.weft.objects.barrier.PartType;
-import java.util.Collections;
 import dev.weft.objects.barrier.Parts;
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Deletion;
@@ -18,6 +17,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.CharArrayWriter;
 import java.io.Closeable;
 import java.io.StringWriter;
+import java.util.Collections;
 import java.util.Formatter;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

@@ -249,7 +249,10 @@ public final class UnlockedWrites {
             return;
         }
         saveIfStranger(call);
-        if (call.savesForItself() && !KeptWrites.isInUpdate(call) && needsSave(call) && new ForCall(call).tryBy(call.segment)) {
+        if (call.savesForItself()
+                && !KeptWrites.isInUpdate(call)
+                && needsSave(call)
+                && new ForCall(call).tryBy(call.segment)) {
             call.markSavedForSignal();
             entered(call);
         }
@@ -348,7 +351,7 @@ public final class UnlockedWrites {
         try (var _ = local.loop.lock()) {
             calls = resident.frames.unsettled();
             calls.removeIf(call -> !(call.hasSignalled() || (withTasks && hasPublished(call)))
-|| call.segment == reader.segment
+                    || call.segment == reader.segment
                     || call.segment == FrameTasks.callOf(reader).segment
                     || !call.savesForItself()
                     || !mayHaveChanges(call));
@@ -410,7 +413,10 @@ public final class UnlockedWrites {
     }
 
     private static boolean hasPublished(Frame task) {
-        return task.tasks().hasPublished() && !task.isInHold() && !task.isDead() && task.tasks().parent() == null;
+        return task.tasks().hasPublished()
+                && !task.isInHold()
+                && !task.isDead()
+                && task.tasks().parent() == null;
     }
 
     /** Saves the changes of a task outside any hold, in its stead. */

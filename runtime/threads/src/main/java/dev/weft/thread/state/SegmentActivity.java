@@ -1,12 +1,12 @@
 package dev.weft.thread.state;
 
-import dev.weft.thread.base.Limits;
-import java.util.concurrent.locks.LockSupport;
 import dev.weft.loop.Loop;
+import dev.weft.thread.base.Limits;
 import dev.weft.thread.jvm.ClassInits;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Objects;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**

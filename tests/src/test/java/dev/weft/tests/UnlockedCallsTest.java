@@ -144,6 +144,7 @@ class UnlockedCallsTest {
         static final Queue<Integer> FED = new LinkedBlockingQueue<>();
         static volatile boolean done;
         static volatile boolean relayed;
+        static volatile boolean holderPolls;
         static volatile boolean isSearching = true;
         static volatile int round;
     }
@@ -276,8 +277,21 @@ class UnlockedCallsTest {
             }
         }
 
+        void startForAHolder() {
+            Thread.ofPlatform().start(() -> {
+                while (!Local.holderPolls) {
+                    LockSupport.parkNanos(1_000_000);
+                }
+                best = 42;
+                computeOn();
+            });
+        }
+
         synchronized void pollAsHolder() throws InterruptedException {
-            startAndPoll();
+            Local.holderPolls = true;
+            while (best == 0) {
+                Thread.sleep(1);
+            }
         }
 
         void post(Box board) throws InterruptedException {
@@ -321,6 +335,7 @@ class UnlockedCallsTest {
     @Test
     void soDoesATasksWriteThatHasBeenPassedOn() throws Exception {
         Box board = Weft.get(Box.class, "{searchers}");
+        searcher(Way.A_HOLDER_RETURNS_IT).startForAHolder();
         searcher(Way.A_HOLDER_RETURNS_IT).pollAsHolder();
         Weft.start(() -> {
             searcher(Way.A_CALL_POSTS_IT).post(board);

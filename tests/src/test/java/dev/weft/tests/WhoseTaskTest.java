@@ -92,6 +92,10 @@ class WhoseTaskTest {
             spoiler = new ThreadLocal<>();
         }
 
+        void spoil() {
+            spoiler = new ThreadLocal<>();
+        }
+
         String showAll() {
             return lines + " " + notes;
         }
@@ -214,6 +218,23 @@ class WhoseTaskTest {
         Log log = fresh();
         log.subscribeAReader();
         assertThat(afterARefusedRelease(log, false, true)).isEqualTo("[] []");
+    }
+
+    @Test
+    void norDoesOneThatReadsThroughAHandle() {
+        Log log = fresh();
+        CompletableFuture<Void> news = new CompletableFuture<>();
+        CompletableFuture<String> read = news.thenApply(_ -> log.showAll());
+        assertThatThrownBy(() -> {
+                    synchronized (log) {
+                        log.add("held");
+                        news.complete(null);
+                        log.spoil();
+                    }
+                })
+                .hasMessageContaining("Log.spoiler");
+        assertThat(read).isCompletedWithValue("[held] []");
+        assertThat(log.showAll()).isEqualTo("[] []");
     }
 
     @Test

@@ -217,7 +217,7 @@ final class Invoker implements Invoking {
 
     private void prepare(Frame frame, Identity identity, Operation operation, boolean borrows) {
         Dispatch.exposeFor(operation);
-        if (frame.tasks().group() != null || FrameFailure.isBesideFailedCall(frame)) {
+        if (frame.tasks().group() != null || frame.tasks().isStranger() || FrameFailure.isBesideFailedCall(frame)) {
             frame.setExact(true);
             Parts.watch(identity); // so that the barrier tells what a task changes from what it only reads
         }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.weft.LogicalThread;
 import dev.weft.OnLoad;
 import dev.weft.OnTimer;
+import dev.weft.PerProcess;
 import dev.weft.RefusedError;
 import dev.weft.Shared;
 import dev.weft.Timers;
@@ -386,6 +387,7 @@ class MakingTest {
 
     @Shared
     static class Ramp {
+        @PerProcess
         static final CountDownLatch LOWERED = new CountDownLatch(1);
 
         Ramp() throws InterruptedException {

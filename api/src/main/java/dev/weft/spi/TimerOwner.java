@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>A wake-up is kept before the table that needs it is stored. If the hold is undone, the wake-up finds nothing due.
  *   <li>The backend drops a wake-up only once {@link #fire} has said that it is used up, and that release is saved. By
  *       then the table no longer lists it, and has another for its first timer.
+ *   <li>While more is due, the first wake-up of a call is enough, and the others are used up.
  * </ul>
  */
 public abstract class TimerOwner {
@@ -127,6 +128,7 @@ public abstract class TimerOwner {
             useUp(wakeUps);
             return Fired.NOTHING;
         }
+        unlist(it -> wakeUps.indexOf(it) > 0);
         if (failedBefore && !mayHaveBeenCalled(timer.name())) {
             return new Fired(null, 0, null, false); // to put it off would let later ones go ahead
         }

@@ -32,6 +32,9 @@ public interface Consensus {
     /** On the leader: appends to the log. May do nothing; ask again. */
     void propose(byte[] entry);
 
+    /** On the leader: has another voter take the lead. May do nothing; ask again. */
+    void giveWay();
+
     /** One vote, used by one process in one group and never again. */
     record RaftInstance(int index, long id, int port) implements Writable {
         static RaftInstance read(In in) {

@@ -47,6 +47,9 @@ public final class InstanceLifecycle {
     private static final int STALLED_TICKS = Ticks.ofMillis(15_000);
     private static final int REOPEN_TICKS = Ticks.ofMillis(1_000);
 
+    /** A leader needs only its own connections to keep the lead, but all its work comes on those of the others. */
+    private static final int UNHEARING_TICKS = Ticks.ofMillis(1_000);
+
     /** The last resort, for a group that should work and does not. It is long, since a new era evicts every member. */
     private static final int HOPELESS_TICKS = Ticks.ofMillis(90_000);
 
@@ -103,6 +106,7 @@ public final class InstanceLifecycle {
     private @Nullable ClusterState state;
     private int ticksInStage;
     private int leaderlessTicks;
+    private int unhearingTicks;
 
     /** Ticks spent behind a leader with no entry applied. */
     private int stalledTicks;
@@ -171,6 +175,11 @@ public final class InstanceLifecycle {
         boolean leaderless = !leads() && peers.leader() == null && enoughInTouch();
         leaderlessTicks = leaderless ? leaderlessTicks + 1 : 0;
         stalledTicks = isBehind(peers.leader()) ? stalledTicks + 1 : 0;
+        unhearingTicks = leads() && peers.fresh().size() + 1 < peers.majority() ? unhearingTicks + 1 : 0;
+        if (unhearingTicks > UNHEARING_TICKS) {
+            unhearingTicks = 0;
+            consensus.giveWay();
+        }
         if (failed && ticksInStage >= REOPEN_TICKS) {
             failed = false;
             start();

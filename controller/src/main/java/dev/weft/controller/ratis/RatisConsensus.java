@@ -84,6 +84,11 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
         withInstance(worker, open -> open.propose(entry));
     }
 
+    @Override
+    public void giveWay() {
+        withInstance(Runnable::run, open -> open.handOverSoon("most of the other controllers cannot reach this one"));
+    }
+
     /** Call this after the loop has stopped. */
     @Override
     public void close() {

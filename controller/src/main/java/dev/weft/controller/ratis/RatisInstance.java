@@ -215,9 +215,16 @@ final class RatisInstance {
             // If every disk is slow, leaders must not take turns for ever.
             patienceLooks = Math.min(2 * patienceLooks, MOST_PATIENCE_LOOKS);
             forgetWaits();
-            Thread.ofPlatform().name("weft-hand-over").daemon().start(() -> handOver(member));
+            handOverSoon("this controller's disk or loop was stalled");
         } else if (told.leads() && waited <= 1 && patienceLooks > LEAST_PATIENCE_LOOKS) {
             patienceLooks--;
+        }
+    }
+
+    void handOverSoon(String why) {
+        RaftServer.Division member = division;
+        if (member != null) {
+            Thread.ofPlatform().name("weft-hand-over").daemon().start(() -> handOver(member, why));
         }
     }
 
@@ -230,9 +237,9 @@ final class RatisInstance {
      * that entry has the current term and index 0, which any follower with an entry of this term has passed. It is safe,
      * because the election still compares the logs.
      */
-    private void handOver(RaftServer.Division member) {
+    private void handOver(RaftServer.Division member, String why) {
         if (successors.anyAgrees(member.getRaftConf().getCurrentPeers(), peer -> standsForElection(member, peer))) {
-            log.warn("Handed over the lead: this controller's disk or loop was stalled");
+            log.warn("Handed over the lead: {}", why);
         }
     }
 

@@ -80,6 +80,18 @@ final class FakeLog {
             }
 
             @Override
+            public void giveWay() {
+                Log log = replica.log;
+                if (log.leader == replica) {
+                    log.leader = log.replicas.stream()
+                            .filter(one -> one != replica && replica.reaches(one))
+                            .filter(one -> log.voters.contains(one.instance) && log.hasMajority(one, log.voters))
+                            .findFirst()
+                            .orElse(replica);
+                }
+            }
+
+            @Override
             public void propose(byte[] entry) {
                 Replica by = replica;
                 world.after(World.MILLI, () -> by.log.append(by, entry));

@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -188,10 +187,7 @@ class RestartTest {
         cluster.settle();
         cluster.leader().closePort();
         Member joiner = cluster.node("b", "mb");
-        cluster.world.run(25_000);
-        assertThat(joiner.client.leased())
-                .as("if unreachable-leader is fixed, require the lease, and take its line from the known issues")
-                .isFalse();
-        Assumptions.abort("the known bug unreachable-leader shows");
+        cluster.world.run(5_000);
+        assertThat(joiner.client.leased()).isTrue();
     }
 }

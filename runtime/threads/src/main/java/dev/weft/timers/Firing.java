@@ -15,6 +15,7 @@ final class Firing {
     enum Outcome {
         /** Nothing is known to have been saved. */
         UNDONE,
+        /** The first wake-up stays, and the others are dropped. */
         MORE_DUE,
         USED_UP
     }
@@ -50,8 +51,10 @@ final class Firing {
         } else {
             hasFiredATimer = fired.timer() != null;
         }
-        if (fired.usedUp()) {
-            visit.drop(keys);
+        // A timer that is always due sets a wake-up with each firing, so all but one must go.
+        List<WakeUpKey> usedUp = fired.usedUp() ? keys : keys.subList(1, keys.size());
+        if (!usedUp.isEmpty()) {
+            visit.drop(usedUp);
         }
         outcome = fired.usedUp() ? Outcome.USED_UP : Outcome.MORE_DUE;
     }

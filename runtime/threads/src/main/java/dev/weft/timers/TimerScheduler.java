@@ -274,8 +274,8 @@ public final class TimerScheduler {
         failed += run.hasFailed() ? 1 : 0;
         Queue<Pending> behind = Objects.requireNonNull(firing.get(object));
         if (run.outcome() == Firing.Outcome.MORE_DUE) {
-            batch.forEach(pending -> pending.failures = 0);
-            behind.addAll(batch);
+            batch.getFirst().failures = 0;
+            behind.add(batch.getFirst());
         } else if (run.outcome() == Firing.Outcome.UNDONE) {
             batch.stream().filter(this::isServed).forEach(this::queueAfterFailure);
         }

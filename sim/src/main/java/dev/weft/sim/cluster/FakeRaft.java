@@ -51,6 +51,11 @@ final class FakeRaft implements Consensus {
         Objects.requireNonNull(instance).propose(entry);
     }
 
+    @Override
+    public void giveWay() {
+        Objects.requireNonNull(instance).giveWay();
+    }
+
     void fail() {
         FakeRaftInstance failed = instance;
         if (failed != null && failed.started()) {

@@ -91,6 +91,12 @@ final class FakeRaftInstance {
         }
     }
 
+    /** It stands again only after the others have had their turn. */
+    void giveWay() {
+        leader = false;
+        heardAt = timeline.now() + ELECTION_NANOS;
+    }
+
     void setVoters(List<RaftInstance> voters) {
         wantedVoters = voters;
     }

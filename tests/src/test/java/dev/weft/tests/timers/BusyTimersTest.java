@@ -7,7 +7,6 @@ import dev.weft.Shared;
 import dev.weft.Timers;
 import dev.weft.Weft;
 import dev.weft.tests.harness.Faults;
-import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
 import java.time.Duration;
 import java.util.List;
@@ -49,7 +48,6 @@ class BusyTimersTest {
     }
 
     @Test
-    @KnownBug(value = "wake-ups-pile-up", failsWith = "the percentage of memory in use")
     void theirMemoryDoesNotGrowWithTheirFirings() {
         List<Job> jobs = Stream.generate(
                         () -> Weft.get(Job.class, UUID.randomUUID().toString().repeat(100)))

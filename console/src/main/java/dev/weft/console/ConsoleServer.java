@@ -45,6 +45,7 @@ public final class ConsoleServer implements AutoCloseable {
             "dom",
             "feed",
             "format",
+            "json",
             "lists",
             "objects",
             "overview",

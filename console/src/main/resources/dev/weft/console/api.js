@@ -11,13 +11,13 @@ export const keepToken = token => sessionStorage.setItem('token', token.trim().r
 export const forgetToken = () => sessionStorage.removeItem('token');
 
 // An error has a status only if the console answered.
-export async function api(path, {method = 'GET', limitMillis, reviver}) {
+export async function api(path, {method = 'GET', limitMillis, parse = JSON.parse}) {
   const token = sessionStorage.token;
   let response, body;
   try {
     response = await fetch(`v1/${path}`,
       {method, headers: {Authorization: `Bearer ${token}`}, cache: 'no-store', signal: AbortSignal.timeout(limitMillis)});
-    body = JSON.parse(await response.text(), reviver);
+    body = (response.ok ? parse : JSON.parse)(await response.text());
   } catch (cause) {
     throw new Error('the console does not answer', {cause});
   }

@@ -29,7 +29,7 @@ function tick() {
   if (!document.hidden) feeds.forEach(feed => feed.poll());
   if (overview.isStale !== wasStale) drawHealth();
   wasStale = overview.isStale;
-  for (const part of [$('tiles'), $('members')]) part.classList.toggle('stale', wasStale);
+  for (const part of [$('tiles'), $('members'), $('objects')]) part.classList.toggle('stale', wasStale);
   for (const list of lists) list.card.classList.toggle('stale', wasStale || list.isStale);
   if (stack.isStale) drawThread();
   showTrouble(warnings(lists));

@@ -10,11 +10,27 @@ const THREAD_ID = /^\d+-\d+$/;
 // How many of a lock's queue, and of its waiters, are named in its row.
 const NAMED = 3;
 
-export const threads = listFeed('threads', {search: 'search', state: 'state'}, 50, drawThreads);
+// The lock's line that the threads are narrowed to, until their search is changed: {object, state}.
+let listed;
+
+// The search also finds threads that have only passed the object, so a line needs all that it finds.
+export const threads = listFeed('threads', {search: 'search', state: 'state'}, 50, drawThreads, () => Boolean(listed));
 export const locks = listFeed('locks', {object: 'object'}, 20, drawLocks);
 export const deadlocks = listFeed('deadlocks', {}, undefined, drawDeadlocks);
 
-function drawThreads({threads, matching}) {
+// The lock names the first of its line. The others follow by how long they have been in it.
+function inLine(found, {object, state}) {
+  const lock = locks.report?.locks.find(each => each.object === object);
+  const places = new Map((state === 'blocked' ? lock?.queue : lock?.waiters)?.map((id, place) => [id, place]));
+  const placeOf = thread => places.get(thread.id) ?? places.size;
+  return found.filter(thread => thread.object === object)
+    .sort((one, other) => placeOf(one) - placeOf(other) || other.stateMillis - one.stateMillis);
+}
+
+function drawThreads(report, limit) {
+  const found = listed ? inLine(report.threads, listed) : report.threads;
+  const threads = found.slice(0, limit);
+  const matching = listed ? found.length : report.matching;
   redraw('matching', `${count(threads.length)} of ${count(matching)}`);
   table('threads', ['ID', 'Name', 'State', 'On', 'Object', '#Locks', '#Age'], threads.map(thread => [
     thread.id, threadLink(thread.id), titled(thread.name, make('bdi', '', thread.name ?? '–')), pill(thread.state),
@@ -60,14 +76,17 @@ $('locks').addEventListener('click', event => {
   $('search').value = object;
   $('state').value = state;
   $('search').dispatchEvent(new Event('input'));
+  listed = {object, state};
   $('search').focus();
 });
+$('search').addEventListener('input', () => listed = undefined);
+$('state').addEventListener('change', () => listed = undefined);
 $('search').addEventListener('keydown', event => {
   const text = $('search').value.trim();
   if (event.key === 'Enter' && THREAD_ID.test(text)) chooseAndFocus(text);
 });
 document.addEventListener('keydown', event => {
-  if (event.key !== '/' || event.target.matches('input')) return;
+  if (event.key !== '/' || event.target.matches('input, textarea')) return;
   event.preventDefault();
   $('search').focus();
   $('search').select();

@@ -2,6 +2,7 @@
 
 import {api} from './api.js';
 import {$, keyed, make, redraw} from './dom.js';
+import {member, parseExactly, textOf} from './json.js';
 
 const LIMIT_MILLIS = 30_000;
 const FIRST_LIMIT = 20;
@@ -10,17 +11,37 @@ const MAX_LIMIT = 10_000;
 // The one request whose answer is wanted.
 let awaited;
 
-// A long or a BigDecimal may have more digits than a number here.
-const reviver = (_, value, context) => typeof value === 'number' && context ? JSON.rawJSON(context.source) : value;
+// Gives {objects, more}, for a list or for one object. Each state is kept as it was written.
+function parse(text) {
+  const report = JSON.parse(text);
+  const exact = parseExactly(text);
+  const states = (member(exact, 'objects') ?? [exact]).map(object => member(object, 'state'));
+  return {objects: (report.objects ?? [report]).map((object, i) => ({...object, state: states[i]})), more: report.more};
+}
+
+// A key is shown in quotes if it could be mistaken without them, and can be entered so.
+const quoted = key => /^(?!")[^\s\p{C}]+(?: [^\s\p{C}]+)*$/u.test(key) ? key
+  : JSON.stringify(key).replace(/(?! )[\s\p{C}]/gu, letter => letter.split('').map(escaped).join(''));
+
+const escaped = unit => `\\u${unit.charCodeAt(0).toString(16).padStart(4, '0')}`;
+
+// With nothing entered, there is no key.
+function entered(text) {
+  try {
+    return text.startsWith('"') ? JSON.parse(text) : text || undefined;
+  } catch {
+    return text;
+  }
+}
 
 const say = (text, tone = 'muted') => redraw('objects', make('p', tone, text));
 
-function draw(objects) {
+function draw({objects, more}) {
   if (objects.length === 0) return say('This class has no objects.');
-  redraw('objects', ...objects.map(({class: type, key, state, error}) => {
+  redraw('objects', more && make('p', 'muted', 'The class has more objects than these. Give a key, or use weft export.'), ...objects.map(({class: type, key, state, error}) => {
     const details = make('details', '',
-      make('summary', '', make('b', '', make('bdi', '', key)), ' ', make('span', error ? 'bad' : 'muted', error ?? JSON.stringify(state).slice(0, 200))),
-      make('pre', '', `${type}\n${error ?? JSON.stringify(state, null, 2)}`));
+      make('summary', '', make('b', '', make('bdi', '', quoted(key))), ' ', make('span', error ? 'bad' : 'muted', error ?? textOf(state).slice(0, 200))),
+      make('pre', '', `${type}\n${error ?? textOf(state, 2)}`));
     details.open = objects.length === 1;
     return keyed(`${type}[${key}]`, details);
   }));
@@ -30,11 +51,11 @@ async function show(type, key, limit) {
   const request = awaited = {type, key, limit};
   $('objects-more').hidden = true;
   say('Reading…');
-  const path = key ? `object?${new URLSearchParams({class: type, key})}` : `objects?${new URLSearchParams({class: type, limit})}`;
-  const {report, error} = await api(path, {limitMillis: LIMIT_MILLIS, reviver}).then(report => ({report}), error => ({error}));
+  const path = key !== undefined ? `object?${new URLSearchParams({class: type, key})}` : `objects?${new URLSearchParams({class: type, limit})}`;
+  const {report, error} = await api(path, {limitMillis: LIMIT_MILLIS, parse}).then(report => ({report}), error => ({error}));
   if (request !== awaited) return;
   if (error) return say(error.message, 'bad');
-  draw(key ? [report] : report.objects);
+  draw(report);
   $('objects-more').hidden = !report.more || report.objects.length < limit || limit === MAX_LIMIT;
 }
 
@@ -48,7 +69,12 @@ export function forgetObjects() {
 
 $('look').addEventListener('submit', event => {
   event.preventDefault();
-  show($('class').value.trim(), $('key').value, FIRST_LIMIT);
+  show($('class').value.trim(), entered($('key').value), FIRST_LIMIT);
+});
+$('key').addEventListener('keydown', event => {
+  if (event.key !== 'Enter' || event.shiftKey || event.isComposing) return;
+  event.preventDefault();
+  $('look').requestSubmit();
 });
 $('objects-more').addEventListener('click', () => show(awaited.type, awaited.key, Math.min(2 * awaited.limit, MAX_LIMIT)));
 

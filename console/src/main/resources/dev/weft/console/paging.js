@@ -9,12 +9,13 @@ const MAX_LIMIT = 100_000;
 
 // The card has the ID NAME-card. For each parameter, controls gives the ID of its input.
 // A list with a limit has a button NAME-more that doubles it, and draw(report, limit) says whether there is more.
-export function listFeed(name, controls, firstLimit, draw) {
+// While needsAll() holds, all is asked for, and draw keeps to the limit.
+export function listFeed(name, controls, firstLimit, draw, needsAll = () => false) {
   const more = $(`${name}-more`);
   let limit = firstLimit;
   const query = () => new URLSearchParams([
     ...Object.entries(controls).map(([parameter, id]) => [parameter, $(id).value.trim()]),
-    ...limit ? [['limit', limit]] : []]);
+    ...limit ? [['limit', needsAll() ? MAX_LIMIT : limit]] : []]);
   const feed = new Feed(() => `${name}?${query()}`, EVERY_MILLIS, ({report, error}) => {
     if (error) return;
     const hasMore = draw(report, limit);

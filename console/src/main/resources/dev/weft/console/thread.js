@@ -113,7 +113,7 @@ document.addEventListener('click', event => {
   if (id && event.detail < 2) (byKeyboard ? chooseAndFocus : choose)(id);
 });
 document.addEventListener('keydown', event => {
-  if (event.key === 'Escape' && !event.target.matches('input')) close();
+  if (event.key === 'Escape' && !event.target.matches('input, textarea')) close();
 });
 for (const action of ['cancel', 'kill']) {
   $(action).addEventListener('click', event => event.detail < 2 && act(action));

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weft.Shared;
 import dev.weft.Weft;
 import dev.weft.local.ClusterSpec;
-import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.TestApps;
 import dev.weft.tests.harness.TestCluster;
 import java.nio.file.Path;
@@ -24,7 +23,6 @@ import tools.jackson.databind.JsonNode;
 /** What an operator reads on the console's page is true, and different things look different. */
 @Tag("long")
 class WebPageAccuracyTest {
-    private static final String BUG = "page-misleads";
     private static final Path APP = TestApps.of(WebPageAccuracyTest.class);
     private static final String LONG_KEY = "eu-west/warehouse-rotterdam/dock-";
 
@@ -72,6 +70,7 @@ class WebPageAccuracyTest {
             Map<Integer, String> stops = new LinkedHashMap<>();
             List.of(30, 4, 17).forEach(number -> stops.put(number, "stop-" + number));
             Weft.get(Bin.class, "route").put(stops);
+            Weft.get(Bin.class, "").put(List.of(9_007_199_254_740_993L, "-1 \" 2", true));
             for (int i = 0; i < 30; i++) {
                 Weft.get(LargeBin.class, "b" + i).put("x".repeat(400_000));
             }
@@ -104,7 +103,6 @@ class WebPageAccuracyTest {
     }
 
     @Test
-    @KnownBug(value = BUG, failsWith = "the buttons that are cut off")
     void aQueueOfLongIdsIsShownWhole() throws Exception {
         signIn(web);
         page.button("locks", "+5");
@@ -118,7 +116,6 @@ class WebPageAccuracyTest {
     }
 
     @Test
-    @KnownBug(value = BUG, failsWith = "the listed queue")
     void aQueuesButtonListsThatQueueInItsOrder() throws Exception {
         List<String> queue = web.get("v1/locks")
                 .json()
@@ -136,7 +133,6 @@ class WebPageAccuracyTest {
     }
 
     @Test
-    @KnownBug(value = BUG, failsWith = "the names that are cut off")
     void locksWhoseKeysDifferAtTheEndLookDifferent() throws Exception {
         signIn(web);
         page.awaitText("locks", "dock-3");
@@ -147,7 +143,6 @@ class WebPageAccuracyTest {
     }
 
     @Test
-    @KnownBug(value = BUG, failsWith = "the thread's path.*Dock.stay\\(.*Dock.stay\\(")
     void aCallOnOneNodeIsShownOnlyUnderItsCallee() throws Exception {
         signIn(web);
         String id = web.get("v1/threads?name=passer").json().at("/threads/0/id").asString();
@@ -158,7 +153,6 @@ class WebPageAccuracyTest {
     }
 
     @Test
-    @KnownBug(value = BUG, failsWith = "the map's entries")
     void aMapKeepsItsOrder() throws Exception {
         look(web, Bin.class, "route");
         assertThat(page.texts("#objects pre").getFirst())
@@ -167,7 +161,12 @@ class WebPageAccuracyTest {
     }
 
     @Test
-    @KnownBug(value = BUG, failsWith = "the objects that are listed with no notice")
+    void theEmptyKeyIsEnteredInQuotesAndItsNumbersStayExact() throws Exception {
+        assertThat(look(web, Bin.class, "\"\""))
+                .containsExactly("\"\" {\"value\":[9007199254740993,\"-1 \\\" 2\",true]}");
+    }
+
+    @Test
     void aListThatIsCutShortSaysSo() throws Exception {
         List<String> rows = look(web, LargeBin.class, "");
         String card = (String) page.run("return arguments[0].closest('section').innerText", page.element("objects"));
@@ -179,7 +178,6 @@ class WebPageAccuracyTest {
     }
 
     @Test
-    @KnownBug(value = BUG, failsWith = "the rows of three keys")
     void keysThatDifferInTheirSpacesLookDifferent() throws Exception {
         assertThat(look(web, NamedBin.class, ""))
                 .hasSize(3)
@@ -188,7 +186,6 @@ class WebPageAccuracyTest {
     }
 
     @Test
-    @KnownBug(value = BUG, failsWith = "the key that would be looked up")
     void aKeyWithALineBreakCanBeEntered() throws Exception {
         signIn(web);
         assertThat(page.run(
@@ -198,7 +195,6 @@ class WebPageAccuracyTest {
     }
 
     @Test
-    @KnownBug(value = BUG, failsWith = "whether the saved state has faded")
     void aSavedStateFadesWhenItsConsoleIsGone() throws Exception {
         try (Web doomed = Web.startWith(cluster, APP)) {
             look(doomed, Bin.class, "route");

@@ -38,10 +38,12 @@ final class StackSections {
     private static final Set<String> FORWARDS =
             Set.of("dev.weft.objects.hooks.CallHooks.call", "dev.weft.objects.hooks.CallHooks.callInner");
 
+    private static final String CONSTRUCT = "dev.weft.objects.Bodies.construct";
+
     /** Each of these runs in a frame of its own. */
     private static final Set<String> ENTRIES = Set.of(
             "dev.weft.objects.Invoker.invoke",
-            "dev.weft.objects.Bodies.construct",
+            CONSTRUCT,
             "dev.weft.objects.Dispatch.runInside",
             "dev.weft.objects.Dispatch.inside");
 
@@ -160,7 +162,12 @@ final class StackSections {
                 if (previous.equals(PERFORM) && !method.equals(RUN) && !outcalls.isEmpty()) {
                     callOut(forwarding && !lines.isEmpty() ? lines.removeFirst() : "");
                 } else if (isEntry(method) && !method.equals(previous)) {
+                    String callee = forwarding && !lines.isEmpty() ? lines.removeFirst() : null;
+                    forwarding = false;
                     enter(frames.pop().ref()); // a bridge method shows the same name twice
+                    if (callee != null && method.equals(CONSTRUCT)) {
+                        lines.add(callee); // any other entry goes on to show that method's own line
+                    }
                 }
             } else {
                 inApplication |= element.getModuleName() == null;

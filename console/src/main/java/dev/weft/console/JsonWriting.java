@@ -2,6 +2,7 @@ package dev.weft.console;
 
 import dev.weft.LogicalThread;
 import dev.weft.Weft;
+import dev.weft.values.bytecode.ExtraFields;
 import dev.weft.values.object.Reachable;
 import dev.weft.values.reflect.Classes;
 import dev.weft.values.reflect.Fields;
@@ -16,7 +17,6 @@ import java.time.format.DateTimeFormatterBuilder;
 import java.util.Collection;
 import java.util.Date;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
@@ -95,20 +95,10 @@ final class JsonWriting extends ValueSerializerModifier {
         return ownFields(type).anyMatch(field -> !isTransient(field) && !names.add(field.getName()));
     }
 
-    /** Jackson writes only the elements. If a class of the JDK has those, all of a subclass's fields hold something else. */
+    /** Jackson writes only the elements. */
     private static boolean addsFieldsToAContainer(Class<?> type) {
-        List<Field> fields =
-                ownFields(type).filter(field -> !isTransient(field)).toList();
-        if (fields.isEmpty() || !Classes.isAny(type, Collection.class, Map.class, AtomicReference.class)) {
-            return false;
-        }
-        Class<?> base = type;
-        while (!base.getModule().isNamed() && base.getSuperclass() != null) {
-            base = base.getSuperclass();
-        }
-        return (Classes.isAny(base, Collection.class, Map.class, AtomicReference.class)
-                        && !Modifier.isAbstract(base.getModifiers()))
-                || fields.stream().anyMatch(new ExtraFields(type)::includes);
+        return Classes.isAny(type, Collection.class, Map.class, AtomicReference.class)
+                && !ExtraFields.of(type).isEmpty();
     }
 
     /** The instance fields that the application and its libraries have declared. */

@@ -38,7 +38,7 @@ final class Lookalikes extends ValueSerializer<Object> {
     /** The others are sought among the classes that a sealed supertype permits, and those that are declared beside it or in it. */
     static ValueSerializer<?> around(ValueSerializer<?> usual, Class<?> type) {
         Set<String> names = fieldNames(type);
-        List<Class<?>> others = Supertypes.of(type)
+        List<Class<?>> others = Classes.withSupertypes(type)
                 .filter(above -> above != type && !Classes.isJdk(above))
                 .flatMap(above ->
                         Stream.concat(permitted(above), neighbours(above, type)).filter(above::isAssignableFrom))

@@ -9,7 +9,7 @@ import java.util.StringJoiner;
 final class ObjectPages {
     private static final int MAX_LIMIT = 10_000;
 
-    /** A list ends with the object that takes it past this. */
+    /** A list ends with the object that takes it past this, and has an error for one that is longer by itself. */
     private static final int MAX_CHARS = 4 << 20;
 
     private final ClusterClient client;
@@ -34,7 +34,7 @@ final class ObjectPages {
 
     private Response some(Request request) throws InterruptedException {
         int left = request.number("limit", 20, MAX_LIMIT);
-        Scan scan = views().all(request.required("class"));
+        Scan scan = views().all(request.required("class"), MAX_CHARS);
         StringJoiner objects = new StringJoiner(",");
         while (left-- > 0 && objects.length() < MAX_CHARS && scan.hasNext()) {
             objects.add(ObjectViews.Line.of(scan.next()).json());

@@ -200,7 +200,7 @@ public final class Dispatch {
         if (copy != null) {
             Frame plain = new Frame(target.ref);
             plain.bind(copy.body());
-            return (Detour) () -> copy.<@Nullable Object, Throwable>run(() -> operation.run(plain, arguments));
+            return (Detour) () -> copy.<@Nullable Object, Throwable>runLambda(() -> operation.run(plain, arguments));
         }
         Frame visit = BodyFrames.enter(threads, target);
         if (visit != null) {
@@ -272,7 +272,7 @@ public final class Dispatch {
     public @Nullable Object inside(Identity outer, MethodHandle method, @Nullable Object[] arguments) throws Throwable {
         ScratchCopy copy = outer.scratchForOwnLambdas();
         if (copy != null) {
-            return copy.<@Nullable Object, Throwable>run(() -> method.invokeWithArguments(arguments));
+            return copy.<@Nullable Object, Throwable>runLambda(() -> method.invokeWithArguments(arguments));
         }
         Frame visit = BodyFrames.enter(threads, outer);
         try {

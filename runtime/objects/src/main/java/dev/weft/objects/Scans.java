@@ -9,16 +9,19 @@ import dev.weft.objects.shared.ScratchCopy;
 import dev.weft.objects.shared.ScratchCopy.Purpose;
 import dev.weft.objects.shared.SharedType;
 import dev.weft.spi.SharedClasses;
+import dev.weft.thread.ObjectViews;
 import dev.weft.thread.api.Threads;
 import dev.weft.thread.api.Viewer;
 import dev.weft.thread.jvm.OutOfMemory;
 import dev.weft.values.Values;
+import dev.weft.values.object.DrawnFields;
 import dev.weft.values.reflect.Classes;
 import dev.weft.values.reflect.Fields;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.lang.reflect.Modifier;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.Objects;
 import java.util.Spliterators;
@@ -97,38 +100,68 @@ final class Scans {
     @SuppressWarnings("unchecked") // as the caller has written them
     Viewer viewer(String storedName, byte[] request) {
         SharedType type = catalog.typeOf(Ref.of(storedName, ""));
-        if (request.length == 0) {
-            return (ref, state) -> describe(type, ref, state);
+        long mostChars = ObjectViews.mostCharsOf(request);
+        if (mostChars > 0) {
+            return (ref, state) -> describe(type, ref, state, mostChars);
         }
         @Nullable Object[] code = values.read(new In(request));
         Predicate<Object> filter = (Predicate<Object>) Objects.requireNonNull(code[0]);
         Function<Object, ?> view = (Function<Object, ?>) Objects.requireNonNull(code[1]);
+        Function<Object, byte @Nullable []> look =
+                copy -> filter.test(copy) ? messages.returned(view.apply(copy), "the result of a scan's view") : null;
         return (ref, state) -> {
             threads.poll();
             try (ScratchCopy scratch = ScratchCopy.blank(type, ref, Purpose.SCAN)) {
-                catalog.load(scratch, values, state);
-                Object copy = scratch.body();
-                boolean mayBeKnown = mayHaveGivenItselfOut(scratch.identity);
-                if (!mayBeKnown) {
-                    scratch.markPrivate();
+                DrawnFields drawn = load(scratch, state);
+                byte[] result = show(scratch, look);
+                if (!drawn.isEmpty() && !givesTheSameWithoutThem(type, ref, state, look, result)) {
+                    throw new RefusedError(
+                            "The scan of " + ref + " uses " + String.join(" or ", drawn.names())
+                                    + ", which is new and has no saved value yet. Call one of the object's methods first, which saves its new fields.");
                 }
-                return scratch.<byte @Nullable [], RuntimeException>run(() -> {
-                    try {
-                        type.callbacks.onLoad(copy);
-                        return filter.test(copy)
-                                ? messages.returned(view.apply(copy), "the result of a scan's view")
-                                : null;
-                    } finally {
-                        if (mayBeKnown) {
-                            freezeParts(scratch.identity);
-                        }
-                    }
-                });
+                return result;
             } catch (Throwable thrown) {
                 threads.poll(); // throws if it is the thread that has failed
                 return messages.threw(thrown);
             }
         };
+    }
+
+    private DrawnFields load(ScratchCopy scratch, byte[] state) {
+        return DrawnFields.during(() -> catalog.load(scratch, values, state));
+    }
+
+    /** Whether the result owes nothing to {@link DrawnFields}, as a second copy with other values in them shows. */
+    private boolean givesTheSameWithoutThem(
+            SharedType type,
+            Ref ref,
+            byte[] state,
+            Function<Object, byte @Nullable []> look,
+            byte @Nullable [] result) {
+        try (ScratchCopy other = ScratchCopy.blank(type, ref, Purpose.SCAN)) {
+            load(other, state).spoil();
+            return Arrays.equals(result, show(other, look));
+        } catch (RuntimeException _) {
+            return false;
+        }
+    }
+
+    /** Runs the load hook, the filter and the view. */
+    private byte @Nullable [] show(ScratchCopy scratch, Function<Object, byte @Nullable []> look) {
+        boolean mayBeKnown = mayHaveGivenItselfOut(scratch.identity);
+        if (!mayBeKnown) {
+            scratch.markPrivate(() -> catalog.save(scratch, values));
+        }
+        return scratch.<byte @Nullable [], RuntimeException>run(() -> {
+            try {
+                scratch.identity.type.callbacks.onLoad(scratch.body());
+                return look.apply(scratch.body());
+            } finally {
+                if (mayBeKnown) {
+                    freezeParts(scratch.identity);
+                }
+            }
+        });
     }
 
     /** Whether the copy's load runs a hook, or the initialiser of a transient field. */
@@ -148,12 +181,13 @@ final class Scans {
     }
 
     /** One object that cannot be shown must not keep the others from an export. */
-    private byte[] describe(SharedType type, Ref ref, byte[] state) {
+    private byte[] describe(SharedType type, Ref ref, byte[] state, long mostChars) {
         threads.poll();
         String line;
         try (ScratchCopy copy = ScratchCopy.blank(type, ref, Purpose.LOOK)) {
-            catalog.load(copy, values, state);
-            line = "+" + copy.run(() -> StateJson.of(type.type, ref.key(), copy.body(), state.length));
+            DrawnFields drawn = load(copy, state);
+            long most = Math.min(mostChars, StateJson.mostChars(state.length));
+            line = "+" + copy.run(() -> StateJson.of(type.type, ref.key(), copy.body(), drawn, most));
         } catch (ThreadFailedError e) {
             throw e;
         } catch (RuntimeException | Error e) {

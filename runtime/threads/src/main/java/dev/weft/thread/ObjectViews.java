@@ -1,10 +1,12 @@
 package dev.weft.thread;
 
+import dev.weft.membership.Levels;
 import dev.weft.model.Ref;
 import dev.weft.thread.call.ScanCursor;
 import dev.weft.thread.call.ScanOps;
 import dev.weft.thread.message.Reply;
 import dev.weft.wire.In;
+import dev.weft.wire.Out;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
@@ -29,6 +31,9 @@ public final class ObjectViews {
         }
     }
 
+    /** A request begins with this if it has a limit. A scan's begins with the version of the value format. */
+    private static final int LIMITED = 0;
+
     private final ProcessParts process;
     private final SortedMap<String, String> storedNames = new TreeMap<>();
 
@@ -50,14 +55,38 @@ public final class ObjectViews {
     /** Empty if there is no such object. */
     public Optional<Line> one(String className, String key) {
         Ref ref = Ref.of(storedName(className), key);
-        In page = Scan.page(process, ref.type(), ref.shard(process.shardCount()), Reply.EMPTY, ScanCursor.at(ref));
+        In page = Scan.page(
+                process, ref.type(), ref.shard(process.shardCount()), request(Long.MAX_VALUE), ScanCursor.at(ref));
         var _ = ScanCursor.read(page);
         return page.remaining() == 0 ? Optional.empty() : Optional.of(Line.of(page.bytes()));
     }
 
     /** Gives a {@link Line} for each object of the class. */
     public Scan all(String className) {
-        return new Scan(process, storedName(className), Reply.EMPTY);
+        return all(className, Long.MAX_VALUE);
+    }
+
+    /** The same, with an error for each object whose text would be longer. */
+    public Scan all(String className, long mostChars) {
+        return new Scan(process, storedName(className), request(mostChars));
+    }
+
+    /** This process holds a line several times over, so none may take more than a share of its heap. */
+    private byte[] request(long mostChars) {
+        try (var _ = process.loop().lock()) {
+            return process.membership().level() < Levels.SECOND
+                    ? Reply.EMPTY
+                    : new Out()
+                            .u8(LIMITED)
+                            .varint(Math.min(mostChars, Runtime.getRuntime().maxMemory() / 16))
+                            .toBytes();
+        }
+    }
+
+    /** The longest line that a request's sender takes. It is 0 if the request is a scan's. */
+    public static long mostCharsOf(byte[] request) {
+        In in = new In(request);
+        return request.length == 0 ? Long.MAX_VALUE : in.u8() == LIMITED ? in.varint() : 0;
     }
 
     /** The package and the enclosing classes may be left out, if that leaves one class. */

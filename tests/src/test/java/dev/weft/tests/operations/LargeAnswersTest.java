@@ -10,7 +10,6 @@ import dev.weft.local.Installation;
 import dev.weft.local.LocalProcess;
 import dev.weft.local.Role;
 import dev.weft.tests.harness.Command;
-import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.TestApps;
 import dev.weft.tests.harness.TestCluster;
 import java.io.IOException;
@@ -77,7 +76,6 @@ class LargeAnswersTest {
     }
 
     @Test
-    @KnownBug(value = "look-exhausts-the-heap", failsWith = "the ended console.*OutOfMemoryError", racy = true)
     void theConsoleOutlivesALookAtASmallStateWithAVastText() throws Exception {
         try (TestCluster cluster = start("vast-look", LARGE_HEAP);
                 Web web = Web.start(cluster, List.of(APP), SMALL_HEAP)) {
@@ -93,7 +91,6 @@ class LargeAnswersTest {
     }
 
     @Test
-    @KnownBug(value = "look-exhausts-the-heap", failsWith = "the last words of nodes.*OutOfMemoryError", racy = true)
     void theNodesOutliveAnExportOfSmallStatesWithVastTexts(@TempDir Path dir) throws Exception {
         try (TestCluster cluster = start("vast-export", SMALL_HEAP);
                 Web web = Web.startWith(cluster, APP)) {

@@ -8,7 +8,6 @@ import dev.weft.local.ClusterSpec;
 import dev.weft.local.Installation;
 import dev.weft.local.Role;
 import dev.weft.tests.harness.Command;
-import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.Programs;
 import dev.weft.tests.harness.TestApps;
 import dev.weft.tests.harness.TestCluster;
@@ -41,6 +40,7 @@ class SavedStateViewsTest {
 
                 public static void main(String[] args) {
                     if (args[0].equals("scan")) Weft.scan(Order.class, _ -> true, Order::code).forEach(System.out::println);
+                    else if (args[0].equals("count")) Weft.scan(Order.class, _ -> true, order -> "pallets " + order.pallets).forEach(System.out::println);
                     else System.out.println(Weft.get(Order.class, "o").code());
                 }
             }
@@ -107,7 +107,6 @@ class SavedStateViewsTest {
     }
 
     @Test
-    @KnownBug(value = "export-lacks-fields", failsWith = "the exported numbers.*\"key\":\"numbers\",\"state\"")
     void anExportHasTheSavedFieldsOfSubclassesOfTheJdksClasses() throws Exception {
         assertThat(weft("export", Shelf.class.getName()).awaitSuccess())
                 .as("the exported numbers")
@@ -134,10 +133,15 @@ class SavedStateViewsTest {
     }
 
     @Test
-    @KnownBug(value = "look-invents-a-value", failsWith = "the codes that were shown")
     void noLookShowsAValueThatAnAddedFieldNeverHas() throws Exception {
         order("call").awaitSuccess();
-        cluster.restart(version("new", "private final String code = \"code-\" + java.util.UUID.randomUUID();"));
+        cluster.restart(
+                version(
+                        "new",
+                        "private final String code = \"code-\" + java.util.UUID.randomUUID();"
+                                + " long day = java.time.LocalDate.now().toEpochDay(); String label = code + pallets; int docks = 4;"));
+        assertThat(weft("export", "Order").awaitSuccess()).contains("{\"pallets\":3,\"docks\":4}");
+        assertThat(order("count").awaitSuccess()).contains("pallets 3");
 
         List<String> shown = new ArrayList<>();
         for (Command look : List.of(weft("export", "Order"), weft("get", "Order[o]"), order("scan"))) {
@@ -150,6 +154,7 @@ class SavedStateViewsTest {
         Command call = order("call");
         call.awaitSuccess();
         assertThat(shown).as("the codes that were shown").isSubsetOf(call.awaitLine("code-"));
+        assertThat(order("scan").awaitSuccess()).contains(call.awaitLine("code-"));
     }
 
     private static List<Path> version(String name, String field) throws IOException {

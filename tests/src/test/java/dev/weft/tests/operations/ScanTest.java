@@ -198,16 +198,25 @@ class ScanTest {
     @Shared
     static class Meter {
         @PerProcess
-        static final BlockingQueue<IntSupplier> PUT_OFF = new LinkedBlockingQueue<>();
+        static final Map<String, BlockingQueue<IntSupplier>> PUT_OFF = new ConcurrentHashMap<>();
 
         private int ticks;
 
-        boolean tickLater() {
-            return PUT_OFF.add(() -> tick());
+        static boolean putOff(String key, IntSupplier job) {
+            return PUT_OFF.computeIfAbsent(key, _ -> new LinkedBlockingQueue<>())
+                    .add(job);
         }
 
-        void runPutOff() {
-            Worker.await(PUT_OFF.remove());
+        boolean tickLater() {
+            return putOff(Weft.keyOf(this), () -> tick());
+        }
+
+        boolean readLater() {
+            return putOff(Weft.keyOf(this), () -> ticks);
+        }
+
+        int runPutOff() {
+            return Worker.await(PUT_OFF.get(Weft.keyOf(this)).remove());
         }
 
         synchronized int tick() {
@@ -410,14 +419,37 @@ class ScanTest {
     }
 
     @Test
-    @KnownBug(value = "scans-late-job-reaches-the-object", failsWith = "the real meter's next tick")
     void aJobThatAViewLeavesInAQueueDoesNotChangeTheRealObject() {
         String key = prefix;
         Meter real = Weft.get(Meter.class, key);
         real.tick();
         assertThat(Weft.scan(Meter.class, meter -> Weft.keyOf(meter).equals(key), Meter::tickLater))
                 .containsExactly(true);
-        real.runPutOff();
+        assertThatThrownBy(real::runPutOff).hasMessageContaining("a scan's copy");
+        assertThat(real.tick()).as("the real meter's next tick").isEqualTo(2);
+    }
+
+    @Test
+    void aJobThatAViewLeavesInAQueueMayReadTheCopy() {
+        String key = prefix;
+        Meter real = Weft.get(Meter.class, key);
+        real.tick();
+        assertThat(Weft.scan(Meter.class, meter -> Weft.keyOf(meter).equals(key), Meter::readLater))
+                .containsExactly(true);
+        real.tick();
+        assertThat(real.runPutOff()).isEqualTo(1);
+    }
+
+    @Test
+    @KnownBug(value = "scans-late-job-reaches-the-object", failsWith = "the real meter's next tick")
+    void aJobThatIsWrittenOutsideTheClassDoesNotChangeTheRealObject() {
+        String key = prefix;
+        Meter real = Weft.get(Meter.class, key);
+        real.tick();
+        assertThat(Weft.scan(
+                        Meter.class, meter -> Weft.keyOf(meter).equals(key), meter -> Meter.putOff(key, meter::tick)))
+                .containsExactly(true);
+        var _ = catchThrowable(real::runPutOff);
         assertThat(real.tick()).as("the real meter's next tick").isEqualTo(2);
     }
 

@@ -4,10 +4,12 @@ import dev.weft.RefusedError;
 import dev.weft.model.Ref;
 import dev.weft.thread.jvm.ThreadLocals;
 import dev.weft.values.codec.KeyUse;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,7 +65,9 @@ public final class ScratchCopy implements AutoCloseable {
     private volatile @Nullable RefusedError refusal;
 
     private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
-    private volatile boolean isPrivate;
+
+    /** Encodes the copy. Null unless it is {@linkplain #markPrivate private}. */
+    private volatile @Nullable Supplier<byte[]> state;
 
     /** One that has no body yet. */
     public ScratchCopy(SharedType type, Ref ref, Purpose purpose) {
@@ -112,13 +116,32 @@ public final class ScratchCopy implements AutoCloseable {
     }
 
     /** Its load has run no code that could have given it to others. */
-    public void markPrivate() {
-        isPrivate = true;
+    public void markPrivate(Supplier<byte[]> encoder) {
+        state = encoder;
     }
 
-    /** Whether its lambdas and inner objects are its own code on any thread. That is so while only the scan can have handed them out. */
+    /** Whether its lambdas and inner objects are its own code on any thread. That is so if only the scan can have handed them out. */
     boolean admitsOwnLambdas() {
-        return isPrivate && !ended.isDone();
+        return state != null;
+    }
+
+    /**
+     * Runs one of those. After the scan it may be the view's job, or a listener that real events reach. A change must neither
+     * reach the real object nor be lost in silence, so it is refused.
+     */
+    public <T extends @Nullable Object, X extends Throwable> T runLambda(ScopedValue.CallableOp<T, X> code) throws X {
+        Supplier<byte[]> encoder = state;
+        if (encoder == null || !ended.isDone() || current() == this) {
+            return run(code);
+        }
+        byte[] before = encoder.get();
+        T result = run(code);
+        if (!Arrays.equals(before, encoder.get())) {
+            throw new RefusedError("This code was made by a scan's copy of " + identity.ref
+                    + ", and has changed that copy after the scan, so the change is not saved."
+                    + " Have the scan call only methods that leave no job or listener behind.");
+        }
+        return result;
     }
 
     /** Comes before other code uses the copy as a handle. A job that the scan waits for never sees the end, and so never reaches the real object. */

@@ -44,7 +44,7 @@ public interface Invoking {
         return false;
     }
 
-    /** For one page of a scan of the objects that are stored under this class name. An empty request asks for the lines that {@code ObjectViews} gives. */
+    /** For one page of a scan of the objects that are stored under this class name. A request of {@code ObjectViews} asks for its lines. */
     default Viewer viewer(String type, byte[] request) {
         return (_, state) -> state;
     }

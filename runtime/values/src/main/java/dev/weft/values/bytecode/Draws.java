@@ -1,10 +1,12 @@
 package dev.weft.values.bytecode;
 
 import java.lang.classfile.ClassModel;
+import java.lang.classfile.CodeElement;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.InvokeInstruction;
+import java.util.List;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,19 @@ public final class Draws {
     /** It also looks into the method's helpers: those of its own class, and static ones without parameters. */
     public static boolean anyIn(MethodModel method, Function<String, @Nullable ClassModel> classes) {
         return anyIn(method, classes, HELPER_DEPTH);
+    }
+
+    /** The same for an expression, with the constructors and methods that it names. */
+    public static boolean anyBehind(List<CodeElement> code, ClassLoader loader) {
+        return FieldReads.anyReached(
+                code, loader, element -> element instanceof InvokeInstruction call && isSource(call));
+    }
+
+    private static boolean isSource(InvokeInstruction call) {
+        String method = call.owner().asInternalName() + "." + call.name().stringValue();
+        return SOURCES.matcher(method).matches()
+                || method.equals("java/util/Calendar.getInstance")
+                || (method.equals("java/util/Date.<init>") && call.typeSymbol().parameterCount() == 0);
     }
 
     private static boolean anyIn(MethodModel method, Function<String, @Nullable ClassModel> classes, int depth) {

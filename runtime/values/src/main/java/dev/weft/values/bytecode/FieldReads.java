@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** The instance fields that some code reads, itself or in the application's methods that it names. It may miss some. */
 public final class FieldReads {
@@ -43,13 +44,23 @@ public final class FieldReads {
         return of(Opcode.PUTFIELD, code, loader);
     }
 
+    /** Whether any instruction of that same code passes the test. */
+    static boolean anyReached(List<CodeElement> code, ClassLoader loader, Predicate<CodeElement> test) {
+        return new FieldReads(Opcode.GETFIELD, loader).walkUntil(code, test);
+    }
+
     private static Set<String> of(Opcode kind, List<CodeElement> code, ClassLoader loader) {
         FieldReads reads = new FieldReads(kind, loader);
-        reads.due.addAll(code);
-        while (!reads.due.isEmpty()) {
-            reads.look(reads.due.poll());
-        }
+        var _ = reads.walkUntil(code, _ -> false);
         return Set.copyOf(reads.fields);
+    }
+
+    private boolean walkUntil(List<CodeElement> code, Predicate<CodeElement> test) {
+        due.addAll(code);
+        while (!due.isEmpty() && !test.test(due.peek())) {
+            look(due.poll());
+        }
+        return !due.isEmpty();
     }
 
     private void look(CodeElement element) {

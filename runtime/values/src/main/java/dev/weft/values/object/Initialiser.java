@@ -6,6 +6,7 @@ import dev.weft.values.codec.Step;
 import dev.weft.values.format.ValueException;
 import dev.weft.values.reflect.FieldSlot;
 import dev.weft.values.reflect.Fields;
+import dev.weft.values.reflect.JdkValues;
 import java.lang.invoke.MethodHandle;
 import java.util.List;
 import java.util.Set;
@@ -21,6 +22,9 @@ final class Initialiser implements Step {
     private final Set<String> reads;
     private final Supplier<List<Initialiser>> inputs;
 
+    /** Whether its code shows that the expression draws its value. */
+    private final boolean draws;
+
     /** {@code inputs} are those of the object's saved fields that the expression reads, as far as they can run again. */
     Initialiser(
             Kind kind,
@@ -28,7 +32,9 @@ final class Initialiser implements Step {
             MethodHandle expression,
             boolean seesState,
             Set<String> reads,
-            Supplier<List<Initialiser>> inputs) {
+            Supplier<List<Initialiser>> inputs,
+            boolean draws) {
+        this.draws = draws;
         this.kind = kind;
         this.slot = slot;
         this.expression = expression;
@@ -60,12 +66,24 @@ final class Initialiser implements Step {
     @Override
     public void run(GraphNode node) {
         try {
-            slot.set(node.value(), expression.invoke(node.self()));
+            Object value = expression.invoke(node.self());
+            DrawnFields drawn = kind == Kind.ADDED_FIELD ? DrawnFields.maybeWatcher() : null;
+            if (drawn != null && (draws || drawn.hasAny(node.value(), reads) || changesWhenRunAgain(value, node))) {
+                drawn.add(node.value(), slot);
+            }
+            slot.set(node.value(), value);
         } catch (Error e) {
             throw e;
         } catch (Throwable e) {
             throw new ValueException("the initialiser of " + Fields.name(slot.field()) + " threw " + e, e);
         }
+    }
+
+    /** This finds a source that lies behind an interface. Only plain values can be compared, and some of them only by their text. */
+    private boolean changesWhenRunAgain(@Nullable Object value, GraphNode node) throws Throwable {
+        return value != null
+                && JdkValues.contains(value.getClass().getName())
+                && !value.toString().equals(String.valueOf((Object) expression.invoke(node.self())));
     }
 
     /**

@@ -5,6 +5,7 @@ import dev.weft.jdk.JdkAccess;
 import dev.weft.values.bytecode.ClassFiles;
 import dev.weft.values.bytecode.ConstructorAnalysis;
 import dev.weft.values.bytecode.DefaultArguments;
+import dev.weft.values.bytecode.Draws;
 import dev.weft.values.bytecode.FieldReads;
 import dev.weft.values.bytecode.Fingerprints;
 import dev.weft.values.bytecode.SuperCalls;
@@ -265,7 +266,9 @@ final class Initialisers {
                 expression,
                 seesState,
                 reads,
-                () -> firstValues(field.getDeclaringClass(), reads, constructors));
+                () -> firstValues(field.getDeclaringClass(), reads, constructors),
+                kind == Step.Kind.ADDED_FIELD
+                        && Draws.anyBehind(statement, field.getDeclaringClass().getClassLoader()));
     }
 
     /** The statement's first instruction loads {@code this} only for the assignment, unless it is duplicated. */

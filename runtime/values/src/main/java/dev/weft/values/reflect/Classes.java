@@ -3,6 +3,7 @@ package dev.weft.values.reflect;
 import dev.weft.jdk.JdkAccess;
 import java.lang.reflect.Modifier;
 import java.util.Arrays;
+import java.util.stream.Stream;
 
 /** Questions about classes that reflection can answer. */
 public final class Classes {
@@ -54,5 +55,18 @@ public final class Classes {
                         || type.isAnonymousClass()
                         || type.isLocalClass()
                         || (type.isMemberClass() && !Modifier.isStatic(type.getModifiers())));
+    }
+
+    /** The class itself, its superclasses and its interfaces, each once. */
+    public static Stream<Class<?>> withSupertypes(Class<?> type) {
+        Stream<Class<?>> above =
+                Stream.concat(Stream.ofNullable(type.getSuperclass()), Stream.of(type.getInterfaces()));
+        return Stream.concat(Stream.of(type), above.flatMap(Classes::withSupertypes))
+                .distinct();
+    }
+
+    /** The nearest class of the JDK's that it is or extends. */
+    public static Class<?> jdkBase(Class<?> type) {
+        return isJdk(type) || type.getSuperclass() == null ? type : jdkBase(type.getSuperclass());
     }
 }

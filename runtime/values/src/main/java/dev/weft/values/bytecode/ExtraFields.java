@@ -1,7 +1,7 @@
-package dev.weft.console;
+package dev.weft.values.bytecode;
 
-import dev.weft.values.bytecode.ClassFiles;
 import dev.weft.values.reflect.Classes;
+import dev.weft.values.reflect.Fields;
 import java.lang.classfile.Attributes;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeElement;
@@ -13,6 +13,7 @@ import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.DirectMethodHandleDesc;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -24,7 +25,7 @@ import java.util.stream.Stream;
  * Tells the fields that a home-made collection has beside its elements. Those are the ones that no code behind the JDK's
  * interfaces reads. Methods and fields go by their names alone, so in doubt a field is taken to serve the elements.
  */
-final class ExtraFields {
+public final class ExtraFields {
     private static final Set<String> OF_ANY_OBJECT = Set.of("toString", "equals", "hashCode", "clone");
 
     private final List<MethodModel> methods = new ArrayList<>();
@@ -32,8 +33,21 @@ final class ExtraFields {
     private final Set<String> read = new HashSet<>();
     private boolean lacksCode;
 
-    ExtraFields(Class<?> type) {
-        List<Class<?>> types = Supertypes.of(type).toList();
+    /** Those of a collection, a map or an entry that are not transient. If a class of the JDK has the elements, that is all of them. */
+    public static List<Field> of(Class<?> type) {
+        List<Field> own = Fields.of(type).stream()
+                .filter(field -> !field.isSynthetic()
+                        && !Modifier.isTransient(field.getModifiers())
+                        && !Classes.isJdk(field.getDeclaringClass()))
+                .toList();
+        Class<?> base = Classes.jdkBase(type);
+        return own.isEmpty() || (base != Object.class && !Modifier.isAbstract(base.getModifiers()))
+                ? own
+                : own.stream().filter(new ExtraFields(type)::includes).toList();
+    }
+
+    private ExtraFields(Class<?> type) {
+        List<Class<?>> types = Classes.withSupertypes(type).toList();
         for (Class<?> level : types) {
             if (!Classes.isJdk(level)) {
                 add(level);
@@ -58,7 +72,7 @@ final class ExtraFields {
     }
 
     /** A comparator is no data, and a field of the collection's own kind is a view of it, such as a two-way map's inverse. */
-    boolean includes(Field field) {
+    private boolean includes(Field field) {
         Class<?> kind = field.getType();
         boolean isView = !Classes.isJdk(kind) && kind.isAssignableFrom(field.getDeclaringClass());
         return !lacksCode && !isView && kind != Comparator.class && !read.contains(field.getName());

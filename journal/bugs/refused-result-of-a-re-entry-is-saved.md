@@ -8,7 +8,7 @@ Find `chain/04`. A model's test found it.
 
 **Fix.** The hold notes the refused method's marks. If one of those fields differs from the last save, the next release or `wait` is refused, which undoes the hold (`Saves.requireNoRefusedWrites`).
 
-**Test.** `RefusedReentryTest`.
+**Test.** `RefusedReentryTest`, of which two cases fail without the fix. `BesideAHolderTest` had pinned the loss of the two items as right, against the manual. It now expects the refusal, and the items back after a crash.
 
 **Cost.** A holder that catches the first error loses its whole hold, and is told so. No snapshot is taken at a re-entry, so the method's writes cannot be undone alone.
 

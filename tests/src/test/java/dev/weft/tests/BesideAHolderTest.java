@@ -1006,17 +1006,21 @@ class BesideAHolderTest {
     }
 
     @Test
-    void aRefusedResultUndoesTheOutermostHoldOnly() throws Exception {
+    void aRefusedResultUndoesItsHoldAlsoAfterAReentry() throws Exception {
         Store store = Weft.get(Store.class, tag);
         assertThatThrownBy(store::takeTwo).isInstanceOf(RefusedError.class);
         assertThatThrownBy(store::takeAndThrow).isInstanceOf(RefusedError.class);
         assertThatThrownBy(store::takeAndSendTooMuch).isInstanceOf(RefusedError.class);
         assertThat(store.show()).isEqualTo("[a, b, c]");
-        synchronized (store) {
-            assertThatThrownBy(store::takeTwo).isInstanceOf(RefusedError.class);
-        }
+        assertThatThrownBy(() -> {
+                    synchronized (store) {
+                        assertThatThrownBy(store::takeTwo).isInstanceOf(RefusedError.class);
+                    }
+                })
+                .isInstanceOf(RefusedError.class)
+                .hasMessageContaining("re-entered");
         Faults.kill(store.node());
-        assertThat(retrying(store::show)).isEqualTo("[c]");
+        assertThat(retrying(store::show)).isEqualTo("[a, b, c]");
     }
 
     /** A release is saved (P5), whatever the method does next. */

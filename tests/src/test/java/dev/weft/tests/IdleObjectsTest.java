@@ -56,7 +56,6 @@ class IdleObjectsTest {
     }
 
     @Test
-    @KnownBug(value = "unnoticed-transient-use", failsWith = "\\[the signatures of one text]")
     void aValueThatAnInitialiserHasDrawnStaysTheSame() throws InterruptedException {
         Gate gate = Weft.get(Gate.class, "gate");
         Set<Integer> signatures = new HashSet<>();

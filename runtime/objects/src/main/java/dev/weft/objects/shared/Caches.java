@@ -1,10 +1,13 @@
 package dev.weft.objects.shared;
 
+import dev.weft.values.bytecode.ClassFiles;
+import dev.weft.values.bytecode.FieldReads;
 import dev.weft.values.bytecode.HashUse;
 import dev.weft.values.jdk.Loggers;
 import dev.weft.values.object.Reachable;
 import dev.weft.values.reflect.Classes;
 import dev.weft.values.reflect.Fields;
+import java.lang.classfile.CodeElement;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.List;
@@ -24,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class Caches {
     private static final List<Class<?>> LOCKS =
             List.of(Lock.class, ReadWriteLock.class, StampedLock.class, Condition.class);
+    private static final List<String> LOADERS = List.of("<init>", "readObject", "readResolve");
     private static final List<Class<?>> WORKERS = List.of(Executor.class, Thread.class, Timer.class);
 
     private static final ClassValue<List<Field>> TRANSIENTS = new ClassValue<>() {
@@ -40,8 +44,9 @@ public final class Caches {
         }
     };
 
-    /** {@code getter} is null for a primitive. */
-    private record Cache(String name, @Nullable Function<Object, ? extends @Nullable Object> getter) {}
+    /** {@code getter} is null for a primitive. {@code isFilledByLoads} if a load may draw another value for it each time. */
+    private record Cache(
+            String name, @Nullable Function<Object, ? extends @Nullable Object> getter, boolean isFilledByLoads) {}
 
     /** Those that a part of the class would lose at a load. */
     private static final ClassValue<List<Cache>> OF_PARTS = new ClassValue<>() {
@@ -53,7 +58,9 @@ public final class Caches {
                         : TRANSIENTS.get(type).stream()
                                 .filter(field -> !isWorkedOutAgain(type, field))
                                 .map(field -> new Cache(
-                                        field.getName(), field.getType().isPrimitive() ? null : Fields.getter(field)))
+                                        field.getName(),
+                                        field.getType().isPrimitive() ? null : Fields.getter(field),
+                                        isFilledByLoads(type, field)))
                                 .toList();
             } catch (NoClassDefFoundError _) {
                 return List.of(); // it names a missing class, so it cannot be saved either
@@ -62,6 +69,15 @@ public final class Caches {
     };
 
     private Caches() {}
+
+    private static boolean isFilledByLoads(Class<?> type, Field field) {
+        List<CodeElement> code = ClassFiles.chain(type).stream()
+                .flatMap(model -> model.methods().stream())
+                .filter(method -> LOADERS.contains(method.methodName().stringValue()))
+                .flatMap(method -> ClassFiles.code(method).stream())
+                .toList();
+        return FieldReads.assignedBy(code, type.getClassLoader()).contains(field.getName());
+    }
 
     /** A load loses nothing with a hash code that is only kept to spare work. */
     private static boolean isWorkedOutAgain(Class<?> type, Field field) {
@@ -75,13 +91,15 @@ public final class Caches {
     }
 
     /**
-     * Whether this access to a plain object's field may change a cache: it assigns one, or reads one that holds mutable data. Null
-     * stands for any field.
+     * Whether this access to a plain object's field relies on a cache: it assigns one, or reads one that a load fills or that holds
+     * mutable data. Null stands for any field.
      */
     static boolean isUse(Object owner, @Nullable String field, boolean assigns) {
         for (Cache cache : OF_PARTS.get(owner.getClass())) {
             if ((field == null || cache.name.equals(field))
-                    && (assigns || (cache.getter != null && isData(cache.getter.apply(owner))))) {
+                    && (assigns
+                            || cache.isFilledByLoads
+                            || (cache.getter != null && isData(cache.getter.apply(owner))))) {
                 return true;
             }
         }

@@ -28,6 +28,8 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No process ends because the answers that it is asked for are large. */
 @Tag("long")
@@ -112,18 +114,20 @@ class LargeAnswersTest {
         }
     }
 
-    @Test
-    void theConsoleOutlivesManyLargeResultsAtOnce() throws Exception {
-        try (TestCluster cluster = start("many-results", LARGE_HEAP);
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void theConsoleOutlivesManyLargeResultsAtOnce(boolean withKeys) throws Exception {
+        try (TestCluster cluster = start("many-results-" + withKeys, LARGE_HEAP);
                 Web web = Web.start(cluster, List.of(APP), SMALL_HEAP);
                 ExecutorService callers = Executors.newVirtualThreadPerTaskExecutor()) {
             for (int i = 0; i < 6; i++) {
                 prepare(web, "d" + i, "fill");
             }
             List<Callable<Integer>> calls = IntStream.range(0, 600)
-                    .<Callable<Integer>>mapToObj(i ->
-                            () -> web.call("k" + i, 60, Web.callOf(Depot.class, "d" + i % 6, "rows"))
-                                    .status())
+                    .<Callable<Integer>>mapToObj(i -> () -> {
+                        String call = Web.callOf(Depot.class, "d" + i % 6, "rows");
+                        return (withKeys ? web.call("k" + i, 60, call) : web.run(call)).status();
+                    })
                     .toList();
             besideAnotherCall(web, () -> {
                 for (Future<Integer> status : callers.invokeAll(calls)) {

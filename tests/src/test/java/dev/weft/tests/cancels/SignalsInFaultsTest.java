@@ -98,8 +98,8 @@ class SignalsInFaultsTest {
                                 }
                             })
                             .isInstanceOf(ThreadFailedError.class);
-                    Thread.sleep(LONGER_THAN_A_LEASE);
-                    throw new AssertionError("it has slept past its limit");
+                    assertThatThrownBy(SignalsInFaultsTest::sleep).isInstanceOf(InterruptedException.class);
+                    throw new IllegalStateException("stopped");
                 }))
                 .isInstanceOf(TimeoutException.class);
         assertThat(Thread.interrupted()).isFalse();

@@ -70,7 +70,9 @@ final class IndirectCalls {
         // A bound object may lead to any part. And an adapter may run code that saves the frame before its setter
         // stores.
         boolean hidesChanges = !contents.bound.isEmpty()
-                || (!JdkClass.DIRECT_METHOD_HANDLE.includes(handle.getClass()) && contents.setsAField());
+                || (!JdkClass.DIRECT_METHOD_HANDLE.includes(
+                                FieldHandles.unchecked(handle).getClass())
+                        && contents.setsAField());
         Frame frame = hidesChanges ? CurrentThreads.frame() : null;
         if (frame != null) {
             frame.reach(Frame.ALL_FIELDS); // this mark outlasts a save
@@ -165,7 +167,7 @@ final class IndirectCalls {
     }
 
     private static void collect(@Nullable Object piece, Contents into) {
-        switch (piece) {
+        switch (piece instanceof MethodHandle maybeChecked ? FieldHandles.unchecked(maybeChecked) : piece) {
             case null -> {}
             case VarHandle variable
             when !variable.coordinateTypes().isEmpty() ->

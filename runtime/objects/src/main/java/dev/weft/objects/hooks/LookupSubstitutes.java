@@ -3,10 +3,14 @@ package dev.weft.objects.hooks;
 import dev.weft.values.bytecode.Weaving;
 import dev.weft.values.reflect.WeakIdentityMap;
 import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandleInfo;
 import java.lang.invoke.MethodHandleProxies;
+import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodHandles.Lookup;
 import java.lang.invoke.MethodType;
 import java.lang.ref.WeakReference;
+import java.lang.reflect.Field;
+import java.lang.reflect.Member;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 
@@ -51,6 +55,32 @@ public final class LookupSubstitutes {
     public static MethodHandle findStatic(Lookup lookup, Class<?> owner, String name, MethodType type)
             throws NoSuchMethodException, IllegalAccessException {
         return InvocationHooks.substitutedStatic(lookup.findStatic(owner, name, type), owner, name);
+    }
+
+    public static MethodHandle findGetter(Lookup lookup, Class<?> owner, String name, Class<?> type)
+            throws NoSuchFieldException, IllegalAccessException {
+        return FieldHandles.checked(lookup.findGetter(owner, name, type));
+    }
+
+    public static MethodHandle unreflectGetter(Lookup lookup, Field field) throws IllegalAccessException {
+        return FieldHandles.checked(lookup.unreflectGetter(field));
+    }
+
+    public static MethodHandle findSetter(Lookup lookup, Class<?> owner, String name, Class<?> type)
+            throws NoSuchFieldException, IllegalAccessException {
+        return FieldHandles.checked(lookup.findSetter(owner, name, type));
+    }
+
+    public static MethodHandle unreflectSetter(Lookup lookup, Field field) throws IllegalAccessException {
+        return FieldHandles.checked(lookup.unreflectSetter(field));
+    }
+
+    public static MethodHandleInfo revealDirect(Lookup lookup, MethodHandle target) {
+        return lookup.revealDirect(FieldHandles.unchecked(target));
+    }
+
+    public static <T extends Member> T reflectAs(Class<T> expected, MethodHandle target) {
+        return MethodHandles.reflectAs(expected, FieldHandles.unchecked(target));
     }
 
     public static Lookup defineHiddenClass(

@@ -57,6 +57,8 @@ public final class Substitutions {
                         add(name, type, new Substitution(holder, "java/util/Objects", name, type));
                     case "asInterfaceInstance", "wrapperInstanceTarget" ->
                         add(name, type, new Substitution(holder, "java/lang/invoke/MethodHandleProxies", name, type));
+                    case "reflectAs" ->
+                        add(name, type, new Substitution(holder, "java/lang/invoke/MethodHandles", name, type));
                     case "park", "parkNanos", "parkUntil", "unpark" ->
                         add(name, type, new Substitution(holder, "java/util/concurrent/locks/LockSupport", name, type));
                     default ->

@@ -5,7 +5,11 @@ import dev.weft.tests.differential.Differs;
 import dev.weft.tests.differential.Run;
 import groovy.lang.Closure;
 import groovy.lang.MetaClass;
+import java.lang.invoke.ConstantBootstraps;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
 import java.lang.ref.SoftReference;
+import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -83,5 +87,41 @@ public final class GroovyCallers {
     @Differs({"RefusedError", "Groovy closure", "Roster", "Pass that object, and call its methods"})
     public static Object aClosureChangesItsOwnersList(Run run) throws ReflectiveOperationException {
         return run.get(Roster.class).fill(run.get(Dock.class, 1));
+    }
+
+    @Shared
+    public static class Quay {
+        public int free = 4;
+
+        synchronized int freeAfter(boolean assigns) throws Throwable {
+            if (assigns) {
+                var _ = linked(MethodHandles.lookup().findSetter(Quay.class, "free", int.class), this, 9);
+            }
+            return (int) linked(MethodHandles.lookup().findGetter(Quay.class, "free", int.class), this);
+        }
+    }
+
+    /** Groovy links a call site to the handle, so no instruction of the application's calls that. Here the JDK's code does. */
+    private static Object linked(MethodHandle handle, Object... arguments) throws Throwable {
+        return ConstantBootstraps.invoke(MethodHandles.lookup(), "linked", Object.class, handle, arguments);
+    }
+
+    @Differs({"RefusedError", "Reflection was used on a field", "Call one of its methods"})
+    public static Object aLinkedGetterReadsFromOutside(Run run) throws Throwable {
+        return linked(MethodHandles.lookup().unreflectGetter(Quay.class.getField("free")), run.get(Quay.class));
+    }
+
+    @Differs({"RefusedError", "Reflection was used on a field", "Call one of its methods"})
+    public static Object aLinkedSetterWritesFromOutside(Run run) throws Throwable {
+        return linked(MethodHandles.lookup().unreflectSetter(Quay.class.getField("free")), run.get(Quay.class), 1);
+    }
+
+    public static Object aLinkedSetterWritesFromInside(Run run) throws Throwable {
+        return run.get(Quay.class).freeAfter(run.round() == 0);
+    }
+
+    public static Object aGetterStillRevealsItsField(Run run) throws ReflectiveOperationException {
+        MethodHandle getter = MethodHandles.lookup().findGetter(Quay.class, "free", int.class);
+        return MethodHandles.lookup().revealDirect(getter) + " " + MethodHandles.reflectAs(Field.class, getter);
     }
 }

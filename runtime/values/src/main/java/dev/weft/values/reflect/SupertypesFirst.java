@@ -2,6 +2,7 @@ package dev.weft.values.reflect;
 
 import dev.weft.jdk.JdkAccess;
 import java.lang.reflect.Modifier;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
@@ -16,6 +17,7 @@ public final class SupertypesFirst {
         @Override
         protected Boolean computeValue(Class<?> type) {
             if (!type.isInterface() && !Classes.isJdk(type)) {
+                beginWithClojuresRuntime(type);
                 prepare(type.getSuperclass());
                 initialiseAbove(type, type);
             }
@@ -25,9 +27,16 @@ public final class SupertypesFirst {
 
     private SupertypesFirst() {}
 
-    /** It initialises only what the JVM would with the class, and not the class itself. */
+    /** Outside Clojure's library, it initialises only what the JVM would with the class, and not the class itself. */
     public static void prepare(Class<?> type) {
         var _ = DONE.get(type);
+    }
+
+    /** The initialisers of Clojure's library form cycles that work only from this class, with which each of its programs begins. */
+    private static void beginWithClojuresRuntime(Class<?> type) {
+        if (type.getPackageName().equals("clojure.lang")) {
+            initialise(Objects.requireNonNull(Class.forName(type.getModule(), "clojure.lang.RT"), "clojure.lang.RT"));
+        }
     }
 
     private static void initialiseAbove(Class<?> level, Class<?> type) {

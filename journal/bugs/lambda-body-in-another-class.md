@@ -11,8 +11,11 @@ So it was if the lambda got `seen` in an extension function, or from `if (c) thi
 and into an inner object's own method that returns a part. That holds for Java too. The find's third case, `::note` with a default argument, had been mended with [the stubs](kotlin-default-argument-is-a-copy.md).
 
 **Not chosen.** To follow the object into a parameter of type `Object`. Libraries cast those to `Map` or `Iterable`, so a callback that only logs `this` would be sent away.
-To send a lambda that an extension function makes: a client's `with(dock) { ... }` looks the same, and must stay in the client. The manual says that other classes' lambdas are only copied.
+To send every lambda that has captured a receiver: a client's `with(dock) { ... }` looks the same as an extension function's, and must stay in the client. So such a body is sent only if its lambda has been copied, which the mark on its handle shows.
 
-**Tests.** `KotlinCallbacks.lambdaInAnInterface`, `lambdaInACoroutine`, `lambdaInAnInnerClass`, `oldLambdaInAnInterface`, `partByAnExtension`, `partOfEitherObject` and `partByASafeCall`. All failed before.
+**Left.** `part-through-a-function`. A helper that is abstract counts as getting a part, but one that takes an `Object`, or is overridden or inherited, is not followed. No reading of code covers all of those.
+The rule for any code would be that the owner names the parts in the result of each call on a marked handle, and the barrier refuses changes to their copies, as it does for collected ones. There was no time to try it.
+
+**Tests.** `KotlinCallbacks.lambdaInAnInterface`, `lambdaInACoroutine`, `lambdaInAnInnerClass`, `oldLambdaInAnInterface`, `partByAnExtension`, `lambdaInAnExtension`, `partByAnInterface`, `partOfEitherObject` and `partByASafeCall`. All failed before.
 
 **Cost.** A callback whose helper only reads a part of its object now runs on that object's node, as it does if it reads the part itself.

@@ -5,9 +5,12 @@ import dev.weft.Shared
 import java.util.function.BiFunction
 import java.util.function.Consumer
 import java.util.function.Supplier
+import kotlin.concurrent.thread
 import kotlin.coroutines.Continuation
 import kotlin.coroutines.EmptyCoroutineContext
+import kotlin.coroutines.resume
 import kotlin.coroutines.startCoroutine
+import kotlin.coroutines.suspendCoroutine
 
 class Booking(var note: String = "new")
 
@@ -48,6 +51,8 @@ class Dock : Supplier<String>, Gate {
 
     @Synchronized fun perform(action: () -> Unit = { booking.note = "done" }) = action()
 
+    suspend fun later(): Int = suspendCoroutine { next -> thread { Thread.sleep(50); next.resume(4) } }
+
     @Synchronized fun each(action: (Booking) -> Unit) = action(booking)
 
     @Synchronized fun eachInJava(action: Consumer<Booking>) = action.accept(booking)
@@ -60,6 +65,22 @@ inline fun Dock.visit(crossinline action: (Booking) -> Unit) = each { action(it)
 fun Carrier.countersign(booking: Booking) = sign(booking)
 
 fun Carrier.remember(booking: Booking) = seen.add(booking.note)
+
+fun Carrier.rememberAll(dock: Dock) = dock.each { seen.add(it.note) }
+
+fun Carrier.countHere(thread: Thread) = listOf(thread).asSequence().filter { it.isAlive && seen.isEmpty() }.count()
+
+interface Clerk {
+    fun file(carrier: Carrier, note: String)
+}
+
+object Filing : Clerk {
+    override fun file(carrier: Carrier, note: String) {
+        carrier.seen.add(note)
+    }
+}
+
+fun clerk(): Clerk = Filing
 
 interface Recording {
     val seen: MutableList<String>
@@ -155,7 +176,21 @@ class Carrier : Recording, BiFunction<Dock, String, Unit>, Supplier<String> {
             "partOfEitherObject" ->
                 dock.each { (if (it.note == "new") this else dev.weft.Weft.get(Carrier::class.java, "another")).seen.add("if") }
             "partByASafeCall" -> dock.each { booking -> takeIf { booking.note == "new" }?.seen?.add("safe") }
+            "lambdaInAnExtension" -> rememberAll(dock)
+            "lambdaInAnotherObjectsExtension" ->
+                name += dev.weft.Weft.get(Carrier::class.java, "another").countHere(Thread.currentThread())
+            "partByAnInterface" -> dock.each { clerk().file(this, it.note) }
             else -> error(way)
         }
+    }
+}
+
+class Caller : java.util.function.Function<Dock, Int> {
+    override fun apply(dock: Dock): Int {
+        val box = IntArray(1)
+        suspend { dock.later() }.startCoroutine(Continuation(EmptyCoroutineContext) { box[0] = it.getOrThrow() })
+        val end = System.nanoTime() + 3_000_000_000
+        while (box[0] == 0 && System.nanoTime() < end) Thread.sleep(10)
+        return box[0]
     }
 }

@@ -18,6 +18,8 @@ class Booking(var note: String = "new")
 
   def perform(action: => Unit): Unit = synchronized { action }
 
+  def mark(which: Booking = booking): Unit = synchronized { which.note = "marked" }
+
   def withThread(action: Thread => Unit): Unit = action(Thread.currentThread)
 
   def get: String = synchronized { booking.note }
@@ -71,6 +73,10 @@ object Notes {
         dock.each(new (Booking => Unit) { def apply(booking: Booking): Unit = seen += booking.note })
       case "innerClass" => dock.each(new Recorder)
       case "lambdaInAnInnerClass" => new Recorder().visit(dock)
+      case "defaultArgument" => dock.mark()
+      case "partByAFunction" =>
+        val add: Carrier => Unit = _.seen += "added"
+        dock.each(_ => add(this))
       case "innerData" =>
         val leg = dev.weft.Weft.get(classOf[Carrier], "another").leg()
         leg.miles += 1

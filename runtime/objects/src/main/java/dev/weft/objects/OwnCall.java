@@ -4,6 +4,7 @@ import dev.weft.objects.barrier.CallbackCode;
 import dev.weft.objects.shared.Identity;
 import dev.weft.objects.shared.Immutables;
 import dev.weft.objects.shared.Operation;
+import dev.weft.objects.shared.SharedObject;
 import dev.weft.thread.jvm.ThreadLocals;
 import dev.weft.values.naming.Captures;
 import dev.weft.values.naming.Captures.Role;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * one object to another there, so the arguments are lent, not just copied.
  *
  * <p>The copy of a callback has a handle of its own for that object, which is marked when it is read. So a call is known by its
- * target, whatever code a compiler has put in between.
+ * target, whatever code a compiler has put in between. A lambda that a Kotlin extension function makes has such a handle too.
  */
 public final class OwnCall {
     /** The object that the thread is about to call in this way. */
@@ -39,12 +40,22 @@ public final class OwnCall {
                 for (FieldSlot slot : Fields.references(type)) {
                     places.add(new Place(slot, Captures.roleOf(type, slot.field())));
                 }
+            } else {
+                for (FieldSlot slot : Fields.references(type)) {
+                    if (mayBeShared(slot.field().getType()) && Captures.isNamedThis(type, slot.field())) {
+                        places.add(new Place(slot, Role.THIS));
+                    }
+                }
             }
             return places.stream().filter(place -> place.role != Role.NAMED).toList();
         }
     };
 
     private OwnCall() {}
+
+    private static boolean mayBeShared(Class<?> type) {
+        return type.isInterface() || SharedObject.class.isAssignableFrom(type);
+    }
 
     /** A lambda or an inner object has just been read. */
     static void markHandlesOf(Object inner) {
@@ -56,7 +67,8 @@ public final class OwnCall {
             }
             if (place.role == Role.RECEIVER) {
                 handle.markBoundToOwnMethod();
-            } else if (CallbackTypes.isWrittenIn(inner.getClass(), value)) {
+            } else if (!CallbackTypes.isCallback(inner.getClass())
+                    || CallbackTypes.isWrittenIn(inner.getClass(), value)) {
                 handle.markAsThisOf(inner.getClass());
             }
         }

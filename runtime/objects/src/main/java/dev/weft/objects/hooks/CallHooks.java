@@ -89,6 +89,15 @@ public final class CallHooks {
         return isAway(outer) && ObjectSpace.canSendStubs();
     }
 
+    /**
+     * The same for a body that was written outside the object's class, as in an extension function. A client's own {@code with(dock)}
+     * looks the same, so it is sent only for a lambda that has been copied.
+     */
+    public static boolean sendsCopiedLambda(@Nullable Object outer) {
+        Identity identity = Identity.of(outer);
+        return identity != null && identity.maybeCallback() != null && sendsLambda(outer);
+    }
+
     /** Runs such a body on the object's owner. */
     public static @Nullable Object callLambda(
             Object outer, Class<?> host, String signature, @Nullable Object[] arguments) throws Throwable {

@@ -19,6 +19,14 @@ final class FieldHandles {
 
     private static final MethodHandle CHECK = findCheck();
 
+    /** It is bound into a handle, and leads to no part. */
+    record Check(Field field, boolean writes) {
+        @SuppressWarnings("UnusedMethod") // CHECK names it
+        void before(Object target) {
+            FieldHooks.reflecting(field, target, writes);
+        }
+    }
+
     private FieldHandles() {}
 
     static MethodHandle checked(MethodHandle direct) {
@@ -28,8 +36,7 @@ final class FieldHandles {
                 || (!writes && info.getReferenceKind() != MethodHandleInfo.REF_getField)) {
             return direct;
         }
-        MethodHandle check = MethodHandles.insertArguments(
-                MethodHandles.insertArguments(CHECK, 2, writes), 0, info.reflectAs(Field.class, JdkAccess.LOOKUP));
+        MethodHandle check = CHECK.bindTo(new Check(info.reflectAs(Field.class, JdkAccess.LOOKUP), writes));
         MethodHandle checked = MethodHandles.foldArguments(
                 direct,
                 check.asType(MethodType.methodType(void.class, direct.type().parameterType(0))));
@@ -46,10 +53,7 @@ final class FieldHandles {
     private static MethodHandle findCheck() {
         try {
             return MethodHandles.lookup()
-                    .findStatic(
-                            FieldHooks.class,
-                            "reflecting",
-                            MethodType.methodType(void.class, Object.class, Object.class, boolean.class));
+                    .findVirtual(Check.class, "before", MethodType.methodType(void.class, Object.class));
         } catch (ReflectiveOperationException e) {
             throw new LinkageError(e.getMessage(), e);
         }

@@ -69,10 +69,7 @@ final class IndirectCalls {
         }
         // A bound object may lead to any part. And an adapter may run code that saves the frame before its setter
         // stores.
-        boolean hidesChanges = !contents.bound.isEmpty()
-                || (!JdkClass.DIRECT_METHOD_HANDLE.includes(
-                                FieldHandles.unchecked(handle).getClass())
-                        && contents.setsAField());
+        boolean hidesChanges = !contents.bound.isEmpty() || (contents.setsAField() && !isDirect(handle));
         Frame frame = hidesChanges ? CurrentThreads.frame() : null;
         if (frame != null) {
             frame.reach(Frame.ALL_FIELDS); // this mark outlasts a save
@@ -156,6 +153,11 @@ final class IndirectCalls {
         return changed;
     }
 
+    private static boolean isDirect(MethodHandle handle) {
+        return JdkClass.DIRECT_METHOD_HANDLE.includes(
+                FieldHandles.unchecked(handle).getClass());
+    }
+
     private static Contents contentsOf(MethodHandle handle) {
         Contents contents = CONTENTS.get(handle);
         if (contents == null) {
@@ -167,13 +169,13 @@ final class IndirectCalls {
     }
 
     private static void collect(@Nullable Object piece, Contents into) {
-        switch (piece instanceof MethodHandle maybeChecked ? FieldHandles.unchecked(maybeChecked) : piece) {
+        switch (piece) {
             case null -> {}
+            case FieldHandles.Check _ -> {}
             case VarHandle variable
             when !variable.coordinateTypes().isEmpty() ->
                 into.members.add(new Member(variable.coordinateTypes().getFirst(), variable, true));
-            case MethodHandle handle
-            when JdkClass.DIRECT_METHOD_HANDLE.includes(handle.getClass()) -> addMember(handle, into);
+            case MethodHandle handle when isDirect(handle) -> addMember(FieldHandles.unchecked(handle), into);
             case MethodHandle handle -> {
                 for (Field field : Fields.of(handle.getClass())) {
                     if (field.getDeclaringClass() != MethodHandle.class

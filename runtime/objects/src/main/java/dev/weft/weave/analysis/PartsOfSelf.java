@@ -160,7 +160,10 @@ public final class PartsOfSelf {
                 ? hierarchy.wovenModel(owner)
                 : null;
         for (MethodModel method : model == null ? List.<MethodModel>of() : model.methods()) {
-            if (Polls.signature(method).equals(signature) && method.code().isPresent()) {
+            if (Polls.signature(method).equals(signature)) {
+                if (method.code().isEmpty()) {
+                    return true; // unknown code may get one
+                }
                 Listing code = new Listing(method.code().get());
                 Operands inputs = new Operands(
                         call.owner().asSymbol(), method, method.code().get(), code);

@@ -202,7 +202,12 @@ final class Prologues {
         Hierarchy hierarchy = site.owner.hierarchy;
         String host = site.owner.info.name();
         int own = site.owner.shareable ? Captures.parameterForThis(site.method) : -1;
-        int index = own >= 0 ? own : Captures.parameterForThis(site.method, type -> leadsToItsObject(site.owner, type));
+        int around =
+                own >= 0 ? own : Captures.parameterForThis(site.method, type -> leadsToItsObject(site.owner, type));
+        int index = around >= 0
+                ? around
+                : Captures.parameterForThis(
+                        site.method, type -> type.isClassOrInterface() && hierarchy.isShareable(Names.of(type)));
         if (index < 0 || site.owner.model.majorVersion() < ClassFile.JAVA_7_VERSION) {
             return;
         }
@@ -236,7 +241,7 @@ final class Prologues {
         finish(site, "inside", notLive);
         if (needsItsObject) {
             code.aload(outer);
-            site.hook("sendsLambda");
+            site.hook(around >= 0 ? "sendsLambda" : "sendsCopiedLambda");
             code.ifeq(here).aload(outer).loadConstant(site.owner.desc).loadConstant(Polls.signature(site.method));
             finish(site, "callLambda", here);
         } else {

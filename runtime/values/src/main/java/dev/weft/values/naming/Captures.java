@@ -65,6 +65,24 @@ public final class Captures {
         return roleOfName(name) == Role.THIS;
     }
 
+    /** Whether the field is one of a lambda whose static body names it as a {@code this}, as in Kotlin's extension functions. */
+    public static boolean isNamedThis(Class<?> type, Field field) {
+        if (!type.isHidden() || AppLambdas.maybeHost(type) == null) {
+            return false;
+        }
+        SerializedLambda lambda = AppLambdas.describe(type);
+        return lambda.getImplMethodKind() == MethodHandleInfo.REF_invokeStatic
+                && methodsAround(type)
+                        .filter(method -> method.methodName().equalsString(lambda.getImplMethodName()))
+                        .anyMatch(body -> roleOfParameter(body, Fields.of(type).indexOf(field))
+                                .equals(Optional.of(Role.THIS)));
+    }
+
+    private static Stream<MethodModel> methodsAround(Class<?> lambda) {
+        return Stream.ofNullable(ClassFiles.maybeOf(Objects.requireNonNull(AppLambdas.maybeHost(lambda))))
+                .flatMap(model -> model.methods().stream());
+    }
+
     /** Whether a compiler gives this name to an inner object's field for its outer object. */
     public static boolean isOuterObject(String name) {
         return name.startsWith("this$") || name.equals("$outer");
@@ -116,9 +134,7 @@ public final class Captures {
         if (lambda.getImplMethodKind() != MethodHandleInfo.REF_invokeStatic) {
             return index == 0 ? Role.THIS : Role.NAMED;
         }
-        Stream<MethodModel> methods = Stream.ofNullable(
-                        ClassFiles.maybeOf(Objects.requireNonNull(AppLambdas.maybeHost(type))))
-                .flatMap(model -> model.methods().stream());
+        Stream<MethodModel> methods = methodsAround(type);
         if (body.startsWith(Fingerprints.LAMBDA_PREFIX)) {
             return fields.size() == 1 && methods.anyMatch(method -> bindsAReceiver(method, body))
                     ? Role.RECEIVER

@@ -1,7 +1,9 @@
 package dev.weft.tests.differential.programs;
 
 import dev.weft.tests.differential.Run;
+import dev.weft.tests.harness.KnownBug;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Callbacks from Kotlin's own compiler. Their classes are in {@code Callbacks.kt} and {@code Interfaces.kt}, which are compiled as the suite starts. */
@@ -157,5 +159,24 @@ public final class KotlinCallbacks {
 
     public static Object oldClassMadeInInlinedCode(Run run) throws ClassNotFoundException {
         return show(run, "interfaces", "classMadeInInlinedCode");
+    }
+
+    public static Object lambdaInAnExtension(Run run) throws ClassNotFoundException {
+        return show(run, "lambdaInAnExtension");
+    }
+
+    public static Object lambdaInAnotherObjectsExtension(Run run) throws ClassNotFoundException {
+        return show(run, "lambdaInAnotherObjectsExtension");
+    }
+
+    public static Object partByAnInterface(Run run) throws ClassNotFoundException {
+        return show(run, "partByAnInterface");
+    }
+
+    @KnownBug(value = "suspended-call-never-resumes", failsWith = "but was: \"0\"")
+    @SuppressWarnings("unchecked")
+    public static Object aSharedFunctionSuspends(Run run) throws ReflectiveOperationException {
+        Object caller = Class.forName("callbacks.Caller").getConstructor().newInstance();
+        return ((Function<Object, ?>) caller).apply(run.fresh(Class.forName("callbacks.Dock"), 0));
     }
 }

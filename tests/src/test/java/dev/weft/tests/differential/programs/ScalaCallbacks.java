@@ -1,6 +1,7 @@
 package dev.weft.tests.differential.programs;
 
 import dev.weft.tests.differential.Run;
+import dev.weft.tests.harness.KnownBug;
 
 /** Callbacks from Scala 2's own compiler. Their classes are in {@code Callbacks.scala}, which is compiled as the suite starts. */
 public final class ScalaCallbacks {
@@ -68,5 +69,15 @@ public final class ScalaCallbacks {
 
     public static Object innerData(Run run) throws ClassNotFoundException {
         return show(run, "innerData");
+    }
+
+    @KnownBug(value = "scala-default-is-a-copy", failsWith = "but was: \".* 0 new ")
+    public static Object defaultArgument(Run run) throws ClassNotFoundException {
+        return show(run, "defaultArgument");
+    }
+
+    @KnownBug(value = "part-through-a-function", failsWith = "but was: \"ArrayBuffer\\(\\) ")
+    public static Object partByAFunction(Run run) throws ClassNotFoundException {
+        return show(run, "partByAFunction");
     }
 }

@@ -2,7 +2,10 @@ package dev.weft.objects.barrier;
 
 import dev.weft.RefusedError;
 import dev.weft.jdk.JdkField;
+import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Identity;
+import dev.weft.thread.state.Frame;
+import dev.weft.values.jdk.MapNodes;
 import dev.weft.values.reflect.Classes;
 import dev.weft.values.reflect.FieldSlot;
 import dev.weft.values.reflect.Fields;
@@ -12,10 +15,12 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses an iterator's {@code remove} if an undoing has left its element in another node. The collection is still a part, so its
- * own claim would let the call pass, and the element would stay.
+ * own claim would let the call pass, and the element would stay. Also refuses {@code setValue} on an entry that its own call's
+ * undone hold may have removed.
  */
 public final class LostPlaces {
     private static final Set<String> NAMES = JdkField.namesOf(
@@ -73,6 +78,23 @@ public final class LostPlaces {
             }
             return false;
         });
+    }
+
+    /** An entry does not name its map, and one that a hold removed before the parts were claimed has no claim. So only the state's pass. */
+    static void changingIfEntry(@Nullable Object entry) {
+        if (!any || !(entry instanceof Map.Entry)) {
+            return;
+        }
+        Frame frame = CurrentThreads.frame();
+        if (frame != null
+                && frame.mayHaveLostEntry()
+                && MapNodes.isNode(entry)
+                && !frame.isInDeletedBody()
+                && !Parts.isClaimed(entry)
+                && !Parts.partsNow(Identity.require(frame.body())).contains(entry)) {
+            throw new RefusedError("A map's entry may not be changed here: this call's writes to " + frame.ref()
+                    + " have been undone, so the entry may belong to no map any more. Use the map's put.");
+        }
     }
 
     private static void require(Object node) {

@@ -70,6 +70,7 @@ public final class Stores {
     /** Returns what to give {@link #after}. */
     public static @Nullable Object before(@Nullable Object target) {
         boolean admitted = false;
+        LostPlaces.changingIfEntry(target); // it has no claim, so the rest ignores it
         if (target != null && !PartType.isIgnored(target)) {
             if (KeptCopies.any()) {
                 KeptCopies.changing(target);

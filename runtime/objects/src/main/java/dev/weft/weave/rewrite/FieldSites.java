@@ -18,6 +18,8 @@ import java.lang.classfile.TypeKind;
 import java.lang.classfile.instruction.ArrayLoadInstruction;
 import java.lang.classfile.instruction.ArrayStoreInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.constant.ClassDesc;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -138,9 +140,22 @@ final class FieldSites {
         site.code.aload(site.frameSlot).loadConstant(mask);
         site.hook(
                 verdict != ReadOnlyAccess.Verdict.HARMLESS
-                        ? ReadOnlyAccess.usesOnlyElements(site, index) ? "reachedElements" : "reached"
+                        ? givesNoPlace(site, index, field.type()) ? "reachedElements" : "reached"
                         : readsNoElement(site, index) ? "readOnlyOnce" : "readOnly");
         return 0;
+    }
+
+    /** A method's name says what it returns only in the JDK's containers. A helper's or a supplier's {@code get} may return an entry. */
+    private static boolean givesNoPlace(WovenMethod site, int read, ClassDesc type) {
+        Operands.Value value = site.operands.output(read);
+        return ReadOnlyAccess.usesOnlyElements(site, read)
+                && (value == null
+                        || (type.packageName().startsWith("java.util")
+                                && !type.packageName().equals("java.util.function"))
+                        || value.consumers.stream()
+                                .allMatch(consumer -> site.listing.at(consumer) instanceof InvokeInstruction call
+                                        && site.owner.hierarchy.isImmutable(
+                                                call.typeSymbol().returnType())));
     }
 
     private static boolean readsNoElement(WovenMethod site, int read) {

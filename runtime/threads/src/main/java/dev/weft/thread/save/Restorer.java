@@ -238,6 +238,7 @@ public final class Restorer {
             giveUp(resident, saver, "with a private lock that a thread held");
             return true;
         }
+        StaleFrames.markLostEntries(framesOf(resident), saver, undone, replaced);
         Set<Frame> stale = new HashSet<>(lockers);
         stale.addAll(StaleFrames.among(framesOf(resident), replaced));
         try (var _ = local.loop.lock()) {

@@ -3,6 +3,7 @@ package dev.weft.thread.save;
 import dev.weft.model.Replaced;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FrameLocks;
+import dev.weft.thread.state.ThreadSegment;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -25,6 +26,17 @@ final class StaleFrames {
             return mayHoldByMarks(frame, replaced);
         }
         return !values.isEmpty() && replaced.isReachedFrom().test(values);
+    }
+
+    /** The saver's frames go on whatever they hold. A stale part shows by its claim, but a removed entry may have none. */
+    static void markLostEntries(List<Frame> frames, ThreadSegment saver, long undone, Replaced replaced) {
+        for (Frame frame : frames) {
+            if (frame.segment == saver
+                    && (frame.walked & undone) != 0
+                    && (frame.valuesInHand() == null || mayHold(frame, replaced))) {
+                frame.markMayHaveLostEntry();
+            }
+        }
     }
 
     /** The frames that may have a lock, a stamp or a permit which has left the state. No value need show that. */

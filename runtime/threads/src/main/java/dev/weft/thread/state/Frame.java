@@ -41,6 +41,9 @@ public final class Frame extends FrameStack {
     /** The call's result could not be sent. Own thread only. */
     private boolean resultRefused;
 
+    /** The thread's own writes here have been undone, and the call may have an entry that they removed. Own thread only. */
+    private boolean mayHaveLostEntry;
+
     /** How many other objects the thread is the saver of, in operations that this call has asked for; see {@link Snapshots}. */
     int savesElsewhere;
 
@@ -202,6 +205,14 @@ public final class Frame extends FrameStack {
 
     public boolean isExposed() {
         return exposed;
+    }
+
+    public void markMayHaveLostEntry() {
+        mayHaveLostEntry = true;
+    }
+
+    public boolean mayHaveLostEntry() {
+        return mayHaveLostEntry;
     }
 
     /** If the call is on a synchronized method, its hold is undone instead of released. */

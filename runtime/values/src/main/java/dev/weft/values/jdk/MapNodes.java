@@ -1,14 +1,17 @@
 package dev.weft.values.jdk;
 
+import dev.weft.values.reflect.Classes;
 import dev.weft.values.reflect.FieldSlot;
 import dev.weft.values.reflect.Fields;
 import dev.weft.values.reflect.ShallowCopier;
+import java.util.AbstractMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -76,5 +79,15 @@ public final class MapNodes {
                 slot.set(holder, successors.get(link));
             }
         }
+    }
+
+    /** Whether it is a place in one of the JDK's maps. A pair stands alone, and a concurrent map's entry writes by its key. */
+    public static boolean isNode(Object value) {
+        Class<?> type = value.getClass();
+        return value instanceof Map.Entry
+                && Classes.isJdk(type)
+                && Map.class.isAssignableFrom(type.getNestHost())
+                && type.getNestHost() != AbstractMap.class
+                && type.getNestHost() != ConcurrentHashMap.class;
     }
 }

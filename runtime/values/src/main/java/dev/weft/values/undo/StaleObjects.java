@@ -1,11 +1,10 @@
 package dev.weft.values.undo;
 
+import dev.weft.values.jdk.MapNodes;
 import dev.weft.values.object.Reachable;
-import dev.weft.values.reflect.Classes;
 import dev.weft.values.reflect.FieldSlot;
 import dev.weft.values.reflect.IdentityIndex;
 import java.lang.reflect.Array;
-import java.util.AbstractMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,7 +18,6 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.Spliterator;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -108,7 +106,7 @@ final class StaleObjects {
                 }
                 if (value instanceof Map) {
                     maps.add(value);
-                } else if (hasAMap && isNode(value)) {
+                } else if (hasAMap && MapNodes.isNode(value)) {
                     entries.add(value);
                 }
                 follow(due, value, step.isBehindIterator || isIterator(value));
@@ -161,16 +159,6 @@ final class StaleObjects {
 
     private static boolean isIterator(Object value) {
         return value instanceof Iterator || value instanceof Spliterator || value instanceof Enumeration;
-    }
-
-    /** Whether it is a place in one of the JDK's maps. A pair stands alone, and a concurrent map's entry writes by its key. */
-    private static boolean isNode(Object value) {
-        Class<?> type = value.getClass();
-        return value instanceof Map.Entry
-                && Classes.isJdk(type)
-                && Map.class.isAssignableFrom(type.getNestHost())
-                && type.getNestHost() != AbstractMap.class
-                && type.getNestHost() != ConcurrentHashMap.class;
     }
 
     private IdentityIndex current() {

@@ -59,10 +59,15 @@ public record JoinHistory(long since, List<Line> lines) implements Writable {
         boolean hasForkedFrom(Layout layout) {
             Entry entry = layout.entry(shard);
             Line present = of(shard, layout);
+            // An accepted loss forgets the settled term and changes the voters, before anything is served with them.
+            boolean isSalvaged = present.settled == 0;
             if (present.servedAt > servedAt) {
-                return contradicts(present) || settled > present.settled;
+                return contradicts(present) || (!isSalvaged && settled > present.settled);
             }
-            if (present.servedAt != 0 && present.servedAt < servedAt && present.replicaSetVersion > replicaSetVersion) {
+            if (!isSalvaged
+                    && present.servedAt != 0
+                    && present.servedAt < servedAt
+                    && present.replicaSetVersion > replicaSetVersion) {
                 return true;
             }
             return (entry.serving() || present.settled > term) && contradicts(present);

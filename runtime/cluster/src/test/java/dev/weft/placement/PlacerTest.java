@@ -690,6 +690,22 @@ class PlacerTest {
     }
 
     @Test
+    void aNodeOfTheSameHistoryIsLetInWhileASalvagedShardIsNotServedYet() {
+        serveOneShardAtAndStop(2_000);
+        int voters = placer.layout().entry(0).replicaSetVersion();
+        join(0);
+        placer.acceptDataLoss();
+        placer.commit(++epoch);
+        assertThat(placer.layout().entry(0).settled()).isZero();
+        assertThat(placer.forkedShards(history(1, voters, 1_000)))
+                .as("one that has missed a term")
+                .isZero();
+        assertThat(placer.forkedShards(history(9, voters, 3_000)))
+                .as("one that the controllers have forgotten")
+                .isZero();
+    }
+
+    @Test
     void aNodeIsRefusedThoughTheClusterHasOutrunItsForgottenHistory() {
         serveOneShardAtAndStop(2_000);
         placer.goOnAbove(20);

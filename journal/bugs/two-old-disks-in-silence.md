@@ -12,7 +12,7 @@ Find `design/14`, by a model's test.
 
 **What failed.** With a report after a whole second, `FlushTest.aQuietNodeRunsNothing` failed. I blamed a second report after a trim. In fact each node stores a new epoch a second after it hears of it.
 
-**Changed tests.** Three had pinned that such a shard is served. `DisksTest.theLossOfTwoEmptyDisksIsNoted` and `twoOldDisksTakeOnlyWhatTheThirdCopyLacks` now run without the reports, as for the last second's writes. The simulation's `TWO_OLD_DISKS` has an operator accept the loss, and keeps all its checks.
+**Changed tests.** Three had pinned that such a shard is served. `DisksTest.theLossOfTwoEmptyDisksIsNoted` and `twoOldDisksTakeOnlyWhatTheThirdCopyLacks` now run without the reports, as for the last second's writes. The simulation's `TWO_OLD_DISKS` has an operator accept the loss, and keeps all its checks. A second reader saw that this could also rescue a shard that waits wrongly, so the operator now acts only if the damaged one is not served.
 
 **Tests.** `TwoFaultsApartTest.twoOldDisksLoseNoWritesInSilence`, `DisksTest.aShardThatLacksWhatItHasReportedWaitsForAnOperator`.
 

@@ -98,7 +98,11 @@ public final class RescueScripts {
                 }
                 cluster.machines.forEach(machine -> cutPower(machine, SECOND));
                 oldDisks.forEach((node, disk) -> node.drive().replace(disk));
-                faults.after(10 * SECOND, faults.operator::acceptDataLoss);
+                faults.after(10 * SECOND, () -> {
+                    if (!scripts.isServed(cause)) {
+                        faults.operator.acceptDataLoss();
+                    }
+                });
             });
         });
     }

@@ -546,6 +546,12 @@ public final class Scripts {
         return node(view().shards().primary(ref.shard(view().shards().count())));
     }
 
+    boolean isServed(Ref ref) {
+        return ((Layout) view().shards())
+                .entry(ref.shard(view().shards().count()))
+                .serving();
+    }
+
     private MemberHost node(long incarnation) {
         String name = Objects.requireNonNull(view().member(incarnation)).name();
         return cluster.nodes.stream()

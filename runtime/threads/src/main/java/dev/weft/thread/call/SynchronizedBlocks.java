@@ -106,14 +106,21 @@ public final class SynchronizedBlocks {
             return;
         }
         if (segment.death() != null || segment.callChain().holdsTwice(segment.monitorName(ref))) {
+            boolean hasLeft;
             try (var _ = loop.lock()) {
                 segment.popHold(ref);
-                if (segment.death() != null && segment.holdingMember(ref) == 0) {
-                    RemoteHold.end(segment, ref, TaskGroup.State.UNDONE, true);
+                hasLeft = segment.death() != null && segment.holdingMember(ref) == 0;
+                if (!hasLeft) {
+                    segment.checkAlive();
+                    return;
                 }
-                segment.checkAlive();
-                return;
+                RemoteHold.end(segment, ref, TaskGroup.State.UNDONE, true);
             }
+            if (segment.innermost(ref) != null) {
+                saves.handlers.leftBlock(Objects.requireNonNull(segment.frame()));
+            }
+            segment.checkAlive();
+            return;
         }
         requireHold(segment, ref);
         ResidentObject own = segment.innermost(ref);

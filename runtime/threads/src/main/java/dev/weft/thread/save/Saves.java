@@ -55,6 +55,7 @@ public final class Saves {
     private final ShardWriter writer;
     private final Loans loans;
     final Restorer restorer;
+    public final HandlersWrites handlers;
     private final Kind release = new Release();
     private boolean congested;
 
@@ -71,6 +72,7 @@ public final class Saves {
         this.writer = writer;
         this.loans = loans;
         this.restorer = restorer;
+        handlers = new HandlersWrites(local, app, this);
     }
 
     /** The holder leaves the monitor, or waits. */

@@ -15,3 +15,6 @@ Find `frames/02`, by a model's test.
 **What failed.** A save that took the holder's writes along broke `OverlapTest.aCallWhoseChangeIsUndoneUnderItFails`, and would spread `half-a-hold`. A call that only fed a queue from its state saved before each element; it now asks the barrier (`aCallThatOnlyGoesOnSignallingDoesNotSaveEachTime`). A store into a static was missed at first, since its hook comes before the call is exposed.
 
 **Left.** A write to a holder's field, and a state that cannot be saved just then. Signals that wake nobody cause only 16 saves by one call, or a loop that draws IDs from a static would take quadratic time.
+
+**What a tester then found** (`latch/01`, `07`, `08`). A loop that took from a queue saved each element, so waking signals have a bound too. A log line split a private lock's section, and no longer saves there.
+A getter waited 13 s for a signaller in `BigInteger`, so these saves give up after 100 ms. Each widens the gap that is left. Only the finds' scripts check these three.

@@ -15,3 +15,5 @@ Find `undone/01`, by a model's test. It came with the [refusal of strangers](str
 **What failed.** A plain wait that ran no job hung, since the other workers all queued for the transaction's monitor.
 
 **Left.** An earlier fork that is itself joined. On another thread it would hang if it needed one of the transaction's locks, and a refusal is better than that.
+
+The fix hung if the awaited job itself needed the transaction's lock (`latch/06`). That wait is now refused after 4 s. Only the find's script checks it.

@@ -2,6 +2,7 @@ package dev.weft.objects.task;
 
 import dev.weft.thread.api.Threads;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.FrameLocks;
 import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.Exchanger;
 import java.util.concurrent.Future;
@@ -16,6 +17,9 @@ final class CallSignals {
     /** A loop may count in a static or draw an ID in each round, and each save is a pass over the state. */
     private static final int MOST_SAVES_THAT_WAKE_NOBODY = 16;
 
+    /** So may it take from a queue in each. */
+    private static final int MOST_SAVES = 64;
+
     private CallSignals() {}
 
     /** Before the call signals by that object, or in a way that is not known. */
@@ -26,9 +30,7 @@ final class CallSignals {
         }
         // Only an exposed call can have anything from outside its object in hand.
         if (via == null || (call.isExposed() && !TaskSignals.isInState(via))) {
-            boolean savesOwn = !isHolders
-                    && call.hasNewsForSignal()
-                    && ((via != null && wakes(via)) || call.countSignal(MOST_SAVES_THAT_WAKE_NOBODY));
+            boolean savesOwn = !isHolders && call.hasNewsForSignal() && maySave(call, via);
             if (savesOwn || call.countRelay(MOST_SAVES_THAT_WAKE_NOBODY)) {
                 threads.saveBeforeSignal(savesOwn);
             }
@@ -36,6 +38,13 @@ final class CallSignals {
         if (!isHolders) {
             call.markSignalled();
         }
+    }
+
+    /** Leaving a private lock saves anyway, so a log line must not split its section. */
+    private static boolean maySave(Frame call, @Nullable Object via) {
+        return (via != null && wakes(via))
+                ? call.countSignal(MOST_SAVES)
+                : !FrameLocks.mayHoldPrivateLock(call) && call.countSignal(MOST_SAVES_THAT_WAKE_NOBODY);
     }
 
     private static boolean wakes(Object via) {

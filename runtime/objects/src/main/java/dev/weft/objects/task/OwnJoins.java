@@ -1,7 +1,11 @@
 package dev.weft.objects.task;
 
+import dev.weft.RefusedError;
 import dev.weft.thread.state.Lineage;
 import dev.weft.thread.state.Standing;
+import dev.weft.thread.state.ThreadSegments;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
@@ -16,6 +20,8 @@ public final class OwnJoins {
 
     /** How long a job that was passed on may run before the next is, since it may be waiting for the transaction. */
     private static final long JOBS_TURN_NANOS = 10_000_000;
+
+    private static final long LONGEST_WAIT_NANOS = 4_000_000_000L;
 
     /** Only a subclass may look into the worker's queue. */
     @SuppressWarnings("serial")
@@ -43,7 +49,7 @@ public final class OwnJoins {
         boolean mayBeQueued =
                 LocalQueue.next() != null && (task.getClass().getClassLoader() == null || Tasks.stemsFrom(task, own));
         if (!mayBeQueued) {
-            block(task);
+            block(task, () -> task.isDone() || Thread.currentThread().isInterrupted());
         }
     }
 
@@ -58,6 +64,7 @@ public final class OwnJoins {
         long began = System.nanoTime();
         BooleanSupplier isOver = () ->
                 future.isDone() || Thread.currentThread().isInterrupted() || System.nanoTime() - began >= limitNanos;
+        List<Thread> runners = new ArrayList<>();
         while (!isOver.getAsBoolean()) {
             ForkJoinTask<?> job = LocalQueue.next();
             if (!(job instanceof CompletableFuture.AsynchronousCompletionTask)) {
@@ -71,12 +78,28 @@ public final class OwnJoins {
             }
             Thread runner =
                     Thread.ofVirtual().inheritInheritableThreadLocals(false).start(job::quietlyInvoke);
+            runners.removeIf(earlier -> !earlier.isAlive());
+            runners.add(runner);
             long turn = System.nanoTime();
             napUntil(
                     future,
                     () -> isOver.getAsBoolean() || !runner.isAlive() || System.nanoTime() - turn > JOBS_TURN_NANOS);
         }
+        awaitRunners(future, runners, isOver);
         return Math.max(0, limitNanos - (System.nanoTime() - began));
+    }
+
+    /** The future may be that of a job which now waits for one of the transaction's locks. No search for deadlocks would see that. */
+    private static void awaitRunners(CompletableFuture<?> future, List<Thread> runners, BooleanSupplier isOver) {
+        long began = System.nanoTime();
+        BooleanSupplier isFree = () -> isOver.getAsBoolean() || runners.stream().noneMatch(Thread::isAlive);
+        BooleanSupplier isStuck = () -> System.nanoTime() - began > LONGEST_WAIT_NANOS
+                && runners.stream().anyMatch(runner -> runner.isAlive() && ThreadSegments.of(runner) != null);
+        block(future, () -> isFree.getAsBoolean() || isStuck.getAsBoolean());
+        if (!isFree.getAsBoolean() && isStuck.getAsBoolean()) {
+            throw new RefusedError(
+                    "This transaction waits for a future while a job from its worker's queue may be waiting for the transaction. Join the future before the transaction.");
+        }
     }
 
     private static void napUntil(Object awaited, BooleanSupplier isOver) {
@@ -86,7 +109,7 @@ public final class OwnJoins {
     }
 
     /** Each of the JDK's waits for a task helps its pool, so this one polls. */
-    private static void block(ForkJoinTask<?> task) {
+    private static void block(Object task, BooleanSupplier isOver) {
         try {
             ForkJoinPool.managedBlock(new ForkJoinPool.ManagedBlocker() {
 
@@ -98,7 +121,7 @@ public final class OwnJoins {
 
                 @Override
                 public boolean isReleasable() {
-                    return task.isDone() || Thread.currentThread().isInterrupted();
+                    return isOver.getAsBoolean();
                 }
             });
         } catch (InterruptedException _) {

@@ -290,7 +290,7 @@ public final class UnlockedWrites {
                 || resident.holder() != frame.segment
                 || frame.isDead()
                 || resident.isDeletedInHold()
-                || ContainerUpdates.isMidway(frame)
+                || KeptWrites.isInUpdate(frame)
                 || !resident.maySave(frame)) {
             return false;
         }
@@ -374,6 +374,12 @@ public final class UnlockedWrites {
         ForCall(Frame call) {
             super(call);
             rule.maySaveHold = false;
+        }
+
+        @Override
+        public byte[] encode(ThreadSegment saver, ResidentObject resident) {
+            Snapshots.freezeOrGiveUp(saver, resident);
+            return super.encode(saver, resident);
         }
 
         boolean tryBy(ThreadSegment saver) {

@@ -177,7 +177,10 @@ public abstract sealed class ResidentHold extends Monitor permits ResidentBody {
     public final long unreleasedWithoutStrangers() {
         long marks = heldTouched | marksOfSteps();
         for (Frame frame = holder == null ? null : holder.frame; frame != null; frame = frame.outer) {
-            marks |= frame.resident == this && !frame.tasks().isStranger() ? frame.touched() : 0;
+            if (frame.resident == this && !frame.tasks().isStranger()) {
+                // A use of a transient field marks all. It also has the parts claimed, so the barrier knows better.
+                marks |= frame.touched() == Frame.ALL_FIELDS && frame.isExposed() ? frame.changed() : frame.touched();
+            }
         }
         return marks;
     }

@@ -36,6 +36,9 @@ public final class Snapshots {
     /** After each so many pauses for one thread, a saver asks whether that waits for a class. */
     private static final int PAUSES = 500;
 
+    /** How many pauses a save waits that may be left out. */
+    private static final int PATIENCE = 100;
+
     /** A thread that waits for input or output counts as runnable. */
     private static final Predicate<StackTraceElement[]> IN_SYSTEM_CALL = stack -> stack.length > 0
             && stack[0].isNativeMethod()
@@ -78,6 +81,17 @@ public final class Snapshots {
     /** May be called again, also after a thaw. */
     public static void freeze(ThreadSegment saver, ResidentObject resident) {
         freeze(saver, resident, IN_SYSTEM_CALL);
+    }
+
+    /** As {@link #freeze}, for a save that may be left out. It throws if a thread stays in a long call of the JDK's. */
+    public static void freezeOrGiveUp(ThreadSegment saver, ResidentObject resident) {
+        int[] pauses = {0};
+        freeze(saver, resident, IN_SYSTEM_CALL.or(_ -> {
+            if (++pauses[0] > PATIENCE) {
+                throw new IllegalStateException("a thread in " + resident.ref + " has not stopped");
+            }
+            return false;
+        }));
     }
 
     /** For a look at which objects the state has. It need not wait for a computation that cannot move one. */

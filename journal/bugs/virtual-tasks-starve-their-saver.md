@@ -11,3 +11,5 @@ Find `chain/09`, by a model's test.
 **Test.** `VirtualTasksTest`.
 
 **Cost.** Such a thread can go on up to 1 ms after the save. Its next `park` returns at once, which Java allows.
+
+**A mistake in it.** At first every ordinary virtual thread napped. Those of the simulation are on its own scheduler, and a real timer broke its determinism. Now only threads on the scheduler of the JDK nap.

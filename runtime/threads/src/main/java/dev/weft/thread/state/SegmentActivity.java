@@ -1,6 +1,7 @@
 package dev.weft.thread.state;
 
 import dev.weft.loop.Loop;
+import dev.weft.loop.VirtualThreads;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.jvm.ClassInits;
 import java.lang.invoke.MethodHandles;
@@ -119,7 +120,7 @@ public abstract sealed class SegmentActivity extends SegmentLoading implements L
         // It looks again after clearing the flag: a saver that has seen the flag must not find the thread running on.
         while (mustKeepOut()) {
             keptOut = true;
-            if (segment().isOrdinary() && Thread.currentThread().isVirtual()) {
+            if (Thread.currentThread().isVirtual() && VirtualThreads.gateOf(Thread.currentThread()) == null) {
                 napWhileKeptOut();
             } else {
                 do {

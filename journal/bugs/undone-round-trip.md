@@ -10,6 +10,8 @@ In a `TreeMap`, the task's entry wrote to the next key.
 **Fix.** The barrier also judges the node at which an iterator stands (`LostPlaces`). A node that has left the state has its claim from before the undoing.
 A queue may go on pointing at an emptied node, so an undoing marks those. A `TreeMap` in an undone field gets new nodes (`MapNodes`).
 
+**A bug of this fix.** The barrier at first judged a tree's iterators by their nodes too. In 100,000 seeded cases, a dozen iterators of a `TreeSet` were then refused where Java throws `ConcurrentModificationException`. A tree with new nodes now counts a change instead.
+
 **Not chosen.** Replacing each queue that the hold had reached would refuse every worker that holds one. Failing each call that keeps its stack and has gone through such a field would spread `walker-fails` to undoings that change nothing.
 
 **Still open.** An `ArrayDeque` and an `ArrayBlockingQueue` have no nodes. And the old nodes have no claims if the object's parts were first claimed during the hold or by its undoing, which leaves calls that keep their stacks; that is by the code.

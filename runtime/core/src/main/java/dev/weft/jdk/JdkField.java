@@ -115,8 +115,7 @@ public enum JdkField {
     SKIP_LIST_MAP_DESCENDING(ConcurrentSkipListMap.class, "descendingMap", Object.class),
 
     // Sorted, immutable and other collections
-    TREE_MAP_ITERATOR_LAST("java.util.TreeMap$PrivateEntryIterator", "lastReturned", Object.class),
-    TREE_MAP_RANGE_ITERATOR_LAST("java.util.TreeMap$NavigableSubMap$SubMapIterator", "lastReturned", Object.class),
+    TREE_MAP_MOD_COUNT(TreeMap.class, "modCount", int.class),
     TREE_MAP_COMPARATOR(TreeMap.class, "comparator", Comparator.class),
     TREE_SET_MAP(TreeSet.class, "m", Map.class),
     SKIP_LIST_MAP_COMPARATOR(ConcurrentSkipListMap.class, "comparator", Comparator.class),

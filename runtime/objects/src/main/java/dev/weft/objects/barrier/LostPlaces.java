@@ -28,9 +28,7 @@ public final class LostPlaces {
             JdkField.CONCURRENT_DEQUE_ITERATOR_LAST,
             JdkField.LINKED_QUEUE_ITERATOR_LAST,
             JdkField.LINKED_DEQUE_ITERATOR_LAST,
-            JdkField.TRANSFER_QUEUE_ITERATOR_LAST,
-            JdkField.TREE_MAP_ITERATOR_LAST,
-            JdkField.TREE_MAP_RANGE_ITERATOR_LAST);
+            JdkField.TRANSFER_QUEUE_ITERATOR_LAST);
 
     /** The field in which an iterator has the node that it would remove, if there is one. */
     private static final ClassValue<List<FieldSlot>> PLACES = new ClassValue<>() {
@@ -72,7 +70,7 @@ public final class LostPlaces {
         var _ = PartType.behind(target, one -> {
             for (FieldSlot slot : one instanceof Iterator ? PLACES.get(one.getClass()) : List.<FieldSlot>of()) {
                 Object node = slot.get(one);
-                if (node != null && (node instanceof Map.Entry || QueueNodes.isOfAQueue(node))) {
+                if (node != null && QueueNodes.isOfAQueue(node)) {
                     require(node);
                 }
             }

@@ -1,5 +1,6 @@
 package dev.weft.values.jdk;
 
+import dev.weft.jdk.JdkField;
 import dev.weft.values.reflect.Classes;
 import dev.weft.values.reflect.FieldSlot;
 import dev.weft.values.reflect.Fields;
@@ -48,9 +49,11 @@ public final class MapNodes {
         });
     }
 
-    /** Gives each key a new node, so that no entry from before is the map's. */
+    /** Gives each key of a TreeMap a new node. No entry from before is the map's then, and its iterators throw as after any change. */
     public static void renew(Map<?, ?> map) {
         swap(map, node -> (Map.Entry<?, ?>) COPIERS.get(node.getClass()).blank());
+        FieldSlot changes = FieldSlot.of(JdkField.TREE_MAP_MOD_COUNT);
+        changes.setBits(map, changes.bits(map) + 1);
     }
 
     private static void swap(Map<?, ?> map, UnaryOperator<Map.Entry<?, ?>> choice) {

@@ -12,6 +12,7 @@ The two are then in step, so a change after such a call is no longer an error. T
 **Not chosen.** Failing each callback whose original has changed would refuse `dock.each(b -> dock.cancel(b.id))`. Fetching after every call would double the trips of all callbacks that only read.
 
 **Still open.** The borrower does not hear that a third object has called the lender, nor of another thread's change.
+A model's test (`latch/09`) showed that it also stays stale where no exchange can be made: after the lender has changed a concurrent map, or once the bound on comparisons is reached.
 
 **Tests.** `Callbacks.readsWhatItsReentryHasChanged` and `Exchanges.takesTurnsWithItsLender`. `Exchanges.readsAfterAnIndirectReentry` is marked.
 

@@ -20,6 +20,8 @@ The lender renews its shadow from what it has stored, and not from the originals
 **Wrong guesses.** A monitor that the callback had taken seemed to count until its end. On one node that includes each `synchronized` method of the lender that it calls, so a fetch now forgets those that are released.
 A store that left its copy as it was seemed to need no exchange. But the next fetch would then hide that the original had changed before that store, so it could not be made, and a later change failed. The seeded `takesTurnsWithItsLender` has such stores.
 
+**A bug of this fix,** found by a model's test as `latch/05`. A synchronized wrapper has only final fields, so it passed for immutable and joined the loan. The callback's next `add` to its own list was then refused (`Exchanges.fillsASynchronizedListOfItsOwn`).
+
 **Still open.** The [known issue](../../docs/known-issues.md#a-callbacks-signals-do-not-always-publish-its-changes) lists the cases. An atomic that joined the loan could not be changed again, which would refuse programs that work today.
 The bound on comparisons is there because a loop that fills a borrowed list and calls out would take quadratic time.
 

@@ -204,8 +204,8 @@ public final class BorrowedValues {
         }
         return changed.find(object) >= 0
                 || (!codec.is(TypeCodec.HOOKED | TypeCodec.RESOLVES | TypeCodec.INNER)
-                        && (codec.is(TypeCodec.IMMUTABLE)
-                                || (codec.is(TypeCodec.REFILLABLE) && !JdkTypes.isConcurrent(object.getClass()))));
+                        && codec.is(TypeCodec.IMMUTABLE | TypeCodec.REFILLABLE)
+                        && !JdkTypes.isConcurrent(object.getClass())); // a wrapper guards what is inside it
     }
 
     private void exchanged(Shadow next, Written written) {

@@ -6,6 +6,7 @@ import dev.weft.tests.differential.Differs;
 import dev.weft.tests.differential.Run;
 import dev.weft.tests.harness.KnownBug;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -178,6 +179,15 @@ public final class Exchanges {
             });
         }
 
+        void fillsASynchronizedListOfItsOwn(Dock dock, Relay relay) {
+            dock.with(bay -> {
+                List<Integer> visits = Collections.synchronizedList(new ArrayList<>());
+                bay.extra = visits;
+                log.add(relay.count());
+                visits.add(relay.count());
+            });
+        }
+
         void collectsInALongLoop(Dock dock, Relay relay) {
             List<String> lines = new ArrayList<>();
             dock.repeat(2_000, i -> lines.add(i + " " + relay.count()));
@@ -246,6 +256,10 @@ public final class Exchanges {
 
     public static Object changesWhatItHasAttached(Run run) {
         return show(run, Carrier::changesWhatItHasAttached);
+    }
+
+    public static Object fillsASynchronizedListOfItsOwn(Run run) {
+        return show(run, Carrier::fillsASynchronizedListOfItsOwn);
     }
 
     public static Object collectsInALongLoop(Run run) {

@@ -83,6 +83,11 @@ public final class Exchanges {
             bay.pallets += 100;
         }
 
+        synchronized void loadAndCount() {
+            bay.pallets += 100;
+            bay.extra = new AtomicInteger(1);
+        }
+
         void awaitAndLoad() throws InterruptedException {
             changed.await();
             bay.pallets += 100;
@@ -201,6 +206,13 @@ public final class Exchanges {
             });
         }
 
+        void readsAfterItsLenderHasAttachedAnAtomic(Dock dock, Relay relay) {
+            dock.with(bay -> {
+                dock.loadAndCount();
+                log.add(bay.pallets);
+            });
+        }
+
         void changesAfterAnIndirectReentry(Dock dock, Relay relay) {
             dock.with(bay -> {
                 relay.load(dock);
@@ -269,6 +281,11 @@ public final class Exchanges {
     @KnownBug(value = "callback-reads-a-stale-copy", failsWith = "but was: \"\\[0]100")
     public static Object readsAfterAnIndirectReentry(Run run) {
         return show(run, Carrier::readsAfterAnIndirectReentry);
+    }
+
+    @KnownBug(value = "callback-reads-a-stale-copy", failsWith = "but was: \"\\[0]100")
+    public static Object readsAfterItsLenderHasAttachedAnAtomic(Run run) {
+        return show(run, Carrier::readsAfterItsLenderHasAttachedAnAtomic);
     }
 
     @Differs({"IllegalStateException", "Bay.pallets", "entered again", "in a method of that object"})

@@ -1,6 +1,9 @@
 package dev.weft.weave;
 
 import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.module.ModuleReader;
 import java.lang.module.ResolvedModule;
 import java.net.URI;
 import java.nio.file.Files;
@@ -31,6 +34,39 @@ public final class SystemClasses {
         return Stream.of(System.getProperty("java.class.path", "").split(File.pathSeparator))
                 .filter(entry -> !entry.isEmpty())
                 .map(Path::of);
+    }
+
+    /** An empty class path counts as one empty entry. */
+    static boolean hasEmptyEntry() {
+        return List.of(System.getProperty("java.class.path", "").split(File.pathSeparator, -1))
+                .contains("");
+    }
+
+    /** The classes of the application's modules, with those of patches and of a runtime image, which no entry has. */
+    static List<String> inModules() {
+        return applicationModules().stream()
+                .map(module -> ModuleLayer.boot()
+                        .configuration()
+                        .findModule(module.getName())
+                        .orElseThrow())
+                .flatMap(module -> filesOf(module).stream())
+                .filter(file -> file.endsWith(".class"))
+                .map(file -> file.substring(0, file.lastIndexOf('.')))
+                .toList();
+    }
+
+    private static List<String> filesOf(ResolvedModule module) {
+        try (ModuleReader reader = module.reference().open();
+                Stream<String> files = reader.list()) {
+            return files.toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Whether this is the loader of a program that was started from its source file. */
+    static boolean isSourceLauncher(ClassLoader loader) {
+        return "jdk.compiler".equals(loader.getClass().getModule().getName());
     }
 
     public static List<Module> applicationModules() {

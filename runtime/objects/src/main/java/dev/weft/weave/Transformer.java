@@ -9,10 +9,10 @@ import dev.weft.weave.code.Names;
 import dev.weft.weave.hierarchy.Ancestors;
 import dev.weft.weave.hierarchy.ClassPath;
 import dev.weft.weave.hierarchy.Hierarchy;
+import dev.weft.weave.hierarchy.ReachScan;
 import dev.weft.weave.hierarchy.WovenCache;
 import dev.weft.weave.rewrite.CachingWeaver;
 import dev.weft.weave.rewrite.Weaver;
-import java.io.File;
 import java.lang.classfile.ClassFile;
 import java.lang.instrument.ClassFileTransformer;
 import java.lang.instrument.Instrumentation;
@@ -53,6 +53,12 @@ public final class Transformer implements ClassFileTransformer {
     private final Set<String> jdkPackages = new HashSet<>();
     private final Set<String> agentsClasses = new HashSet<>();
 
+    /** The classes that the scan at start has covered. */
+    private final Set<String> listed = new HashSet<>();
+
+    /** For the loaders whose classes cannot be listed: those in the working folder, and those compiled in memory. */
+    private final Map<ClassLoader, ReachScan> reachScans = new WeakHashMap<>();
+
     /** False in Weft's own processes, whose class path is the runtime. */
     private final boolean weavesSystem;
 
@@ -88,6 +94,11 @@ public final class Transformer implements ClassFileTransformer {
         } else {
             hierarchy.scan(classPath, cache);
         }
+        listed.addAll(classPath.names());
+        hierarchy.scan(SystemClasses.inModules().stream().filter(listed::add).toList());
+        if (SystemClasses.hasEmptyEntry()) {
+            reachScans.put(SYSTEM, new ReachScan(hierarchy, listed::contains));
+        }
         hierarchy.declareRenames(SYSTEM);
         weavers.put(SYSTEM, newWeaver(SYSTEM, hierarchy));
         var _ = hashes.dueIn(SYSTEM); // If this JDK does not allow it, that shows now and spoils no class.
@@ -99,8 +110,7 @@ public final class Transformer implements ClassFileTransformer {
         String folder = System.getProperty("weft.wovenCache", System.getProperty("user.home") + "/.cache/weft/woven");
         boolean hasOtherInputs = System.getProperty("jdk.module.path") != null
                 || System.getProperty("java.system.class.loader") != null
-                || List.of(System.getProperty("java.class.path", "").split(File.pathSeparator, -1))
-                        .contains("");
+                || SystemClasses.hasEmptyEntry();
         return hasOtherInputs || !Path.of(folder).isAbsolute()
                 ? null
                 : WovenCache.maybeOpen(Path.of(folder), inputs, classPath);
@@ -108,6 +118,9 @@ public final class Transformer implements ClassFileTransformer {
 
     private Weaver newWeaver(ClassLoader loader, Hierarchy hierarchy) {
         Weaver weaver = new Weaver(hierarchy);
+        if (SystemClasses.isSourceLauncher(loader)) {
+            reachScans.put(loader, new ReachScan(hierarchy, listed::contains));
+        }
         String name = maybeCachedName(loader);
         if (cache != null && name != null) {
             cachingWeavers.put(loader, new CachingWeaver(weaver, hierarchy, cache, name));
@@ -240,8 +253,13 @@ public final class Transformer implements ClassFileTransformer {
         }
         Weaver weaver = weaverOf(loader, root);
         CachingWeaver caching;
+        ReachScan reach;
         synchronized (weavers) {
             caching = cachingWeavers.get(loader);
+            reach = reachScans.get(loader);
+        }
+        if (reach != null && name != null) {
+            reach.scanFrom(name);
         }
         return caching == null || name == null ? weaver.weave(bytes) : caching.weave(name, bytes);
     }

@@ -45,11 +45,16 @@ public final class Programs {
 
     /** Starts the JDK's own launcher. */
     public static Command java(List<String> options, String... arguments) {
+        return Command.start(launcher(options, arguments));
+    }
+
+    /** The same, not yet started. */
+    public static ProcessBuilder launcher(List<String> options, String... arguments) {
         List<String> command = new ArrayList<>(
                 List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString(), "-Xmx512m"));
         command.addAll(options);
         command.addAll(List.of(arguments));
-        return Command.start(new ProcessBuilder(command));
+        return new ProcessBuilder(command);
     }
 
     /** The option that gives a JVM Weft's agent. */

@@ -70,6 +70,17 @@ public final class Hierarchy implements ClassHierarchyResolver {
         return scan(classPath::read, classPath.names());
     }
 
+    /** The same for some of the loader's classes. One that has no class file is passed over. */
+    public void scan(Collection<String> names) {
+        scan(
+                wovenClasses,
+                names.stream().filter(name -> wovenFile(name) != null).toList());
+    }
+
+    byte @Nullable [] wovenFile(String name) {
+        return wovenClasses.apply(name);
+    }
+
     /** The same, but reads only the classes that mattered when an earlier JVM scanned this class path. */
     public void scan(ClassPath classPath, WovenCache cache) {
         scan(name -> cache.checked(name, classPath.read(name)), classPath, cache, SCAN);
@@ -108,11 +119,19 @@ public final class Hierarchy implements ClassHierarchyResolver {
                 formerNames.put(Names.dotted(name), formerNames(ClassFile.of().parse(bytes)));
             }
             if (text.contains(ANNOTATION) && isShared(name)) {
-                addAncestors(name);
                 homes.add(home(name));
                 shared.add(name);
             }
         }
+        // A shared superclass may be outside this scan, as the host's is for a plug-in.
+        Set<String> outside = new HashSet<>(superclasses.values());
+        names.forEach(outside::remove);
+        outside.removeIf(name -> wovenFile(name) == null || !isShared(name));
+        superclasses.forEach((name, superclass) -> {
+            if (outside.contains(superclass) && !shared.contains(name)) {
+                shared.add(name);
+            }
+        });
         for (int known = 0; known < shared.size(); known++) {
             String parent = shared.get(known);
             superclasses.forEach((name, superclass) -> {
@@ -121,6 +140,7 @@ public final class Hierarchy implements ClassHierarchyResolver {
                 }
             });
         }
+        shared.forEach(this::addAncestors);
         shared.forEach(this::declareInterfaces);
         return shared;
     }

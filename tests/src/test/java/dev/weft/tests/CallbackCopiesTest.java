@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.junit.jupiter.api.Test;
 
 /** A change to a callback's copy must reach the original or be refused, and a refusal must cost no other write. */
@@ -322,5 +323,56 @@ class CallbackCopiesTest {
     void aRefusedChangeLeavesTheOtherWritesOfASynchronizedCallback() {
         assertThatThrownBy(() -> carrier().visit(dock())).isInstanceOf(RefusedError.class);
         assertThat(carrier().calls()).as("the callback's other write").isOne();
+    }
+
+    @Shared
+    static class Recorder {
+        private final List<IntSupplier> counters = new ArrayList<>();
+
+        synchronized void listen(IntSupplier counter) {
+            counters.add(counter);
+        }
+
+        synchronized int fire() {
+            return counters.getFirst().getAsInt();
+        }
+    }
+
+    @Shared
+    static class Subscriber {
+        private final String event = "fired";
+
+        String event() {
+            return event;
+        }
+
+        final class Collector implements IntSupplier {
+            private final List<String> seen;
+
+            Collector(List<String> seen) {
+                this.seen = seen;
+            }
+
+            @Override
+            public int getAsInt() {
+                seen.add(event());
+                return seen.size();
+            }
+        }
+
+        void subscribe(Recorder recorder) {
+            List<String> seen = new ArrayList<>();
+            Collector collector = new Collector(seen);
+            seen.add("subscribed");
+            recorder.listen(collector);
+        }
+    }
+
+    @Test
+    @KnownBug(value = "listeners-own-list", failsWith = "RefusedError")
+    void aKeptListenerMayChangeAListThatItsMakerFilledBeforeSendingIt() {
+        Recorder recorder = Weft.get(Recorder.class, key);
+        Weft.get(Subscriber.class, key).subscribe(recorder);
+        assertThat(recorder.fire()).isEqualTo(2);
     }
 }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.weft.RefusedError;
 import dev.weft.Shared;
 import dev.weft.Weft;
+import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -32,6 +33,10 @@ class RefusedReentryTest {
         synchronized void dispatch(Driver driver, boolean takes, boolean catches) {
             dispatches++;
             driver.fetch(this, takes, catches);
+        }
+
+        synchronized void load() {
+            loads.add(new HashMap<>());
         }
 
         synchronized String show() {
@@ -80,5 +85,19 @@ class RefusedReentryTest {
         Driver driver = Weft.get(Driver.class, freshKey());
         depot.dispatch(driver, false, true);
         assertThat(depot.show()).isEqualTo("1 loads, 1 dispatches");
+    }
+
+    @Test
+    @KnownBug(
+            value = "refused-read-undoes-a-hold",
+            failsWith = "re-entered a synchronized method whose result was refused")
+    void alsoIfTheHolderThenChangesWhatItHasRead() {
+        Depot depot = Weft.get(Depot.class, freshKey());
+        Driver driver = Weft.get(Driver.class, freshKey());
+        synchronized (depot) {
+            driver.fetch(depot, false, true);
+            depot.load();
+        }
+        assertThat(depot.show()).isEqualTo("2 loads, 0 dispatches");
     }
 }

@@ -6,7 +6,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock.ReadLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock.WriteLock;
 
-/** Unlocks the JDK's locks for threads that never will. */
+/** Looks into the JDK's locks, and unlocks them for threads that never will. */
 public final class JdkLocks {
     private static final FieldSlot OWNER = FieldSlot.of(JdkField.SYNC_OWNER);
     private static final FieldSlot STATE = FieldSlot.of(JdkField.LONG_SYNC_STATE);
@@ -15,6 +15,12 @@ public final class JdkLocks {
     private static final long READ_HOLD = 1L << Integer.SIZE;
 
     private JdkLocks() {}
+
+    /** Whether any thread has this half or the other one, since a copy of either would not exclude that thread. */
+    public static boolean isEitherHalfHeld(Lock half) {
+        JdkField sync = half instanceof ReadLock ? JdkField.READ_LOCK_SYNC : JdkField.WRITE_LOCK_SYNC;
+        return STATE.bits(FieldSlot.of(sync).require(half)) != 0;
+    }
 
     /** Gives up one hold of the holder's. Other kinds of lock are left alone, since their code is the application's. */
     public static void unlockFor(Thread holder, Lock lock) {

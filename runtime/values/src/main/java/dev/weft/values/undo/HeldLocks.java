@@ -3,6 +3,7 @@ package dev.weft.values.undo;
 import dev.weft.values.jdk.BorrowedPermits;
 import dev.weft.values.reflect.Classes;
 import dev.weft.values.reflect.FieldSlot;
+import dev.weft.values.reflect.JdkLocks;
 import java.lang.reflect.Modifier;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.Lock;
@@ -51,7 +52,9 @@ final class HeldLocks {
                             case StampedLock lock -> lock.isWriteLocked() || lock.isReadLocked();
                             case Semaphore semaphore ->
                                 BorrowedPermits.of(semaphore).anyAreBorrowed();
-                            // A half of a lock does not say whether it is held.
+                            case ReentrantReadWriteLock.ReadLock half -> JdkLocks.isEitherHalfHeld(half);
+                            case ReentrantReadWriteLock.WriteLock half -> JdkLocks.isEitherHalfHeld(half);
+                            // A view of a StampedLock does not say whether it is held.
                             case Lock half -> Classes.isJdk(half.getClass());
                             default -> false;
                         });

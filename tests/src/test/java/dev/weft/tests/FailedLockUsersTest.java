@@ -607,6 +607,26 @@ class FailedLockUsersTest {
         assertThat(hall.free().getFirst()).as("the free permits").isEqualTo(2);
     }
 
+    /** A finally and a stranger both release the one permit, which gives a permit too many in plain Java too. */
+    @Test
+    void aPermitThatIsReleasedTwiceCountsTheSameWithAndWithoutAFailover() throws Exception {
+        Hall undisturbed = fresh(Hall.class);
+        Box gate = Box.fresh();
+        LogicalThread<Boolean> visitor = Weft.start(() -> undisturbed.visit(Passage.BY_SUPER, gate));
+        gate.awaitCount(1);
+        gate.add(1);
+        visitor.join(EVENTUALLY);
+        undisturbed.leave();
+
+        Hall hall = fresh(Hall.class);
+        Box receiver = Box.fresh();
+        LogicalThread<Boolean> giver = Weft.start(() -> hall.visit(Passage.BY_SUPER, receiver));
+        receiver.awaitCount(1);
+        failOver(hall, giver);
+        hall.leave();
+        assertThat(hall.free()).isEqualTo(undisturbed.free());
+    }
+
     enum Shape {
         FINALLY(2),
         FINALLY_IF_ACQUIRED(2),

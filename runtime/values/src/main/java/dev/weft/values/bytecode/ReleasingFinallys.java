@@ -9,19 +9,23 @@ import java.lang.classfile.Instruction;
 import java.lang.classfile.Label;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
-import java.lang.classfile.instruction.BranchInstruction;
 import java.lang.classfile.instruction.ExceptionCatch;
 import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LabelTarget;
 import java.lang.classfile.instruction.LineNumber;
 import java.lang.classfile.instruction.LoadInstruction;
+import java.lang.classfile.instruction.NewObjectInstruction;
 import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.classfile.instruction.StoreInstruction;
 import java.lang.classfile.instruction.ThrowInstruction;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.DirectMethodHandleDesc;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -30,6 +34,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -126,66 +132,204 @@ public record ReleasingFinallys(String taken, Set<String> released) {
 
         /** With no exception on the way. */
         private BitSet reachedFrom(int start) {
+            return reachedFrom(start, this::next);
+        }
+
+        private BitSet reachedFrom(int start, IntFunction<List<Integer>> next) {
             BitSet reached = new BitSet();
             Deque<Integer> due = new ArrayDeque<>(List.of(start));
             while (!due.isEmpty()) {
                 int at = due.pop();
                 if (at < steps.size() && !reached.get(at)) {
                     reached.set(at);
-                    Instruction step = steps.get(at);
-                    Listing.targets(step).forEach(target -> due.push(place(target)));
-                    if (!(step instanceof ReturnInstruction
-                            || step instanceof ThrowInstruction
-                            || step.opcode() == Opcode.GOTO)) {
-                        due.push(at + 1);
-                    }
+                    due.addAll(next.apply(at));
                 }
             }
             return reached;
         }
 
+        private List<Integer> next(int at) {
+            Instruction step = steps.get(at);
+            List<Integer> next = new ArrayList<>();
+            Listing.targets(step).forEach(target -> next.add(place(target)));
+            if (!(leaves(at)
+                    || step.opcode() == Opcode.GOTO
+                    || step.opcode() == Opcode.TABLESWITCH
+                    || step.opcode() == Opcode.LOOKUPSWITCH)) {
+                next.add(at + 1);
+            }
+            return next;
+        }
+
+        private boolean leaves(int at) {
+            return steps.get(at) instanceof ReturnInstruction || steps.get(at) instanceof ThrowInstruction;
+        }
+
         private void addReleases(ExceptionCatch range, int call, Set<String> released) {
             int start = place(range.handler());
-            int end = start;
-            while (end < steps.size() && !(steps.get(end) instanceof ThrowInstruction)) {
-                end++;
-            }
-            boolean closesResource = IntStream.range(start, end).anyMatch(at -> isCall(at, "addSuppressed"));
+            boolean closesResource = IntStream.range(start, steps.size())
+                    .takeWhile(at -> !(steps.get(at) instanceof ThrowInstruction))
+                    .anyMatch(at -> isCall(at, "addSuppressed"));
             if (range.catchType().isPresent() && !closesResource) {
                 return;
             }
             // A resource that the call has returned stands for the permit, though its class may not be known.
             boolean isCallsResource = place(range.tryStart()) == call + 2;
-            for (int at = start; at < end; at++) {
-                if (steps.get(at) instanceof BranchInstruction branch
-                        && branch.opcode() != Opcode.GOTO
-                        && !isSettled(steps.get(at - 1), range, call)) {
-                    at = Math.max(at, endOfBothArms(branch) - 1);
-                } else if (isCallsResource && isCall(at, "close")) {
-                    released.add(ANY);
-                } else {
-                    addReleasesOf(at, released, new HashSet<>());
+            // The only condition in a resource's handler is whether there is a resource.
+            IntPredicate isSettled = at -> (closesResource && isResource(at, range)) || isSettled(at, call);
+            released.addAll(sureReleases(start, isSettled, at -> {
+                if (isCallsResource && isCall(at, "close")) {
+                    return Set.of(ANY);
                 }
-            }
+                return isCall(at, "uncancellable") ? lambdasReleases(at - 1, isSettled) : releasesOf(at);
+            }));
         }
 
-        private int endOfBothArms(BranchInstruction branch) {
-            int other = place(branch.target());
-            return other > 0 && steps.get(other - 1) instanceof BranchInstruction past && past.opcode() == Opcode.GOTO
-                    ? Math.max(other, place(past.target()))
-                    : other;
+        private boolean isResource(int at, ExceptionCatch range) {
+            return steps.get(at) instanceof LoadInstruction load
+                    && steps.get(at + 1).opcode() == Opcode.IFNULL
+                    && lastStore(load.slot(), at) == place(range.tryStart()) - 1;
+        }
+
+        /**
+         * The semaphores that every path from there releases. A path on which an assertion fails does not count, nor one that a
+         * settled condition leads away from the release.
+         */
+        private Set<String> sureReleases(int start, IntPredicate isSettled, IntFunction<Set<String>> releasesOf) {
+            Map<String, BitSet> releases = new HashMap<>();
+            reachedFrom(start).stream().forEach(at -> {
+                for (String semaphore : releasesOf.apply(at)) {
+                    releases.computeIfAbsent(semaphore, _ -> new BitSet()).set(at);
+                }
+            });
+            releases.values().removeIf(sites -> canMiss(start, sites, isSettled));
+            return releases.keySet();
+        }
+
+        private boolean canMiss(int start, BitSet releases, IntPredicate isSettled) {
+            BitSet before = reachedFrom(start, at -> {
+                if (releases.get(at) || failsAssertion(at)) {
+                    return List.of();
+                }
+                List<Integer> next = next(at);
+                if (next.size() > 1 && isSettled.test(at - 1)) {
+                    List<Integer> releasing = next.stream()
+                            .filter(arm -> reachedFrom(arm).intersects(releases))
+                            .toList();
+                    return releasing.isEmpty() ? next : releasing;
+                }
+                return next;
+            });
+            return before.stream().anyMatch(at -> at < start || leaves(at));
+        }
+
+        private boolean failsAssertion(int at) {
+            return steps.get(at) instanceof NewObjectInstruction made
+                    && made.className().name().equalsString("java/lang/AssertionError");
+        }
+
+        /** For a lambda that is known to run at once. Its conditions are settled if all that it captures is. */
+        private Set<String> lambdasReleases(int at, IntPredicate isSettled) {
+            if (!(steps.get(at) instanceof InvokeDynamicInstruction lambda
+                    && lambda.bootstrapArgs().size() > 1
+                    && lambda.bootstrapArgs().get(1) instanceof DirectMethodHandleDesc target)) {
+                return Set.of();
+            }
+            boolean capturesSettled = IntStream.range(at - lambda.typeSymbol().parameterCount(), at)
+                    .allMatch(isSettled);
+            String owner = target.owner().descriptorString();
+            return body(owner.substring(1, owner.length() - 1), target.methodName(), target.lookupDescriptor())
+                    .map(body -> body.sureReleases(i -> capturesSettled && body.loadsParameter(i)))
+                    .orElse(Set.of());
+        }
+
+        /** For a whole method. It follows no further lambda or wrapper, so a recursion ends. */
+        private Set<String> sureReleases(IntPredicate isSettled) {
+            return sureReleases(0, isSettled, this::helpedReleasesOf);
+        }
+
+        private boolean loadsParameter(int at) {
+            return steps.get(at) instanceof LoadInstruction load && lastStore(load.slot(), at) < 0;
+        }
+
+        private int lastStore(int slot, int before) {
+            int at = before - 1;
+            while (at >= 0 && !(steps.get(at) instanceof StoreInstruction store && store.slot() == slot)) {
+                at--;
+            }
+            return at;
+        }
+
+        /** A wrapper has its own name for the semaphore, so a release by one also counts for the semaphore that it was made with. */
+        private Set<String> releasesOf(int at) {
+            Set<String> released = helpedReleasesOf(at);
+            if (!released.isEmpty()
+                    && steps.get(at) instanceof InvokeInstruction call
+                    && body(call)
+                            .filter(body -> !body.sureReleases(_ -> false).isEmpty())
+                            .isPresent()) {
+                wrappedBy(at - 1).ifPresent(released::add);
+            }
+            return released;
+        }
+
+        /** The one semaphore that was given to the constructor or factory of the value which that instruction leaves. */
+        private Optional<String> wrappedBy(int at) {
+            if (at < 0) {
+                return Optional.empty();
+            }
+            if (steps.get(at) instanceof LoadInstruction load) {
+                return wrappedBy(lastStore(load.slot(), at) - 1);
+            }
+            if (!(steps.get(at) instanceof InvokeInstruction maker)) {
+                return Optional.empty();
+            }
+            return givenTo(at).or(() -> body(maker).flatMap(Code::givenToItsResult));
+        }
+
+        private Optional<String> givenToItsResult() {
+            int last = steps.size() - 1;
+            return last > 0 && steps.get(last).opcode() == Opcode.ARETURN ? givenTo(last - 1) : Optional.empty();
+        }
+
+        private Optional<String> givenTo(int at) {
+            ClassDesc semaphore = ClassDesc.ofInternalName(SEMAPHORE);
+            return steps.get(at) instanceof InvokeInstruction call
+                            && Collections.frequency(call.typeSymbol().parameterList(), semaphore) == 1
+                    ? Optional.of(fieldBefore(at, semaphore))
+                    : Optional.empty();
+        }
+
+        private Optional<Code> body(InvokeInstruction call) {
+            return body(
+                    call.owner().asInternalName(),
+                    call.name().stringValue(),
+                    call.type().stringValue());
+        }
+
+        private Optional<Code> body(String owner, String name, String descriptor) {
+            ClassModel model = owner.startsWith("java/") ? null : ClassFiles.maybeOf(owner, loader);
+            return model == null
+                    ? Optional.empty()
+                    : method(model, name, descriptor)
+                            .flatMap(MethodModel::code)
+                            .map(code -> new Code(code, loader))
+                            .or(() -> body(model.superclass().orElseThrow().asInternalName(), name, descriptor));
+        }
+
+        private Set<String> helpedReleasesOf(int at) {
+            Set<String> released = new HashSet<>();
+            addReleasesOf(at, released, new HashSet<>());
+            return released;
         }
 
         /** Whether the condition is a variable that has its value before the method's next call, as {@code acquired} has. */
-        private boolean isSettled(Instruction condition, ExceptionCatch range, int call) {
+        private boolean isSettled(int condition, int call) {
             int next = call + 1;
             while (next < steps.size() && !(steps.get(next) instanceof InvokeInstruction)) {
                 next++;
             }
-            return condition instanceof LoadInstruction load
-                    && IntStream.range(next, place(range.handler()))
-                            .noneMatch(at ->
-                                    steps.get(at) instanceof StoreInstruction store && store.slot() == load.slot());
+            return steps.get(condition) instanceof LoadInstruction load && lastStore(load.slot(), condition) < next;
         }
 
         /** Follows the calls of the application's methods. */
@@ -219,14 +363,17 @@ public record ReleasingFinallys(String taken, Set<String> released) {
                     && call.name().equalsString(name);
         }
 
-        /** The field that the call's own line reads last of those that have its receiver's type. */
         private String receiverOf(int call) {
-            for (int at = call - 1;
-                    at >= 0 && call < steps.size() && Objects.equals(lines.get(at), lines.get(call));
-                    at--) {
+            return call < steps.size() && steps.get(call) instanceof InvokeInstruction invoked
+                    ? fieldBefore(call, invoked.owner().asSymbol())
+                    : ANY;
+        }
+
+        /** The field of that type that the call's own line reads last. */
+        private String fieldBefore(int call, ClassDesc type) {
+            for (int at = call - 1; at >= 0 && Objects.equals(lines.get(at), lines.get(call)); at--) {
                 if (steps.get(at) instanceof FieldInstruction field
-                        && steps.get(call) instanceof InvokeInstruction invoked
-                        && field.typeSymbol().equals(invoked.owner().asSymbol())) {
+                        && field.typeSymbol().equals(type)) {
                     return field.name().stringValue();
                 }
             }

@@ -1,0 +1,361 @@
+package dev.weft.tests;
+
+import static dev.weft.tests.harness.Watch.outcomeOf;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weft.LogicalThread;
+import dev.weft.RefusedError;
+import dev.weft.Shared;
+import dev.weft.ThreadFailedError;
+import dev.weft.Weft;
+import dev.weft.tests.harness.Box;
+import dev.weft.tests.harness.KnownBug;
+import dev.weft.tests.harness.OnCluster;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** Which forms of a {@code finally} or a resource have a running call's permit freed by a failover. */
+@OnCluster(nodes = 1)
+class ReleasingFinallysTest {
+    enum Form {
+        AFTER_A_BLOCK,
+        AFTER_A_LOCK,
+        AFTER_AN_ASSERTION,
+        AFTER_A_LOOP,
+        IN_BOTH_ARMS,
+        UNCANCELLABLE,
+        UNCANCELLABLE_IF_TAKEN,
+        WRAPPER,
+        WRAPPER_OF_A_FACTORY,
+        WRAPPER_IN_A_FINALLY,
+        AFTER_A_BLOCK_UNLESS_HANDED_ON,
+        IN_A_BLOCK_UNLESS_HANDED_ON,
+        UNCANCELLABLE_UNLESS_HANDED_ON,
+        UNCANCELLABLE_OF_ANOTHER_SEMAPHORE,
+        WRAPPER_OF_ANOTHER_SEMAPHORE,
+        WRAPPER_UNLESS_HANDED_ON,
+        HELPER_UNLESS_HANDED_ON
+    }
+
+    record Permit(Semaphore from) implements AutoCloseable {
+        @Override
+        public void close() {
+            from.release();
+        }
+    }
+
+    static final class Ticket implements AutoCloseable {
+        private final Semaphore from;
+        private boolean handedOn;
+
+        Ticket(Semaphore from) {
+            this.from = from;
+        }
+
+        @Override
+        public void close() {
+            if (!handedOn) {
+                from.release();
+            }
+        }
+    }
+
+    @Shared
+    @SuppressWarnings({"UnusedVariable", "try"})
+    static class Ferry {
+        private final Semaphore seats = new Semaphore(2);
+        private final Semaphore ramp = new Semaphore(1);
+        private final Object monitor = new Object();
+        private final ReentrantLock lock = new ReentrantLock();
+        private int active;
+        private transient int cache;
+        private @Nullable Object unsavable;
+
+        boolean board(Form form, Box gate) throws InterruptedException {
+            switch (form) {
+                case AFTER_A_BLOCK -> afterABlock(gate);
+                case AFTER_A_LOCK -> afterALock(gate);
+                case AFTER_AN_ASSERTION -> afterAnAssertion(gate);
+                case AFTER_A_LOOP -> afterALoop(gate);
+                case IN_BOTH_ARMS -> inBothArms(gate);
+                case UNCANCELLABLE -> uncancellable(gate);
+                case UNCANCELLABLE_IF_TAKEN -> uncancellableIfTaken(gate);
+                case WRAPPER -> wrapper(gate);
+                case WRAPPER_OF_A_FACTORY -> wrapperOfAFactory(gate);
+                case WRAPPER_IN_A_FINALLY -> wrapperInAFinally(gate);
+                case AFTER_A_BLOCK_UNLESS_HANDED_ON -> afterABlockUnlessHandedOn(gate);
+                case IN_A_BLOCK_UNLESS_HANDED_ON -> inABlockUnlessHandedOn(gate);
+                case UNCANCELLABLE_UNLESS_HANDED_ON -> uncancellableUnlessHandedOn(gate);
+                case UNCANCELLABLE_OF_ANOTHER_SEMAPHORE -> uncancellableOfAnotherSemaphore(gate);
+                case WRAPPER_OF_ANOTHER_SEMAPHORE -> wrapperOfAnotherSemaphore(gate);
+                case WRAPPER_UNLESS_HANDED_ON -> wrapperUnlessHandedOn(gate);
+                case HELPER_UNLESS_HANDED_ON -> helperUnlessHandedOn(gate);
+            }
+            return true;
+        }
+
+        private void afterABlock(Box gate) throws InterruptedException {
+            seats.acquire();
+            try {
+                pass(gate);
+            } finally {
+                synchronized (monitor) {
+                    active--;
+                }
+                seats.release();
+            }
+        }
+
+        private void afterALock(Box gate) throws InterruptedException {
+            seats.acquire();
+            try {
+                pass(gate);
+            } finally {
+                lock.lock();
+                try {
+                    active--;
+                } finally {
+                    lock.unlock();
+                }
+                seats.release();
+            }
+        }
+
+        private void afterAnAssertion(Box gate) throws InterruptedException {
+            seats.acquire();
+            try {
+                pass(gate);
+            } finally {
+                assert active >= 0 : "below " + active;
+                seats.release();
+            }
+        }
+
+        private void afterALoop(Box gate) throws InterruptedException {
+            seats.acquire();
+            try {
+                pass(gate);
+            } finally {
+                while (active > 0) {
+                    active--;
+                }
+                seats.release();
+            }
+        }
+
+        private void inBothArms(Box gate) throws InterruptedException {
+            seats.acquire();
+            try {
+                pass(gate);
+            } finally {
+                if (active > 0) {
+                    active--;
+                    seats.release();
+                } else {
+                    seats.release(1);
+                }
+            }
+        }
+
+        private void uncancellable(Box gate) throws InterruptedException {
+            seats.acquire();
+            try {
+                pass(gate);
+            } finally {
+                Weft.uncancellable(() -> {
+                    seats.release();
+                    return 0;
+                });
+            }
+        }
+
+        private void uncancellableIfTaken(Box gate) throws InterruptedException {
+            boolean taken = seats.tryAcquire();
+            try {
+                pass(gate);
+            } finally {
+                Weft.uncancellable(() -> {
+                    if (taken) {
+                        seats.release();
+                    }
+                    return 0;
+                });
+            }
+        }
+
+        private void wrapper(Box gate) throws InterruptedException {
+            seats.acquire();
+            try (Permit permit = new Permit(seats)) {
+                pass(gate);
+            }
+        }
+
+        private void wrapperOfAFactory(Box gate) throws InterruptedException {
+            seats.acquire();
+            try (Permit permit = seat()) {
+                pass(gate);
+            }
+        }
+
+        private void wrapperInAFinally(Box gate) throws InterruptedException {
+            seats.acquire();
+            Permit permit = new Permit(seats);
+            try {
+                pass(gate);
+            } finally {
+                permit.close();
+            }
+        }
+
+        private void afterABlockUnlessHandedOn(Box gate) throws InterruptedException {
+            boolean handedOn = false;
+            seats.acquire();
+            try {
+                pass(gate);
+                handedOn = true;
+            } finally {
+                synchronized (monitor) {
+                    active--;
+                }
+                if (!handedOn) {
+                    seats.release();
+                }
+            }
+        }
+
+        private void inABlockUnlessHandedOn(Box gate) throws InterruptedException {
+            boolean handedOn = false;
+            seats.acquire();
+            try {
+                pass(gate);
+                handedOn = true;
+            } finally {
+                synchronized (monitor) {
+                    if (!handedOn) {
+                        seats.release();
+                    }
+                }
+            }
+        }
+
+        private void uncancellableUnlessHandedOn(Box gate) throws InterruptedException {
+            boolean handedOn = false;
+            seats.acquire();
+            try {
+                pass(gate);
+                handedOn = true;
+            } finally {
+                boolean keeps = !handedOn;
+                Weft.uncancellable(() -> {
+                    if (keeps) {
+                        seats.release();
+                    }
+                    return 0;
+                });
+            }
+        }
+
+        private void uncancellableOfAnotherSemaphore(Box gate) throws InterruptedException {
+            seats.acquire();
+            try {
+                pass(gate);
+            } finally {
+                Weft.uncancellable(() -> {
+                    ramp.release();
+                    return 0;
+                });
+            }
+        }
+
+        private void wrapperOfAnotherSemaphore(Box gate) throws InterruptedException {
+            seats.acquire();
+            try (Permit permit = new Permit(ramp)) {
+                pass(gate);
+            }
+        }
+
+        private void wrapperUnlessHandedOn(Box gate) throws InterruptedException {
+            seats.acquire();
+            try (Ticket ticket = new Ticket(seats)) {
+                pass(gate);
+                ticket.handedOn = true;
+            }
+        }
+
+        private void helperUnlessHandedOn(Box gate) throws InterruptedException {
+            boolean handedOn = false;
+            seats.acquire();
+            try {
+                pass(gate);
+                handedOn = true;
+            } finally {
+                releaseUnless(handedOn);
+            }
+        }
+
+        private Permit seat() {
+            return new Permit(seats);
+        }
+
+        private void releaseUnless(boolean handedOn) {
+            if (!handedOn) {
+                seats.release();
+            }
+        }
+
+        private static void pass(Box gate) throws InterruptedException {
+            gate.awaitCount(gate.add(1) + 1);
+        }
+
+        /** The undoing loads the object afresh, as a failover would. */
+        synchronized void reload() {
+            unsavable = Thread.currentThread();
+        }
+
+        int free() {
+            return seats.availablePermits();
+        }
+    }
+
+    private static int freeAfterAFailover(Form form) throws Exception {
+        Ferry ferry = Weft.get(Ferry.class, UUID.randomUUID().toString());
+        Box gate = Box.fresh();
+        LogicalThread<Boolean> passenger = Weft.start(() -> ferry.board(form, gate));
+        gate.awaitCount(1);
+        assertThatThrownBy(ferry::reload).isInstanceOf(RefusedError.class);
+        assertThat(outcomeOf(passenger)).isInstanceOf(ThreadFailedError.class);
+        return ferry.free();
+    }
+
+    private static void assertFree(int expected, Set<Form> forms) throws Exception {
+        Map<Form, Integer> free = new EnumMap<>(Form.class);
+        for (Form form : forms) {
+            free.put(form, freeAfterAFailover(form));
+        }
+        assertThat(free.values()).as("%s", free).containsOnly(expected);
+    }
+
+    @Test
+    void aPermitThatIsSureToBeReleasedIsFreed() throws Exception {
+        assertFree(2, EnumSet.range(Form.AFTER_A_BLOCK, Form.WRAPPER_IN_A_FINALLY));
+    }
+
+    @Test
+    void oneThatMayBeHandedOnStaysTaken() throws Exception {
+        assertFree(1, EnumSet.range(Form.AFTER_A_BLOCK_UNLESS_HANDED_ON, Form.WRAPPER_UNLESS_HANDED_ON));
+    }
+
+    @Test
+    @KnownBug(value = "helper-frees-a-handed-on-permit", failsWith = "HELPER_UNLESS_HANDED_ON=2")
+    void alsoIfTheConditionIsInAHelper() throws Exception {
+        assertFree(1, EnumSet.of(Form.HELPER_UNLESS_HANDED_ON));
+    }
+}

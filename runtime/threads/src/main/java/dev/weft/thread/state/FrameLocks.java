@@ -65,7 +65,7 @@ public final class FrameLocks {
 
     /** For the frame's own thread, or under the lock if that is parked or has long been stuck. Permits and stamps do not count. */
     public static boolean mayHoldPrivateLock(Frame frame) {
-        return frame.locks().plainMonitors > 0 || frame.segment.locks.held() > 0;
+        return frame.locks().plainMonitors > 0 || (frame.segment != null && frame.segment.locks.held() > 0);
     }
 
     /** Under the lock. It may be out of date for a thread that runs. */

@@ -4,7 +4,9 @@ import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonIncludeProperties;
 import dev.weft.values.reflect.Fields;
 import java.lang.annotation.Annotation;
+import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.Field;
+import java.lang.reflect.Member;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -36,7 +38,7 @@ final class HidingMarks extends NopAnnotationIntrospector {
 
     @Override
     public boolean hasIgnoreMarker(MapperConfig<?> config, AnnotatedMember member) {
-        return says(find(config, member, "JsonIgnore"), "value", "true")
+        return (says(find(config, member, "JsonIgnore"), "value", "true") && !isShownByAnother(member))
                 || says(find(config, member, "JsonProperty"), "access", "WRITE_ONLY")
                 || find(config, member, "JsonBackReference").isPresent();
     }
@@ -59,6 +61,28 @@ final class HidingMarks extends NopAnnotationIntrospector {
         return find(config, place, "JsonIncludeProperties")
                 .map(mark -> only(listed(mark, place.getType())))
                 .orElse(JsonIncludeProperties.Value.all());
+    }
+
+    /** {@code @JsonIgnore} hides only its own accessor if the property's field or getter has {@code @JsonProperty}. */
+    private static boolean isShownByAnother(AnnotatedMember ignored) {
+        Class<?> owner = ignored.getDeclaringClass();
+        String property = propertyOf(ignored.getMember());
+        return Stream.concat(
+                        Fields.of(owner).stream().filter(HidingMarks::shows),
+                        Stream.of(owner.getMethods())
+                                .filter(method -> method.getParameterCount() == 0 && shows(method)))
+                .anyMatch(reader -> propertyOf(reader).equals(property));
+    }
+
+    private static boolean shows(AnnotatedElement reader) {
+        return find(Stream.of(reader.getAnnotations()), "JsonProperty").isPresent()
+                && !says(find(Stream.of(reader.getAnnotations()), "JsonIgnore"), "value", "true");
+    }
+
+    private static String propertyOf(Member member) {
+        String name = member.getName();
+        return (member instanceof Field ? name : name.replaceFirst("^(get|set|is)(?=\\p{Lu})", ""))
+                .toLowerCase(Locale.ROOT);
     }
 
     private static JsonIncludeProperties.Value only(Set<String> names) {

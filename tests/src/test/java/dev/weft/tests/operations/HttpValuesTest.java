@@ -101,6 +101,46 @@ class HttpValuesTest {
         }
     }
 
+    static class Totals {
+        private int readOnly = 1;
+
+        @JsonIgnore
+        private int byGetter = 2;
+
+        @JsonProperty
+        private int byField = 3;
+
+        @JsonProperty
+        @JsonIgnore
+        private int hidden = 4;
+
+        @JsonProperty
+        public int getReadOnly() {
+            return readOnly;
+        }
+
+        @JsonIgnore
+        public void setReadOnly(int value) {
+            readOnly = value;
+        }
+
+        @JsonProperty
+        public int getByGetter() {
+            return byGetter;
+        }
+
+        @JsonIgnore
+        public int getByField() {
+            return byField;
+        }
+
+        @JsonIgnore
+        @JsonProperty
+        public int getHidden() {
+            return hidden;
+        }
+    }
+
     interface Shape {}
 
     static class Round {
@@ -136,6 +176,11 @@ class HttpValuesTest {
         @Exposed
         public Shape shape(boolean round) {
             return round ? new Round.Circle(1) : new Angular.Square(1);
+        }
+
+        @Exposed
+        public Totals totals() {
+            return new Totals();
         }
 
         @Exposed
@@ -204,6 +249,11 @@ class HttpValuesTest {
         assertThat(run("account").json().get("result"))
                 .hasToString(
                         "{\"card\":{\"holder\":\"ada\"},\"cards\":[{\"holder\":\"ada\"}],\"pin\":{\"owner\":\"ada\"},\"visits\":3}");
+    }
+
+    @Test
+    void aPropertyIsSentIfOnlyAnotherAccessorIsIgnored() throws Exception {
+        assertThat(run("totals").json().get("result")).hasToString("{\"byField\":3,\"byGetter\":2,\"readOnly\":1}");
     }
 
     @Test

@@ -8,6 +8,7 @@ import dev.weft.local.ClusterSpec;
 import dev.weft.local.Installation;
 import dev.weft.local.Role;
 import dev.weft.tests.harness.Command;
+import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.Programs;
 import dev.weft.tests.harness.TestApps;
 import dev.weft.tests.harness.TestCluster;
@@ -21,6 +22,7 @@ import java.util.concurrent.atomic.AtomicStampedReference;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -41,6 +43,7 @@ class SavedStateViewsTest {
                 public static void main(String[] args) {
                     if (args[0].equals("scan")) Weft.scan(Order.class, _ -> true, Order::code).forEach(System.out::println);
                     else if (args[0].equals("count")) Weft.scan(Order.class, _ -> true, order -> "pallets " + order.pallets).forEach(System.out::println);
+                    else if (args[0].equals("clock")) Weft.scan(Order.class, _ -> true, _ -> "at " + System.nanoTime()).forEach(System.out::println);
                     else System.out.println(Weft.get(Order.class, "o").code());
                 }
             }
@@ -155,6 +158,21 @@ class SavedStateViewsTest {
         call.awaitSuccess();
         assertThat(shown).as("the codes that were shown").isSubsetOf(call.awaitLine("code-"));
         assertThat(order("scan").awaitSuccess()).contains(call.awaitLine("code-"));
+    }
+
+    @Test
+    @Tag("long")
+    @KnownBug(value = "scan-with-a-clock-is-refused", failsWith = "which is new and has no saved value yet")
+    void aScanThatReadsTheClockIgnoresAnAddedRandomField() throws Exception {
+        String code = "static final String code = \"\";";
+        try (TestCluster own =
+                TestCluster.start("SavedStateViewsTest-clock", ClusterSpec.of(1, version("plain", code)))) {
+            Command.start(own.local().client("call", "Order", "call")).awaitSuccess();
+            own.restart(version("traced", code + " java.util.UUID trace = java.util.UUID.randomUUID();"));
+            assertThat(Command.start(own.local().client("clock", "Order", "clock"))
+                            .awaitSuccess())
+                    .contains("at ");
+        }
     }
 
     private static List<Path> version(String name, String field) throws IOException {

@@ -211,6 +211,19 @@ class ScanTest {
             return putOff(Weft.keyOf(this), () -> tick());
         }
 
+        boolean setLater(int value) {
+            return putOff(Weft.keyOf(this), () -> set(value));
+        }
+
+        synchronized int set(int value) {
+            ticks = value;
+            return ticks;
+        }
+
+        int runAndKeepPutOff() {
+            return Worker.await(PUT_OFF.get(Weft.keyOf(this)).element());
+        }
+
         boolean readLater() {
             return putOff(Weft.keyOf(this), () -> ticks);
         }
@@ -427,6 +440,36 @@ class ScanTest {
                 .containsExactly(true);
         assertThatThrownBy(real::runPutOff).hasMessageContaining("a scan's copy");
         assertThat(real.tick()).as("the real meter's next tick").isEqualTo(2);
+    }
+
+    @Test
+    void aLateJobsRetryIsRefusedToo() {
+        String key = prefix;
+        Meter real = Weft.get(Meter.class, key);
+        real.tick();
+        assertThat(Weft.scan(Meter.class, meter -> Weft.keyOf(meter).equals(key), meter -> meter.setLater(0)))
+                .containsExactly(true);
+        assertThatThrownBy(real::runAndKeepPutOff).hasMessageContaining("a scan's copy");
+        assertThatThrownBy(real::runPutOff).hasMessageContaining("a scan's copy");
+    }
+
+    @Test
+    @KnownBug(value = "scans-late-job-loses-a-store", failsWith = "the tick after a store that was not refused")
+    void aLateJobsStoreOfTheCopysOwnValueIsNotLost() {
+        String key = prefix;
+        Meter real = Weft.get(Meter.class, key);
+        real.tick();
+        assertThat(Weft.scan(Meter.class, meter -> Weft.keyOf(meter).equals(key), meter -> meter.setLater(1)))
+                .containsExactly(true);
+        real.tick();
+        Throwable refusal = catchThrowable(real::runPutOff);
+        if (refusal == null) {
+            assertThat(real.tick())
+                    .as("the tick after a store that was not refused")
+                    .isEqualTo(2);
+        } else {
+            assertThat(refusal).hasMessageContaining("a scan's copy");
+        }
     }
 
     @Test

@@ -69,6 +69,9 @@ public final class ScratchCopy implements AutoCloseable {
     /** Encodes the copy. Null unless it is {@linkplain #markPrivate private}. */
     private volatile @Nullable Supplier<byte[]> state;
 
+    /** Whether a job has changed the copy after the scan. It stays so, since the same change again would show no difference. */
+    private volatile boolean isChangedLate;
+
     /** One that has no body yet. */
     public ScratchCopy(SharedType type, Ref ref, Purpose purpose) {
         this.identity = new Identity(type, ref);
@@ -136,7 +139,8 @@ public final class ScratchCopy implements AutoCloseable {
         }
         byte[] before = encoder.get();
         T result = run(code);
-        if (!Arrays.equals(before, encoder.get())) {
+        if (isChangedLate || !Arrays.equals(before, encoder.get())) {
+            isChangedLate = true;
             throw new RefusedError("This code was made by a scan's copy of " + identity.ref
                     + ", and has changed that copy after the scan, so the change is not saved."
                     + " Have the scan call only methods that leave no job or listener behind.");

@@ -1,0 +1,9 @@
+# An HTTP result lacked a read-only property (`late/01`)
+
+A model's test found it.
+
+- **How it showed.** With `@JsonProperty` on a getter and `@JsonIgnore` on its setter, the result was `{}`. 0.5.0 sent the value.
+- **Cause.** `HidingMarks` told Jackson of the ignored accessor but not of the marked one, so Jackson dropped the whole property.
+- **Fix.** `@JsonIgnore` does not count if the property's field or public getter has `@JsonProperty` and is not itself ignored.
+- **Test.** `HttpValuesTest.aPropertyIsSentIfOnlyAnotherAccessorIsIgnored`.
+- **Cost.** Results are made of fields. So an ignored field whose marked getter masks it is sent whole, as in 0.5.0.

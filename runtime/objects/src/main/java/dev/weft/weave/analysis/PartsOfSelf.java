@@ -5,6 +5,7 @@ import dev.weft.values.bytecode.Listing;
 import dev.weft.values.bytecode.Operands;
 import dev.weft.values.naming.Captures;
 import dev.weft.weave.code.Names;
+import dev.weft.weave.hierarchy.ClassInfo;
 import dev.weft.weave.hierarchy.Hierarchy;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.MethodModel;
@@ -22,6 +23,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds out whether a callback may get a part of its own object: as a method's result, from a field, or through a lambda that it
@@ -156,21 +158,40 @@ public final class PartsOfSelf {
     private boolean viaParameter(InvokeInstruction call, int slot, boolean dropsResult) {
         String owner = call.owner().asInternalName();
         String signature = call.name().stringValue() + call.type().stringValue();
-        ClassModel model = hierarchy.isWoven(owner) && entered.add(owner + "." + signature + slot + dropsResult)
-                ? hierarchy.wovenModel(owner)
-                : null;
-        for (MethodModel method : model == null ? List.<MethodModel>of() : model.methods()) {
-            if (Polls.signature(method).equals(signature)) {
-                if (method.code().isEmpty()) {
-                    return true; // unknown code may get one
+        MethodModel method =
+                entered.add(owner + "." + signature + slot + dropsResult) ? resolve(owner, signature) : null;
+        if (method == null) {
+            return false;
+        }
+        if (method.code().isEmpty()) {
+            return true; // unknown code may get one
+        }
+        ClassDesc declarer = method.parent().orElseThrow().thisClass().asSymbol();
+        Listing code = new Listing(method.code().get());
+        Operands inputs = new Operands(declarer, method, method.code().get(), code);
+        PartsOfSelf callee = new PartsOfSelf(hierarchy, code, inputs, dropsResult, entered);
+        return callee.viaLocal(-1, slot) || callee.viaOuterObject();
+    }
+
+    /** The woven method that a call means. It may be inherited, and a superclass comes before any interface. */
+    private @Nullable MethodModel resolve(String owner, String signature) {
+        List<ClassInfo> chain = hierarchy.wovenChain(owner);
+        for (ClassInfo info : chain) {
+            ClassModel model = hierarchy.wovenModel(info.name());
+            for (MethodModel method : model == null ? List.<MethodModel>of() : model.methods()) {
+                if (Polls.signature(method).equals(signature)) {
+                    return method;
                 }
-                Listing code = new Listing(method.code().get());
-                Operands inputs = new Operands(
-                        call.owner().asSymbol(), method, method.code().get(), code);
-                PartsOfSelf callee = new PartsOfSelf(hierarchy, code, inputs, dropsResult, entered);
-                return callee.viaLocal(-1, slot) || callee.viaOuterObject();
             }
         }
-        return false;
+        for (ClassInfo info : chain) {
+            for (String face : info.interfaces()) {
+                MethodModel method = resolve(face, signature);
+                if (method != null) {
+                    return method;
+                }
+            }
+        }
+        return null;
     }
 }

@@ -67,7 +67,7 @@ Three models tested for about an hour each, and made 21 finds. Each has its own 
 The sums of keys follow an object's head at any level, since 0.5.0's reader passes over them. The rolls above ran with them.
 
 Three more models then tried to break the fixes, and made 20 finds. Seventeen were new with those fixes, mostly refusals of ordinary programs. One rolled a loaded cluster from 0.5.0, back, forward and to level 2, at be1ad5e4, and that held.
-The repairs of six finds on calls' signals and stages were each checked by one run of the find's script, and have no test here. Nobody has tried to break any of the repairs, or the fixes for signals under faults.
+The repairs of six finds on calls' signals and stages were each checked by one run of the find's script, and have no test here. Some of the others stay open, and are in the known issues. Nobody has tried to break any of the repairs, or the fixes for signals under faults.
 
 Leads of that round that nobody has followed:
 

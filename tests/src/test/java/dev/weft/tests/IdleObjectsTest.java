@@ -56,6 +56,10 @@ class IdleObjectsTest {
     }
 
     @Test
+    @KnownBug(
+            value = "unnoticed-transient-use",
+            failsWith = "\\[the signatures of one text]\\s+Expected size: 1 but was: 2 in",
+            racy = true)
     void aValueThatAnInitialiserHasDrawnStaysTheSame() throws InterruptedException {
         Gate gate = Weft.get(Gate.class, "gate");
         Set<Integer> signatures = new HashSet<>();

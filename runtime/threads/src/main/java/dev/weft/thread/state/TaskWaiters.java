@@ -23,7 +23,10 @@ public record TaskWaiters(Frame giver, Frame call) {
         return new TaskWaiters(giver, outer != null && isTask ? outer.call : giver);
     }
 
-    /** Once both frames have left, any call that is parked in the object may be the one that waits. An undoer has an error of its own. Takes the lock. */
+    /**
+     * Once both frames have left, any call that is parked in the object may be the one that waits. But a call that has failed has left
+     * the wait to nobody, so then only one that has used the state counts. An undoer has an error of its own. Takes the lock.
+     */
     void fail(Frame task, String why, Predicate<Frame> which) {
         try (var _ = task.segment.loop().lock()) {
             List<Frame> waiters = Stream.of(giver, call)
@@ -31,7 +34,7 @@ public record TaskWaiters(Frame giver, Frame call) {
                     .toList();
             if (waiters.isEmpty()) {
                 waiters = task.resident.frames.all().stream()
-                        .filter(TaskWaiters::isParkedCall)
+                        .filter(frame -> isParkedCall(frame) && (!call.isDead() || frame.hasUsedState()))
                         .toList();
             }
             for (Frame waiter : waiters) {
@@ -42,12 +45,14 @@ public record TaskWaiters(Frame giver, Frame call) {
         }
     }
 
+    /** Under the lock. A running call that asks for that lock parks too, but waits for no task. */
     private static boolean isParkedCall(Frame frame) {
         Thread thread = frame.segment.thread();
         return !frame.tasks().isVisiting()
                 && !frame.isPaused()
                 && !frame.segment.isBlocked()
                 && thread != null
-                && (thread.getState() == Thread.State.WAITING || thread.getState() == Thread.State.TIMED_WAITING);
+                && (thread.getState() == Thread.State.WAITING || thread.getState() == Thread.State.TIMED_WAITING)
+                && !frame.segment.loop().isAwaitedBy(thread);
     }
 }

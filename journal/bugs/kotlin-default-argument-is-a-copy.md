@@ -9,7 +9,7 @@
 **Fix.** A stub whose defaults may get a part of the object is an operation, and is sent there (`DefaultsStubs`). That includes an interface's stubs, also in `$DefaultImpls`. Other stubs stay in the caller.
 Nodes of 0.5.0 have no such operation, so stubs are sent only at the second level. To send them earlier would refuse, during a roll, the calls that only read their defaults.
 
-**Left.** Scala works a default out at the call, by a method of the object, so it is a copy as any result is.
+**Left.** Scala works a default out at the call, by a method of the object, so it needed [another fix](scala-default-is-a-copy.md).
 
 **Tests.** `KotlinCallbacks.defaultFromAGetter` and the four after it. All but `defaultThatIsALambda` failed before.
 

@@ -14,7 +14,7 @@ and into an inner object's own method that returns a part. That holds for Java t
 To send every lambda that has captured a receiver: a client's `with(dock) { ... }` looks the same as an extension function's, and must stay in the client. So such a body is sent only if its lambda has been copied, which the mark on its handle shows.
 
 **Left.** `part-through-a-function`. A helper that is abstract counts as getting a part, but one that takes an `Object`, or is overridden, is not followed ([an inherited one](inherited-helper-changes-a-copy.md) now is). No reading of code covers all of those.
-The rule for any code would be that the owner names the parts in the result of each call on a marked handle, and the barrier refuses changes to their copies, as it does for collected ones. There was no time to try it.
+The rule for any code would be that the owner names the parts in the result of each call on a marked handle, and the barrier refuses changes to their copies, as it does for collected ones. That was [done later](part-through-a-function.md).
 
 **Tests.** `KotlinCallbacks.lambdaInAnInterface`, `lambdaInACoroutine`, `lambdaInAnInnerClass`, `oldLambdaInAnInterface`, `partByAnExtension`, `lambdaInAnExtension`, `partByAnInterface`, `partOfEitherObject` and `partByASafeCall`. All failed before.
 

@@ -53,6 +53,14 @@ class Dock : Supplier<String>, Gate {
 
     suspend fun later(): Int = suspendCoroutine { next -> thread { Thread.sleep(50); next.resume(4) } }
 
+    suspend fun atOnce(): Int = 4
+
+    suspend fun byWayOf(other: Dock): Int = other.atOnce() + 1
+
+    val log = mutableListOf<String>()
+
+    fun withThread(action: (Thread) -> Unit) = action(Thread.currentThread())
+
     @Synchronized fun each(action: (Booking) -> Unit) = action(booking)
 
     @Synchronized fun eachInJava(action: Consumer<Booking>) = action.accept(booking)
@@ -69,6 +77,13 @@ fun Carrier.remember(booking: Booking) = seen.add(booking.note)
 fun Carrier.rememberAll(dock: Dock) = dock.each { seen.add(it.note) }
 
 fun Carrier.countHere(thread: Thread) = listOf(thread).asSequence().filter { it.isAlive && seen.isEmpty() }.count()
+
+fun Carrier.rememberByAClass(dock: Dock) =
+    dock.eachInJava(object : Consumer<Booking> {
+        override fun accept(booking: Booking) {
+            seen.add(booking.note)
+        }
+    })
 
 interface Clerk {
     fun file(carrier: Carrier, note: String)
@@ -103,6 +118,8 @@ class Carrier : Recording, BiFunction<Dock, String, Unit>, Supplier<String> {
     @Synchronized fun stamp(booking: Booking, remark: String = "!") {
         booking.note = name + remark
     }
+
+    fun parts() = listOf(own)
 
     fun part(index: Int = 0) = listOf(own)[index]
 
@@ -180,6 +197,14 @@ class Carrier : Recording, BiFunction<Dock, String, Unit>, Supplier<String> {
             "lambdaInAnotherObjectsExtension" ->
                 name += dev.weft.Weft.get(Carrier::class.java, "another").countHere(Thread.currentThread())
             "partByAnInterface" -> dock.each { clerk().file(this, it.note) }
+            "partInASequence" -> dock.each { sequenceOf(this).flatMap(Carrier::parts).first().note = "paid" }
+            "partOfAnObjectInASequence" -> dock.each { for (one in sequenceOf(this)) one.seen.add("lost") }
+            "classInAnExtension" -> rememberByAClass(dock)
+            "anothersProperty" -> dock.log += "lost"
+            "helperReadsBesideAThread" -> dock.withThread { check(countHere(it) == 1) }
+            "suspendingFunctionThatReturns" ->
+                suspend { dock.byWayOf(dev.weft.Weft.get(Dock::class.java, "another")) }
+                    .startCoroutine(Continuation(EmptyCoroutineContext) { check(it.getOrThrow() == 5) })
             else -> error(way)
         }
     }

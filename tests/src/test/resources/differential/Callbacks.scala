@@ -20,6 +20,18 @@ class Booking(var note: String = "new")
 
   def mark(which: Booking = booking): Unit = synchronized { which.note = "marked" }
 
+  val log = ArrayBuffer[String]()
+  private val spares = ArrayBuffer(booking)
+  private var drawn = 0
+
+  def markSpare(which: Booking = spares.head): Unit = synchronized { which.note = "marked" }
+
+  def noteOf(which: Booking = { drawn += 1; spares.head }): String = synchronized { which.note + drawn }
+
+  def fill(into: ArrayBuffer[String] = ArrayBuffer()): Int = (into += "filled").size
+
+  def link(to: Booking = booking, note: String): Unit = synchronized { if (to eq booking) to.note = note }
+
   def withThread(action: Thread => Unit): Unit = action(Thread.currentThread)
 
   def get: String = synchronized { booking.note }
@@ -77,6 +89,17 @@ object Notes {
       case "partByAFunction" =>
         val add: Carrier => Unit = _.seen += "added"
         dock.each(_ => add(this))
+      case "defaultThatIsWorkedOut" => dock.markSpare()
+      case "defaultsThatChangeNoPart" => seen += dock.noteOf() + dock.fill()
+      case "namedDefault" =>
+        dev.weft.Weft.get(classOf[Dock], dev.weft.Weft.keyOf(dock)).link(note = "linked")
+      case "readByAFunction" =>
+        val size: Carrier => Int = _.seen.size
+        dock.each(_.note = "seen " + size(this))
+      case "anothersProperty" => dock.log += "lost"
+      case "anothersPropertyIsRead" =>
+        dock.log.foreach(seen += _)
+        count = dock.log.size + (dock.log.clone() += "own").size
       case "innerData" =>
         val leg = dev.weft.Weft.get(classOf[Carrier], "another").leg()
         leg.miles += 1

@@ -36,7 +36,7 @@ class JdkNamesTest {
             AppClasses AppLambdas Attention CallbackTypes CallSites Catalog Classes CompleterPatch ConstructorAnalysis Death DefaultArguments DefaultsStubs ExposedMethod FieldHandles Gateway GoneNames Guard
             GuardedThreads IdentitySites IndirectCalls Initialisers JdkSuperclass KnownClasses Loggers LookupSubstitutes LoopLock Program
             ProtocolClasses RefusedClasses RunningVersion ScalaEnums SerialHooks ShapeGenerator SharedClasses SharedType SocketPatch Staging
-            SupertypesFirst Task TimerOwner UninterruptibleWaits WarmUp""";
+            SupertypesFirst Suspensions Task TimerOwner UninterruptibleWaits WarmUp""";
 
     /** A name may be written without its package. */
     private static final List<String> PREFIXES =

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.RefusedError;
 import dev.weft.Shared;
+import dev.weft.ThreadFailedError;
 import dev.weft.Weft;
 import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -366,13 +368,88 @@ class CallbackCopiesTest {
             seen.add("subscribed");
             recorder.listen(collector);
         }
+
+        final class Retried implements IntSupplier {
+            private final List<String> seen;
+
+            Retried(List<String> seen) {
+                this.seen = seen;
+            }
+
+            @Override
+            public int getAsInt() {
+                seen.add(event());
+                return seen.size();
+            }
+        }
+
+        void subscribeWithRetries(Recorder recorder) {
+            List<String> seen = new ArrayList<>(List.of("subscribed"));
+            for (int tries = 1; ; tries++) {
+                try {
+                    recorder.listen(new Retried(seen));
+                    return;
+                } catch (ThreadFailedError e) {
+                    if (tries == 3) {
+                        throw e;
+                    }
+                }
+            }
+        }
+
+        final class Watched implements IntSupplier {
+            private final List<String> seen;
+
+            Watched(List<String> seen) {
+                this.seen = seen;
+            }
+
+            @Override
+            public int getAsInt() {
+                seen.add(event());
+                return seen.size();
+            }
+        }
+
+        void handOverToAWatched(Recorder recorder) {
+            recorder.listen(new Watched(new ArrayList<>()));
+        }
+
+        int watchThroughAView(Recorder recorder) {
+            List<String> seen = new ArrayList<>();
+            Watched watched = new Watched(seen);
+            List<String> view = Collections.unmodifiableList(seen);
+            recorder.listen(watched);
+            recorder.fire();
+            return view.size();
+        }
     }
 
     @Test
-    @KnownBug(value = "listeners-own-list", failsWith = "RefusedError")
     void aKeptListenerMayChangeAListThatItsMakerFilledBeforeSendingIt() {
         Recorder recorder = Weft.get(Recorder.class, key);
         Weft.get(Subscriber.class, key).subscribe(recorder);
         assertThat(recorder.fire()).isEqualTo(2);
+    }
+
+    @Test
+    void orThatItsMakerWouldSendAgainOnlyAfterAnError() {
+        Recorder recorder = Weft.get(Recorder.class, key);
+        Weft.get(Subscriber.class, key).subscribeWithRetries(recorder);
+        assertThat(recorder.fire()).isEqualTo(2);
+    }
+
+    @Test
+    @KnownBug(value = "listeners-own-list", failsWith = "RefusedError")
+    void norDoesOneMakersUseGuardAnothersList() {
+        Recorder recorder = Weft.get(Recorder.class, key);
+        Weft.get(Subscriber.class, key).handOverToAWatched(recorder);
+        assertThat(recorder.fire()).isOne();
+    }
+
+    @Test
+    void butNotOneThatItsMakerStillSeesInAnotherWay() {
+        assertThatThrownBy(() -> Weft.get(Subscriber.class, key).watchThroughAView(Weft.get(Recorder.class, key)))
+                .isInstanceOf(RefusedError.class);
     }
 }

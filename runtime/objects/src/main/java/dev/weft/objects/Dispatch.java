@@ -18,8 +18,10 @@ import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FramePath;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
+import dev.weft.values.lending.CallNotes;
 import dev.weft.values.lending.LentValues;
 import java.lang.invoke.MethodHandle;
+import java.util.BitSet;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -189,6 +191,7 @@ public final class Dispatch {
 
     private Object beginPlainly(Identity target, Operation operation, @Nullable Object[] arguments) {
         boolean isOwnCall = OwnCall.begins(target, operation, arguments);
+        boolean guardsResult = GuardedResults.begins(target, operation);
         ClassInits.requireNone();
         Frame own = ownFrame(target);
         if (own != null) {
@@ -206,13 +209,27 @@ public final class Dispatch {
         if (visit != null) {
             return (Detour) () -> runInside(target, visit, operation, arguments);
         }
-        return encodeCall(target, operation, arguments, isOwnCall);
+        return encodeCall(
+                target, operation, arguments, isOwnCall, maybeNotes(target, operation, arguments, guardsResult));
+    }
+
+    private static @Nullable CallNotes maybeNotes(
+            Identity target, Operation operation, @Nullable Object[] arguments, boolean guardsResult) {
+        BitSet defaults = ScalaDefaults.maybeAmong(target.ref, operation, arguments);
+        return guardsResult || defaults != null
+                ? new CallNotes(guardsResult, defaults == null ? new BitSet() : defaults)
+                : null;
     }
 
     /** As {@link #encode}, for an operation that may change its object, and so let another thread go on. */
-    private Object encodeCall(Identity target, Operation operation, @Nullable Object[] arguments, boolean isOwnCall) {
+    private Object encodeCall(
+            Identity target,
+            Operation operation,
+            @Nullable Object[] arguments,
+            boolean isOwnCall,
+            @Nullable CallNotes notes) {
         BorrowingCall.signalling();
-        Object call = encode(target, operation, arguments, isOwnCall);
+        Object call = encode(target, operation, arguments, isOwnCall, notes);
         BorrowingCall borrower = BorrowingCall.maybeLentBy(target.ref);
         return borrower == null ? call : thenFetching(target.ref, operation, call, borrower);
     }
@@ -260,7 +277,7 @@ public final class Dispatch {
         ClassInits.requireNone();
         Frame own = ownFrame(target);
         if (own == null) {
-            Object request = encode(target, getter, Messages.NO_ARGUMENTS, false);
+            Object request = encode(target, getter, Messages.NO_ARGUMENTS, false, null);
             return Borrowed.guard(complete(target.ref, getter, request), getter, use);
         }
         own.reach(mask);
@@ -291,14 +308,19 @@ public final class Dispatch {
     }
 
     /** Gives the request's bytes, or a {@link Detour}. */
-    private Object encode(Identity target, Operation operation, @Nullable Object[] arguments, boolean isOwnCall) {
+    private Object encode(
+            Identity target,
+            Operation operation,
+            @Nullable Object[] arguments,
+            boolean isOwnCall,
+            @Nullable CallNotes notes) {
         Frame frame = threads.frame();
         if (frame != null) {
             frame.confirmPath(operation.signature, target);
         }
         Peeks.calling(operation);
         target.usingAsHandle();
-        Messages.Request request = messages.request(operation, arguments, isOwnCall, nextLoan);
+        Messages.Request request = messages.request(operation, arguments, isOwnCall, notes, nextLoan);
         long size = LargeTransfers.countedBytes(request.bytes());
         if (size == 0) {
             return orLoan(target, operation, request);
@@ -310,7 +332,7 @@ public final class Dispatch {
         return (Detour) () -> {
             ArgumentRoom.OF_PROCESS.take(size, mayBeAwaited(), threads::poll);
             return sendInRoom(
-                    target, operation, size, () -> messages.request(operation, arguments, isOwnCall, nextLoan));
+                    target, operation, size, () -> messages.request(operation, arguments, isOwnCall, notes, nextLoan));
         };
     }
 
@@ -335,7 +357,11 @@ public final class Dispatch {
         int loans = lent.canChange() ? 1 : 0;
         LateStores.countLoans(loans);
         try {
-            return result(target.ref, operation, call.perform(request), call, null);
+            Object result = result(target.ref, operation, call.perform(request), call, null);
+            if (result != null && operation.isScalaDefault && call.hasCollected()) {
+                ScalaDefaults.gotten(result, target.ref, operation);
+            }
+            return result;
         } finally {
             LateStores.countLoans(-loans);
         }
@@ -353,11 +379,16 @@ public final class Dispatch {
         return outer.frame() == null && !outer.mayBeLive() && ownFrame(outer) == null;
     }
 
+    /** Whether a callback with these arguments could be sent to its object. */
+    public boolean canCopy(@Nullable Object[] arguments) {
+        return messages.canCopy(arguments);
+    }
+
     /** Runs a method of an inner object in its outer one. The values are those of {@link InnerMethods#values}. */
     public @Nullable Object callInner(Identity outer, @Nullable Object[] values) throws Throwable {
         ClassInits.requireNone();
         Operation operation = Objects.requireNonNull(InnerMethods.maybeOf(values));
-        return complete(outer.ref, operation, encodeCall(outer, operation, values, true));
+        return complete(outer.ref, operation, encodeCall(outer, operation, values, true, null));
     }
 
     private @Nullable Object result(

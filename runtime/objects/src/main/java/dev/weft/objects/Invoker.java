@@ -161,7 +161,12 @@ final class Invoker implements Invoking {
         Runnable endOfLoan = KeptCopies.borrow(borrowed.innerObjects(), borrowed.keptCopies());
         try (var _ = borrowed.watchLocks();
                 var _ = new BorrowingCall(space.threads, messages, frame, borrowed, operation.name)) {
-            return run(frame, identity, operation, borrowed.values(), borrowed);
+            return run(
+                    frame,
+                    identity,
+                    operation,
+                    ScalaDefaults.arguments(frame, identity, operation, borrowed),
+                    borrowed);
         } finally {
             endOfLoan.run();
         }
@@ -171,10 +176,12 @@ final class Invoker implements Invoking {
             Frame frame,
             Identity identity,
             Operation operation,
-            @Nullable Object[] arguments,
+            @Nullable Object[] received,
             @Nullable BorrowedValues borrowed)
             throws Throwable {
         prepare(frame, identity, operation, borrowed != null);
+        @Nullable
+        Object[] arguments = operation.continuation < 0 ? received : Suspensions.detached(operation, received);
         Contexts contexts = space.contexts;
         Object result;
         try {
@@ -271,6 +278,7 @@ final class Invoker implements Invoking {
         // A change that is refused here leaves the callback's other writes, as one that the lender turns down does.
         boolean hasChanges = borrowed != null && borrowed.findChanges(operation.name);
         try {
+            Suspensions.refuse(operation, result);
             return borrowed == null
                     ? messages.returned(result, operation.resultName)
                     : messages.returned(result, operation, borrowed, hasChanges);

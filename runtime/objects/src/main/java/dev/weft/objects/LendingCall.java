@@ -53,6 +53,8 @@ final class LendingCall implements LentValues.Lender {
     /** Whether any lent object is a part of the lender. Worked out at the first exchange. */
     private @Nullable Boolean hasParts;
 
+    private boolean hasCollected;
+
     LendingCall(Threads threads, Identity target, Operation operation, LentValues lent) {
         this.target = target;
         this.lent = lent;
@@ -195,7 +197,24 @@ final class LendingCall implements LentValues.Lender {
 
     @Override
     public void collected(List<Object> copies, Predicate<Object> hasTravelled) {
-        CollectedCopies.mark(copies, hasTravelled, frame, operation.name);
+        hasCollected = true;
+        CollectedCopies.mark(
+                copies, hasTravelled, frame, lent.guardsResult() ? resultOf(operation) : collectedIn(operation));
+    }
+
+    /** Whether the reply has brought copies of the callee's parts. */
+    boolean hasCollected() {
+        return hasCollected;
+    }
+
+    private static String collectedIn(Operation operation) {
+        return "a callback in " + operation.name + " collected that from a shared object's state, so it is only a copy."
+                + " Make the change in the callback or in a method of that object, or make a copy of your own.";
+    }
+
+    private static String resultOf(Operation operation) {
+        return operation.name + " gave that from its object's state to code outside the object, so it is only a copy."
+                + " Make the change in a method of that object, or make a copy of your own.";
     }
 
     @Override

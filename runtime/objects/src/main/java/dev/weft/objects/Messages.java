@@ -9,11 +9,13 @@ import dev.weft.thread.jvm.OutOfMemory;
 import dev.weft.values.Values;
 import dev.weft.values.codec.KeyUse;
 import dev.weft.values.lending.BorrowedValues;
+import dev.weft.values.lending.CallNotes;
 import dev.weft.values.lending.LentValues;
 import dev.weft.wire.Bytes;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import dev.weft.wire.Scratch;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -78,6 +80,7 @@ final class Messages {
             Operation operation,
             @Nullable Object[] arguments,
             boolean isOwnCall,
+            @Nullable CallNotes notes,
             Supplier<@Nullable LoanAddress> lender) {
         boolean lendsAll = false;
         for (int i = 0; i < arguments.length; i++) {
@@ -86,7 +89,9 @@ final class Messages {
             lendsAll |= isOwnCall && argument != null && !Immutables.isAtom(argument);
         }
         Out out = scratch.take();
-        LentValues lent = lendsAll ? maybeLend(out, operation, arguments, Arrays.asList(arguments), true) : null;
+        LentValues lent = notes != null && hasSecondLevel.getAsBoolean()
+                ? lendWith(notes, out, operation, arguments, isOwnCall)
+                : lendsAll ? maybeLend(out, operation, arguments, Arrays.asList(arguments), true) : null;
         if (lent == null) {
             List<Object> callbacks = copy(out, operation, arguments);
             if (!isOwnCall && !callbacks.isEmpty()) {
@@ -104,6 +109,30 @@ final class Messages {
             out.bytes(tail.toBytes());
         }
         return new Request(scratch.finish(out), lent);
+    }
+
+    /** A call with notes always has the form of a loan. It lends its defaults too. */
+    private LentValues lendWith(
+            CallNotes notes, Out out, Operation operation, @Nullable Object[] arguments, boolean isOwnCall) {
+        List<@Nullable Object> roots =
+                new ArrayList<>(isOwnCall ? Arrays.asList(arguments) : copy(out, operation, arguments));
+        notes.defaults().stream().forEach(place -> roots.add(arguments[place]));
+        begin(out, ~operation.id);
+        return values.lend(out, arguments, roots, notes, operation.argumentsName);
+    }
+
+    /** Whether a call could take these arguments. */
+    boolean canCopy(@Nullable Object[] arguments) {
+        Out out = scratch.take();
+        try {
+            var _ = values.writeArguments(
+                    out, Arrays.stream(arguments).map(Borrowed::unwrap).toArray(), "the arguments");
+        } catch (RefusedError _) {
+            return false;
+        } finally {
+            scratch.giveBack(out);
+        }
+        return true;
     }
 
     /** Returns the callbacks with data among the arguments. */
@@ -152,7 +181,7 @@ final class Messages {
     BorrowedValues borrow(In request) {
         skipMark(request);
         BorrowedValues borrowed = values.borrow(request);
-        if (hasSecondLevel.getAsBoolean()) {
+        if (hasSecondLevel.getAsBoolean() || borrowed.notes().guardsResult()) {
             borrowed.watchStores(BorrowedStores::new);
         }
         return borrowed;

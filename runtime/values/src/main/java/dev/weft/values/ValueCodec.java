@@ -9,6 +9,7 @@ import dev.weft.values.graph.GraphCodec;
 import dev.weft.values.graph.ObjectTable;
 import dev.weft.values.graph.ObjectTables;
 import dev.weft.values.lending.BorrowedValues;
+import dev.weft.values.lending.CallNotes;
 import dev.weft.values.lending.LentValues;
 import dev.weft.values.naming.AppClasses;
 import dev.weft.values.object.UnmadeFields;
@@ -19,6 +20,7 @@ import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import dev.weft.wire.Scratch;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Puts the parts of this package together for one application, and picks the cheapest that can do each job. */
@@ -66,7 +68,13 @@ public final class ValueCodec implements Values {
             List<? extends @Nullable Object> lent,
             boolean mayComeBack,
             String what) {
-        return LentValues.maybeWrite(graphs, codecs, out, values, lent, mayComeBack, what);
+        return LentValues.maybeWrite(graphs, codecs, out, values, lent, mayComeBack, null, what);
+    }
+
+    @Override
+    public LentValues lend(
+            Out out, @Nullable Object[] values, List<? extends @Nullable Object> lent, CallNotes notes, String what) {
+        return Objects.requireNonNull(LentValues.maybeWrite(graphs, codecs, out, values, lent, true, notes, what));
     }
 
     @Override

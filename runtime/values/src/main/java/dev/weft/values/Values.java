@@ -4,6 +4,7 @@ import dev.weft.model.Replaced;
 import dev.weft.model.StateDiff;
 import dev.weft.values.graph.ObjectTables;
 import dev.weft.values.lending.BorrowedValues;
+import dev.weft.values.lending.CallNotes;
 import dev.weft.values.lending.LentValues;
 import dev.weft.values.registry.SharedReferences;
 import dev.weft.wire.In;
@@ -37,6 +38,10 @@ public interface Values {
             List<? extends @Nullable Object> lent,
             boolean mayComeBack,
             String what);
+
+    /** As {@link #lend}, but it always writes them, and then what the call {@linkplain CallNotes notes}. */
+    LentValues lend(
+            Out out, @Nullable Object[] values, List<? extends @Nullable Object> lent, CallNotes notes, String what);
 
     /** Reads what {@link #lend} has written, which must be all the rest of the input. */
     BorrowedValues borrow(In in);

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses a change to a <em>collected</em> copy. A callback has put a shared object's part into a value that it had borrowed, as
- * {@code dock.each(late::add)} does, so the lender has got a copy where the source shows none.
+ * {@code dock.each(late::add)} does, so the lender has got a copy where the source shows none. The parts in some results count too;
+ * see {@code GuardedResults}.
  *
  * <p>A copy that the lender's object has taken into a field is its own, and may be changed. So is one that outlasts the lender's call.
  */
@@ -27,21 +28,20 @@ public final class CollectedCopies {
         /** The call that has got the copy, or null if its thread was in no object. */
         final @Nullable WeakReference<Frame> lender;
 
-        final String callName;
+        final String reason;
         volatile boolean isTakenIn;
 
-        Mark(Object copy, @Nullable WeakReference<Frame> lender, String callName) {
+        Mark(Object copy, @Nullable WeakReference<Frame> lender, String reason) {
             super(copy);
             this.lender = lender;
-            this.callName = callName;
+            this.reason = reason;
         }
     }
 
     private CollectedCopies() {}
 
-    /** Marks the copies, and the nodes inside the JDK's collections among them, which do not travel. */
-    public static void mark(
-            List<Object> copies, Predicate<Object> hasTravelled, @Nullable Frame frame, String callName) {
+    /** Marks the copies, and the nodes inside the JDK's collections among them, which do not travel. The reason ends a refusal. */
+    public static void mark(List<Object> copies, Predicate<Object> hasTravelled, @Nullable Frame frame, String reason) {
         IdentityIndex listed = new IdentityIndex();
         copies.forEach(listed::numberOrAdd);
         WeakReference<Frame> lender = frame == null ? null : new WeakReference<>(frame);
@@ -53,7 +53,7 @@ public final class CollectedCopies {
                         : one.getClass().isArray() || Classes.isJdk(one.getClass()))) {
             if (KeptCopies.needsGuarding(copy)) {
                 PartType.of(copy).claiming();
-                var _ = MARKS.add(copy, new Mark(copy, lender, callName));
+                var _ = MARKS.add(copy, new Mark(copy, lender, reason));
             }
         }
     }
@@ -86,10 +86,7 @@ public final class CollectedCopies {
             }
         }
         if (!mark.isTakenIn) {
-            throw new RefusedError(
-                    "This code may not change " + ChangeNames.of(copy) + ": a callback in " + mark.callName
-                            + " collected that from a shared object's state, so it is only a copy. Make the change in the"
-                            + " callback or in a method of that object, or make a copy of your own.");
+            throw new RefusedError("This code may not change " + ChangeNames.of(copy) + ": " + mark.reason);
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.weft.objects.hooks;
 
+import dev.weft.objects.GuardedResults;
 import dev.weft.objects.InnerMethods;
 import dev.weft.objects.ObjectSpace;
 import dev.weft.objects.OwnCall;
@@ -60,6 +61,26 @@ public final class CallHooks {
         if (identity != null && identity.frame() == null) {
             OwnCall.announce(identity);
         }
+    }
+
+    /** Before Kotlin or Scala reads a property of this object, to change it. */
+    public static void changingProperty(@Nullable Object target) {
+        Identity identity = Identity.of(target);
+        if (identity != null && identity.frame() == null && ObjectSpace.canSendStubs()) {
+            GuardedResults.announce(identity);
+        }
+    }
+
+    /**
+     * For a callback that only a helper may give a part of this object, or a lambda of an extension function. It stays where it is called if its arguments cannot be
+     * copied, and the parts that it gets there are guarded.
+     */
+    public static boolean mustStay(@Nullable Object outer, @Nullable Object[] arguments) {
+        Identity identity = Identity.of(outer);
+        return identity != null
+                && identity.maybeCallback() != null
+                && sendsLambda(outer)
+                && !ObjectSpace.currentDispatch().canCopy(arguments);
     }
 
     /** Whether an inner object of this one would have to call it for each of its parts. */

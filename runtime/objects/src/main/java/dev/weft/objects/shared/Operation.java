@@ -31,6 +31,7 @@ public final class Operation {
     public static final long INNER = Fingerprints.hash(Operation.INNER_NAME);
 
     private static final String INNER_NAME = "(inner)";
+    private static final String SCALA_DEFAULT = "$default$";
 
     /** Names it in requests. A hash of its name and types, so that it outlasts other changes to the class. */
     public final long id;
@@ -54,6 +55,15 @@ public final class Operation {
 
     /** Whether it is the body of a lambda. */
     public final boolean isLambda;
+
+    /** Whether it is a method whose result may be mutable. */
+    public final boolean mayGiveParts;
+
+    /** Whether it is the getter that Scala makes for a default argument. */
+    public final boolean isScalaDefault;
+
+    /** The place of the continuation among the arguments of a shared class's Kotlin {@code suspend fun}, or -1. */
+    public final int continuation;
 
     /** Whether it uses a transient field, which may lead outside the body. The caller then exposes the frame first. */
     public final boolean exposes;
@@ -98,6 +108,29 @@ public final class Operation {
         }
         this.blankResult = member instanceof Method declared ? blank(declared.getReturnType()) : null;
         this.isLambda = isMethod() && Modifier.isPrivate(member.getModifiers()) && isLambda(member.getName());
+        this.mayGiveParts = member instanceof Method declared && mayBeMutable(declared.getReturnType());
+        this.isScalaDefault = isMethod && member.getName().contains(SCALA_DEFAULT);
+        this.continuation = id != INNER && member instanceof Method declared ? continuationOf(declared) : -1;
+    }
+
+    /** It is the last parameter, but for those that a stub for default arguments adds. */
+    private static int continuationOf(Method method) {
+        int place = Stream.of(method.getParameterTypes())
+                .map(Class::getName)
+                .toList()
+                .lastIndexOf("kotlin.coroutines.Continuation");
+        return method.getReturnType() == Object.class && (isStub(method) || place == method.getParameterCount() - 1)
+                ? place
+                : -1;
+    }
+
+    private static boolean mayBeMutable(Class<?> type) {
+        return !type.isPrimitive() && !JdkValues.contains(type.getName());
+    }
+
+    /** Whether this is Scala's getter for that method's argument in this place. */
+    public boolean isDefaultOf(Operation method, int place) {
+        return isScalaDefault && member.getName().equals(method.member.getName() + SCALA_DEFAULT + (place + 1));
     }
 
     private static boolean isStub(java.lang.reflect.Member member) {
@@ -161,8 +194,7 @@ public final class Operation {
     boolean mayHoldParts() {
         return member instanceof Field field
                 && !Modifier.isTransient(field.getModifiers())
-                && !field.getType().isPrimitive()
-                && !JdkValues.contains(field.getType().getName());
+                && mayBeMutable(field.getType());
     }
 
     public Class<?> fieldType() {

@@ -5,6 +5,7 @@ import dev.weft.inspect.MethodName;
 import dev.weft.model.Ref;
 import dev.weft.spi.Callbacks;
 import dev.weft.spi.SharedClasses;
+import dev.weft.values.bytecode.Fingerprints;
 import dev.weft.values.naming.FormerNames;
 import dev.weft.values.reflect.JdkValues;
 import dev.weft.wire.In;
@@ -202,6 +203,19 @@ public final class SharedType {
     /** A call that lends values sends the complement of the operation's ID. */
     public boolean lendsValues(Operation operation, long id) {
         return id != operation.id && !byId.containsKey(id);
+    }
+
+    /** Scala's getter for that method's default in this place, unless it takes earlier arguments. */
+    public @Nullable Operation maybeDefaultOf(Operation method, int place) {
+        for (Operation getter : byId.values()) {
+            // An overridden getter has another ID than its signature's hash.
+            if (getter.isDefaultOf(method, place)
+                    && ((Method) getter.member()).getParameterCount() == 0
+                    && getter.id == Fingerprints.hash(getter.signature)) {
+                return getter;
+            }
+        }
+        return null;
     }
 
     public boolean hasTransients() {

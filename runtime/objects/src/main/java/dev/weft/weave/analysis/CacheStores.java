@@ -14,6 +14,7 @@ import java.lang.classfile.instruction.BranchInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
+import java.lang.invoke.MethodType;
 import java.util.Locale;
 
 /**
@@ -40,12 +41,25 @@ public final class CacheStores {
                 && (hierarchy.isSubtype(name, MESSAGE) || name.startsWith(DESCRIPTORS))) {
             return true;
         }
+        if (isMarked(owner, field)) {
+            return isGetterOf(hierarchy, method, field) || unboxes(method, field);
+        }
         return isGetterOf(hierarchy, method, field)
-                && (isMarked(owner, field)
-                        || (method.methodName().equalsString("hashCode")
-                                && (field.is(ClassFile.ACC_TRANSIENT)
-                                        || (isHashOfValue(owner, field)
-                                                && !Draws.anyIn(method, hierarchy::wovenModel)))));
+                && method.methodName().equalsString("hashCode")
+                && (field.is(ClassFile.ACC_TRANSIENT)
+                        || (isHashOfValue(owner, field) && !Draws.anyIn(method, hierarchy::wovenModel)));
+    }
+
+    private static boolean unboxes(MethodModel method, FieldInfo field) {
+        ClassDesc result = method.methodTypeSymbol().returnType();
+        return method.methodTypeSymbol().parameterCount() == 0
+                && result.isPrimitive()
+                && field.type()
+                        .descriptorString()
+                        .equals(MethodType.fromMethodDescriptorString("()" + result.descriptorString(), null)
+                                .wrap()
+                                .returnType()
+                                .descriptorString());
     }
 
     /** Whether such a store fills a cache if it finds the field null. The method must test for null somewhere. */

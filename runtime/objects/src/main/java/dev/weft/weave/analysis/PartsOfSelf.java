@@ -34,13 +34,20 @@ public final class PartsOfSelf {
     private final Listing listing;
     private final Operands operands;
     private final boolean isResultDropped;
+    private final boolean followsHelpers;
     private final BitSet followed = new BitSet();
 
     /** The parameters of other methods into which the object has been followed. */
     private final Set<String> entered;
 
     private PartsOfSelf(
-            Hierarchy hierarchy, Listing listing, Operands operands, boolean isResultDropped, Set<String> entered) {
+            Hierarchy hierarchy,
+            Listing listing,
+            Operands operands,
+            boolean isResultDropped,
+            boolean followsHelpers,
+            Set<String> entered) {
+        this.followsHelpers = followsHelpers;
         this.hierarchy = hierarchy;
         this.listing = listing;
         this.operands = operands;
@@ -50,13 +57,19 @@ public final class PartsOfSelf {
 
     /** For a method that has its object, or an inner object of that, in this parameter's slot. */
     public static boolean mayGetOne(Hierarchy hierarchy, Listing listing, Operands operands, int slot) {
-        PartsOfSelf parts = new PartsOfSelf(hierarchy, listing, operands, false, new HashSet<>());
+        PartsOfSelf parts = new PartsOfSelf(hierarchy, listing, operands, false, true, new HashSet<>());
+        return parts.viaLocal(-1, slot) || parts.viaOuterObject();
+    }
+
+    /** As {@link #mayGetOne}, if the application's helpers do not count. */
+    public static boolean mayGetOneItself(Hierarchy hierarchy, Listing listing, Operands operands, int slot) {
+        PartsOfSelf parts = new PartsOfSelf(hierarchy, listing, operands, false, false, new HashSet<>());
         return parts.viaLocal(-1, slot) || parts.viaOuterObject();
     }
 
     /** For a method that has its object in its first slot, and ends with that call on it, whose result does not count. */
     public static boolean mayGetOneBefore(Hierarchy hierarchy, Listing listing, Operands operands, int call) {
-        PartsOfSelf parts = new PartsOfSelf(hierarchy, listing, operands, false, new HashSet<>());
+        PartsOfSelf parts = new PartsOfSelf(hierarchy, listing, operands, false, true, new HashSet<>());
         parts.followed.set(operands.producer(call, 0));
         return parts.viaLocal(-1, 0);
     }
@@ -134,7 +147,7 @@ public final class PartsOfSelf {
             return type.equals(self.type);
         }
         return (isStatic && call.name().stringValue().contains("$"))
-                || (type.isClassOrInterface() && hierarchy.isShareable(Names.of(type)));
+                || (followsHelpers && type.isClassOrInterface() && hierarchy.isShareable(Names.of(type)));
     }
 
     private static ClassDesc typeInSlot(MethodTypeDesc method, int slot) {
@@ -169,7 +182,7 @@ public final class PartsOfSelf {
         ClassDesc declarer = method.parent().orElseThrow().thisClass().asSymbol();
         Listing code = new Listing(method.code().get());
         Operands inputs = new Operands(declarer, method, method.code().get(), code);
-        PartsOfSelf callee = new PartsOfSelf(hierarchy, code, inputs, dropsResult, entered);
+        PartsOfSelf callee = new PartsOfSelf(hierarchy, code, inputs, dropsResult, followsHelpers, entered);
         return callee.viaLocal(-1, slot) || callee.viaOuterObject();
     }
 

@@ -5,6 +5,7 @@ import dev.weft.objects.shared.DefaultsStubs;
 import dev.weft.objects.shared.Operation;
 import dev.weft.values.naming.Captures;
 import dev.weft.weave.analysis.CallsToSelf;
+import dev.weft.weave.analysis.ChangedProperties;
 import dev.weft.weave.analysis.PartsOfSelf;
 import dev.weft.weave.analysis.Polls;
 import dev.weft.weave.code.Boxing;
@@ -50,6 +51,8 @@ final class Prologues {
         }
         if (site.owner.shareable && !isDetachedLambda(site)) {
             method(site);
+        } else if (site.owner.shareable && mayGetAPart(site, 0)) {
+            lambdaWithAHelper(site);
         } else if (site.owner.shareable || !site.owner.pathToOuter.isEmpty()) {
             companion(site);
         }
@@ -63,7 +66,7 @@ final class Prologues {
                                 && site.operands.inputs(i).stream().anyMatch(input -> input.isThis));
     }
 
-    /** A body that has no prologue to send it may run outside its object, so its calls on that object say so. */
+    /** A body that has no prologue to send it may run outside its object, so its calls on that object say so. So does a read of a property that is to be changed. */
     static void beforeCall(WovenMethod site, int index, InvokeInstruction call) {
         if (mayRunOutside(site)
                 && CallsToSelf.copiesSomething(site.owner.hierarchy, site.listing, site.operands, index, call)) {
@@ -71,6 +74,10 @@ final class Prologues {
             site.code.dup();
             site.hook("callingSelf");
             site.loadArguments(call.typeSymbol(), slots);
+        }
+        if (ChangedProperties.isGetter(site.owner.hierarchy, site.owner.model, site.listing, site.operands, index)) {
+            site.code.dup();
+            site.hook("changingProperty");
         }
     }
 
@@ -144,7 +151,30 @@ final class Prologues {
                 return false;
             }
         }
-        return !mayGetAPart(site, 0);
+        return !mayGetAPartItself(site, 0);
+    }
+
+    private static boolean mayGetAPartItself(WovenMethod site, int self) {
+        return PartsOfSelf.mayGetOneItself(site.owner.hierarchy, site.listing, site.operands, self);
+    }
+
+    /** {@code if (frameOf(this) == null && !mustStay(this, arguments)) return call(this, key, arguments);} */
+    private static void lambdaWithAHelper(WovenMethod site) {
+        Label here = site.code.newLabel();
+        site.code.aload(0);
+        site.hook("frameOf");
+        site.code.ifnonnull(here);
+        stayIfNeeded(site, 0, here);
+        site.code.aload(0).loadConstant(Operation.methodKey(site.owner.info.name(), Polls.signature(site.method)));
+        finish(site, "call", here);
+    }
+
+    /** {@code if (mustStay(outer, arguments)) goto here;} */
+    private static void stayIfNeeded(WovenMethod site, int outer, Label here) {
+        site.code.aload(outer);
+        Boxing.arguments(site.code, site.method.methodTypeSymbol());
+        site.hook("mustStay");
+        site.code.ifne(here);
     }
 
     private static boolean mayGetAPart(WovenMethod site, int self) {
@@ -188,7 +218,11 @@ final class Prologues {
             Label home = code.newLabel();
             code.aload(outer);
             site.hook("isAway");
-            code.ifeq(home).aload(outer).loadConstant(site.owner.desc);
+            code.ifeq(home);
+            if (!mayGetAPartItself(site, 0)) {
+                stayIfNeeded(site, outer, home);
+            }
+            code.aload(outer).loadConstant(site.owner.desc);
             code.loadConstant(Polls.signature(site.method)).aload(0);
             finish(site, "callInner", home);
         }
@@ -213,7 +247,8 @@ final class Prologues {
         }
         CodeBuilder code = site.code;
         int self = code.parameterSlot(index);
-        boolean needsItsObject = needsItsObject(site, self);
+        boolean needsItItself = needsItsObject(site, self);
+        boolean needsItsObject = needsItItself || mayGetAPart(site, self);
         Label here = code.newLabel();
         if (needsItsObject
                 && own >= 0
@@ -223,7 +258,11 @@ final class Prologues {
             // Such a body is an operation of the shared class, which nodes of every level have.
             code.aload(self);
             site.hook("frameOf");
-            code.ifnonnull(here).aload(self);
+            code.ifnonnull(here);
+            if (!needsItItself) {
+                stayIfNeeded(site, self, here);
+            }
+            code.aload(self);
             code.loadConstant(Operation.methodKey(host, Polls.signature(site.method)));
             finish(site, "call", here);
             return;
@@ -242,7 +281,11 @@ final class Prologues {
         if (needsItsObject) {
             code.aload(outer);
             site.hook(around >= 0 ? "sendsLambda" : "sendsCopiedLambda");
-            code.ifeq(here).aload(outer).loadConstant(site.owner.desc).loadConstant(Polls.signature(site.method));
+            code.ifeq(here);
+            if (!needsItItself || around < 0) {
+                stayIfNeeded(site, outer, here);
+            }
+            code.aload(outer).loadConstant(site.owner.desc).loadConstant(Polls.signature(site.method));
             finish(site, "callLambda", here);
         } else {
             code.labelBinding(here);
@@ -272,7 +315,7 @@ final class Prologues {
                 return true;
             }
         }
-        return mayGetAPart(site, self);
+        return mayGetAPartItself(site, self);
     }
 
     private static MethodHandleDesc handle(WovenMethod site) {

@@ -94,6 +94,11 @@ public final class Listing {
 
     /** The loads on every path from the store until the slot is stored to again. */
     public List<Integer> loadsAfter(int store, int slot) {
+        return loadsAfter(store, slot, true);
+    }
+
+    /** The same, with or without the paths that an exception takes. */
+    List<Integer> loadsAfter(int store, int slot, boolean throughHandlers) {
         List<Integer> loads = new ArrayList<>();
         BitSet seen = new BitSet();
         Deque<Integer> paths = new ArrayDeque<>(List.of(store + 1));
@@ -105,7 +110,7 @@ public final class Listing {
             }
             seen.set(index);
             for (ExceptionCatch range : catches) {
-                if (covers(range, index)) {
+                if (throughHandlers && covers(range, index)) {
                     paths.push(position(range.handler()));
                 }
             }

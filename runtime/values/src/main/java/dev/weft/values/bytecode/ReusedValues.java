@@ -108,10 +108,7 @@ public final class ReusedValues {
                 isReused(body, body.operands.producer(producer, 0), consumer, followed);
             case LoadInstruction load
             when !Objects.requireNonNull(body.operands.output(producer)).isThis ->
-                (!own.contains(body.owner)
-                                && !body.listing
-                                        .loadsAfter(consumer, load.slot())
-                                        .isEmpty())
+                (!own.contains(body.owner) && new LaterUses(body.listing, body.operands).any(producer, consumer))
                         || isReusedByACaller(body, load.slot(), followed);
             case null, default -> false;
         };

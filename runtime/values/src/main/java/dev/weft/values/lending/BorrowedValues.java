@@ -58,6 +58,8 @@ public final class BorrowedValues {
 
     private @Nullable In address;
 
+    private final BitSet notes = new BitSet();
+
     /** The objects that the call has made, and that an exchange has added to the loan. */
     private final IdentityIndex attached = new IdentityIndex();
 
@@ -92,6 +94,8 @@ public final class BorrowedValues {
             int number = in.count();
             if (number < received.size()) {
                 lent.numberOrAdd(received.get(number));
+            } else if (number > received.size()) {
+                notes.set(number - received.size() - 1);
             } else {
                 address = new In(in.bytes());
             }
@@ -102,6 +106,10 @@ public final class BorrowedValues {
 
     public @Nullable Object[] values() {
         return values;
+    }
+
+    public CallNotes notes() {
+        return CallNotes.of(notes);
     }
 
     /** The lambdas and inner objects among the borrowed values. */
@@ -251,9 +259,11 @@ public final class BorrowedValues {
         changed = new IdentityIndex();
         rewritten.clear();
         endsAsACopy = false;
-        List<Entry> different =
-                shadow.entries().stream().filter(shadow::hasChanged).toList();
         StoreWatch watch = stores;
+        List<Entry> different = shadow.entries().stream()
+                .filter(entry ->
+                        shadow.hasChanged(entry) || StaleCaches.hasDataInPlaceOfACache(entry, shadow, codecs, watch))
+                .toList();
         for (int i = 0; watch != null && i < received.size(); i++) {
             if (watch.isStoredInto(received.get(i)) && !watch.isChangedOnlyByCallee(received.get(i))) {
                 rewritten.add(i);
@@ -387,8 +397,12 @@ public final class BorrowedValues {
         }
         out.raw(graph.array(), 0, graph.size());
         rewritten.forEach(number -> out.varint(number));
-        List<Object> collected =
-                stores == null || changed.size() == 0 ? List.of() : stores.stayingBehind(attachedAmong(numbersInReply));
+        List<Object> suspects = outcome != null && notes().guardsResult()
+                ? numbersInReply.items().stream()
+                        .filter(one -> changed.find(one) < 0)
+                        .toList()
+                : changed.size() == 0 ? List.of() : attachedAmong(numbersInReply);
+        List<Object> collected = stores == null || suspects.isEmpty() ? List.of() : stores.stayingBehind(suspects);
         collected.forEach(part -> out.varint((long) received.size() + numbersInReply.find(part)));
         return new Written(written, received.size(), secondNumbers, !collected.isEmpty());
     }

@@ -37,7 +37,8 @@ import org.jspecify.annotations.Nullable;
  * numbers of the objects that the callback has stored into and left as they were, and those of the new objects that are
  * collected copies: the callback has put them into a lent value, and their originals stay behind.
  *
- * <p>From level 2 on, the request may end with the count of its objects, and an address. The borrower can then <em>exchange</em> changes
+ * <p>From level 2 on, {@link CallNotes} may follow the lent objects' numbers. They are counted from one above the count of objects.
+ * The request may then end with the count of its objects, and an address. The borrower can then <em>exchange</em> changes
  * in either direction while the call runs. They have the form of a reply, and its new objects join the loan under the next numbers.
  */
 public final class LentValues {
@@ -96,6 +97,8 @@ public final class LentValues {
     /** Whether an exchange has changed originals. */
     private boolean hasStored;
 
+    private boolean guardsResult;
+
     /** The objects of the last exchange that have been given defaults for fields which the other side's version lacks. */
     private List<Object> withDefaults = List.of();
 
@@ -115,25 +118,32 @@ public final class LentValues {
             @Nullable Object[] values,
             List<? extends @Nullable Object> lent,
             boolean mayComeBack,
+            @Nullable CallNotes notes,
             String what) {
         for (int start = out.size(); ; out.truncate(start), Thread.yield()) {
             Refill.Moment before = Refill.now();
             try {
                 // The shadow comes first, so that another thread's change between the two passes shows as one.
                 Shadow shadow = new Shadow(graphs, codecs, lent);
-                if (!shadow.canChange() && (mayComeBack ? shadow.entries().isEmpty() : !shadow.mayChangeElsewhere())) {
+                if (notes == null
+                        && !shadow.canChange()
+                        && (mayComeBack ? shadow.entries().isEmpty() : !shadow.mayChangeElsewhere())) {
                     return null;
                 }
                 List<Object> sent =
                         graphs.writeAfter(List.of(), out, values, what).objects();
                 if (!before.overlaps(shadow)) {
                     LentValues loan = new LentValues(graphs, codecs, shadow, new ArrayList<>(sent));
+                    loan.guardsResult = notes != null && notes.guardsResult();
                     loan.writeKept(out);
                     for (int i = 0; i < sent.size(); i++) {
                         Entry entry = shadow.maybeEntry(sent.get(i));
                         if (entry != null && entry.holder() == null) {
                             out.varint(i);
                         }
+                    }
+                    for (int note : notes == null ? new int[0] : notes.numbers()) {
+                        out.varint(sent.size() + 1L + note);
                     }
                     return loan;
                 }
@@ -169,6 +179,11 @@ public final class LentValues {
 
     List<Object> withDefaults() {
         return withDefaults;
+    }
+
+    /** See {@link CallNotes}. */
+    public boolean guardsResult() {
+        return guardsResult;
     }
 
     /** False if no lent value can change in this version of its class. */
@@ -245,7 +260,8 @@ public final class LentValues {
         for (int i = 0; i < changed.size(); i++) {
             opaque.set(i + 1, changed.get(i) instanceof OpaqueValue);
         }
-        @Nullable Object[] roots = graphs.readAfter(sent, opaque, null, in).values();
+        GraphCodec.Numbered copies = graphs.readAfter(sent, opaque, null, in);
+        @Nullable Object[] roots = copies.values();
         List<Integer> collected = new ArrayList<>();
         while (in.remaining() > 0) {
             int number = in.count();
@@ -256,6 +272,7 @@ public final class LentValues {
             }
         }
         if (changed.isEmpty()) {
+            reportCollected(collected, copies.table().objects(), lender);
             return roots[0];
         }
         in.rewind(start);

@@ -65,9 +65,12 @@ public final class Captures {
         return roleOfName(name) == Role.THIS;
     }
 
-    /** Whether the field is one of a lambda whose static body names it as a {@code this}, as in Kotlin's extension functions. */
+    /** Whether the field is one of a lambda whose static body names it as a {@code this}, as in Kotlin's extension functions. A class names its own fields. */
     public static boolean isNamedThis(Class<?> type, Field field) {
-        if (!type.isHidden() || AppLambdas.maybeHost(type) == null) {
+        if (!type.isHidden()) {
+            return field.isSynthetic() && field.getName().startsWith("$this_");
+        }
+        if (AppLambdas.maybeHost(type) == null) {
             return false;
         }
         SerializedLambda lambda = AppLambdas.describe(type);

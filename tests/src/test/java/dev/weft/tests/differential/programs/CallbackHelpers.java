@@ -1,8 +1,8 @@
 package dev.weft.tests.differential.programs;
 
 import dev.weft.Shared;
+import dev.weft.tests.differential.Differs;
 import dev.weft.tests.differential.Run;
-import dev.weft.tests.harness.KnownBug;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.ArrayList;
@@ -46,6 +46,10 @@ public final class CallbackHelpers {
         }
     }
 
+    static int count(Carrier carrier) {
+        return carrier.tags().size();
+    }
+
     static final class Helper extends Base implements Namer {}
 
     @Shared
@@ -74,6 +78,39 @@ public final class CallbackHelpers {
             return dock.report(out -> out.println(new Helper().name(this)));
         }
 
+        public String reportTags(Dock dock) {
+            tags.add("read");
+            return dock.report(out -> out.println(count(this)));
+        }
+
+        public String reportByAnInnerObject(Dock dock) {
+            return dock.report(new Consumer<PrintWriter>() {
+                @Override
+                public void accept(PrintWriter out) {
+                    out.println(count(Carrier.this));
+                }
+            });
+        }
+
+        public String tagBesideAWriter(Dock dock) {
+            return dock.report(_ -> new Helper().tag(this, "lost")) + tags;
+        }
+
+        public String tagByWayOfAList(Dock dock) {
+            dock.with(tag -> List.of(this).getFirst().tags().add(tag));
+            return tags.toString();
+        }
+
+        List<String> copyOfTags() {
+            return new ArrayList<>(tags);
+        }
+
+        public String changeAFreshResult(Dock dock) {
+            return dock.report(out ->
+                            out.println(List.of(this).getFirst().copyOfTags().add("own")))
+                    + tags;
+        }
+
         public String reportByAnInterface(Dock dock) {
             Namer namer = new Helper();
             return dock.report(out -> out.println(namer.name(this)));
@@ -92,8 +129,29 @@ public final class CallbackHelpers {
         return run.get(Carrier.class, 0).report(run.get(Dock.class, 1));
     }
 
-    @KnownBug(value = "callback-with-a-writer", failsWith = "cannot copy the arguments of")
     public static Object aWriterBesideAnAbstractMethod(Run run) {
         return run.get(Carrier.class, 0).reportByAnInterface(run.get(Dock.class, 1));
+    }
+
+    public static Object aWriterBesideAHelperThatReads(Run run) {
+        return run.get(Carrier.class, 0).reportTags(run.get(Dock.class, 1));
+    }
+
+    public static Object aWriterBesideAnInnerObjectsHelper(Run run) {
+        return run.get(Carrier.class, 0).reportByAnInnerObject(run.get(Dock.class, 1));
+    }
+
+    @Differs({"RefusedError", "only a copy"})
+    public static Object aWriterBesideAHelperThatChanges(Run run) {
+        return run.get(Carrier.class, 0).tagBesideAWriter(run.get(Dock.class, 1));
+    }
+
+    @Differs({"RefusedError", "only a copy"})
+    public static Object partByWayOfAList(Run run) {
+        return run.get(Carrier.class, 0).tagByWayOfAList(run.get(Dock.class, 1));
+    }
+
+    public static Object aResultThatIsNoPartMayBeChanged(Run run) {
+        return run.get(Carrier.class, 0).changeAFreshResult(run.get(Dock.class, 1));
     }
 }

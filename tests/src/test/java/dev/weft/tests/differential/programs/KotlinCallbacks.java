@@ -1,7 +1,7 @@
 package dev.weft.tests.differential.programs;
 
+import dev.weft.tests.differential.Differs;
 import dev.weft.tests.differential.Run;
-import dev.weft.tests.harness.KnownBug;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -173,10 +173,38 @@ public final class KotlinCallbacks {
         return show(run, "partByAnInterface");
     }
 
-    @KnownBug(value = "suspended-call-never-resumes", failsWith = "but was: \"0\"")
+    @Differs({"RefusedError", "has suspended"})
     @SuppressWarnings("unchecked")
     public static Object aSharedFunctionSuspends(Run run) throws ReflectiveOperationException {
         Object caller = Class.forName("callbacks.Caller").getConstructor().newInstance();
         return ((Function<Object, ?>) caller).apply(run.fresh(Class.forName("callbacks.Dock"), 0));
+    }
+
+    @Differs({"RefusedError", "only a copy"})
+    public static Object partInASequence(Run run) throws ClassNotFoundException {
+        return show(run, "partInASequence");
+    }
+
+    @Differs({"RefusedError", "only a copy"})
+    public static Object partOfAnObjectInASequence(Run run) throws ClassNotFoundException {
+        return show(run, "partOfAnObjectInASequence");
+    }
+
+    @Differs({"RefusedError", "only a copy"})
+    public static Object classInAnExtension(Run run) throws ClassNotFoundException {
+        return show(run, "classInAnExtension");
+    }
+
+    @Differs({"RefusedError", "only a copy"})
+    public static Object anothersProperty(Run run) throws ClassNotFoundException {
+        return show(run, "anothersProperty");
+    }
+
+    public static Object helperReadsBesideAThread(Run run) throws ClassNotFoundException {
+        return show(run, "helperReadsBesideAThread");
+    }
+
+    public static Object suspendingFunctionThatReturns(Run run) throws ClassNotFoundException {
+        return show(run, "suspendingFunctionThatReturns");
     }
 }

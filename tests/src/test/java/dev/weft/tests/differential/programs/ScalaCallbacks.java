@@ -1,7 +1,7 @@
 package dev.weft.tests.differential.programs;
 
+import dev.weft.tests.differential.Differs;
 import dev.weft.tests.differential.Run;
-import dev.weft.tests.harness.KnownBug;
 
 /** Callbacks from Scala 2's own compiler. Their classes are in {@code Callbacks.scala}, which is compiled as the suite starts. */
 public final class ScalaCallbacks {
@@ -71,13 +71,38 @@ public final class ScalaCallbacks {
         return show(run, "innerData");
     }
 
-    @KnownBug(value = "scala-default-is-a-copy", failsWith = "but was: \".* 0 new ")
     public static Object defaultArgument(Run run) throws ClassNotFoundException {
         return show(run, "defaultArgument");
     }
 
-    @KnownBug(value = "part-through-a-function", failsWith = "but was: \"ArrayBuffer\\(\\) ")
+    @Differs({"RefusedError", "only a copy"})
     public static Object partByAFunction(Run run) throws ClassNotFoundException {
         return show(run, "partByAFunction");
+    }
+
+    public static Object readByAFunction(Run run) throws ClassNotFoundException {
+        return show(run, "readByAFunction");
+    }
+
+    public static Object namedDefault(Run run) throws ClassNotFoundException {
+        return show(run, "namedDefault");
+    }
+
+    @Differs({"only a copy"})
+    public static Object defaultThatIsWorkedOut(Run run) throws ClassNotFoundException {
+        return show(run, "defaultThatIsWorkedOut");
+    }
+
+    public static Object defaultsThatChangeNoPart(Run run) throws ClassNotFoundException {
+        return show(run, "defaultsThatChangeNoPart");
+    }
+
+    @Differs({"RefusedError", "only a copy"})
+    public static Object anothersProperty(Run run) throws ClassNotFoundException {
+        return show(run, "anothersProperty");
+    }
+
+    public static Object anothersPropertyIsRead(Run run) throws ClassNotFoundException {
+        return show(run, "anothersPropertyIsRead");
     }
 }

@@ -40,6 +40,19 @@ public final class UnseenStores {
         @LazyInit
         private Integer total;
 
+        @LazyInit
+        private String label;
+
+        @LazyInit
+        private List<String> remarks;
+
+        List<String> remarks() {
+            if (remarks == null) {
+                remarks = new ArrayList<>();
+            }
+            return remarks;
+        }
+
         void add(int weight) {
             weights.add(weight);
             total = null;
@@ -175,7 +188,7 @@ public final class UnseenStores {
         }
 
         synchronized String show() {
-            return bay.state + load.total();
+            return bay.state + load.total() + load.label + load.remarks;
         }
     }
 
@@ -267,6 +280,14 @@ public final class UnseenStores {
 
         synchronized void aFilledCacheIsNoChange(Dock dock) {
             dock.withLoad(load -> loads = load.total() + dock.show().length());
+        }
+
+        synchronized void anEmptyCacheIsAssigned(Dock dock) {
+            dock.withLoad(load -> load.label = "label" + loads);
+        }
+
+        synchronized void aNewCacheIsChanged(Dock dock) {
+            dock.withLoad(load -> load.remarks().add("remark" + loads));
         }
 
         synchronized void aClearedHash(Dock dock) {
@@ -414,6 +435,14 @@ public final class UnseenStores {
 
     public static Object aFilledCacheIsNoChange(Run run) {
         return show(run, Carrier::aFilledCacheIsNoChange);
+    }
+
+    public static Object anEmptyCacheIsAssigned(Run run) {
+        return show(run, Carrier::anEmptyCacheIsAssigned);
+    }
+
+    public static Object aNewCacheIsChanged(Run run) {
+        return show(run, Carrier::aNewCacheIsChanged);
     }
 
     public static Object aClearedHash(Run run) {

@@ -1,0 +1,62 @@
+package dev.weft.objects;
+
+import dev.weft.model.Ref;
+import dev.weft.objects.shared.Identity;
+import dev.weft.objects.shared.Operation;
+import dev.weft.thread.state.Frame;
+import dev.weft.values.lending.BorrowedValues;
+import dev.weft.values.reflect.WeakIdentityMap;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Scala's caller gets each default argument from a getter of the object, and then passes it. If that has parts of the object, the
+ * method must not work on their copies.
+ *
+ * <p>The owner calls the getter again if that has no effect. Any other such default is lent, so that a change comes back to the
+ * caller's {@linkplain GuardedResults guarded} copy and is refused.
+ */
+final class ScalaDefaults {
+    private record Source(Ref object, Operation getter) {}
+
+    /** The results of those getters that had parts in them. */
+    private static final WeakIdentityMap<Source> SOURCES = new WeakIdentityMap<>();
+
+    private ScalaDefaults() {}
+
+    /** The object's getter has given the caller this copy, which has parts in it. */
+    static void gotten(Object copy, Ref object, Operation getter) {
+        SOURCES.put(copy, new Source(object, getter));
+    }
+
+    /** The places of such copies among the call's arguments, or null for none. */
+    static @Nullable BitSet maybeAmong(Ref target, Operation operation, @Nullable Object[] arguments) {
+        BitSet places = null;
+        for (int place = 0; !SOURCES.isEmpty() && place < arguments.length; place++) {
+            Object argument = arguments[place];
+            Source source = argument == null ? null : SOURCES.get(argument);
+            if (source != null && source.object.equals(target) && source.getter.isDefaultOf(operation, place)) {
+                places = places == null ? new BitSet() : places;
+                places.set(place);
+            }
+        }
+        return places;
+    }
+
+    /** On the owner: the arguments, with the originals of those defaults that can be had again. */
+    static @Nullable Object[] arguments(Frame frame, Identity identity, Operation operation, BorrowedValues borrowed)
+            throws Throwable {
+        BitSet places = borrowed.notes().defaults();
+        @Nullable
+        Object[] arguments =
+                places.isEmpty() ? borrowed.values() : borrowed.values().clone();
+        for (int place = places.nextSetBit(0); place >= 0; place = places.nextSetBit(place + 1)) {
+            Operation getter = identity.type.maybeDefaultOf(operation, place);
+            Reads reads = getter == null ? null : Reads.maybeOf(identity.type.type, getter);
+            if (getter != null && reads != null && reads.only()) {
+                arguments[place] = getter.run(frame, Messages.NO_ARGUMENTS);
+            }
+        }
+        return arguments;
+    }
+}

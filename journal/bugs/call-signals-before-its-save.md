@@ -17,4 +17,4 @@ Find `frames/02`, by a model's test.
 **Left.** A write to a holder's field, and a state that cannot be saved just then. Signals that wake nobody cause only 16 saves by one call, or a loop that draws IDs from a static would take quadratic time.
 
 **What a tester then found** (`latch/01`, `07`, `08`). A loop that took from a queue saved each element, so waking signals have a bound too. A log line split a private lock's section, and no longer saves there.
-A getter waited 13 s for a signaller in `BigInteger`, so these saves give up after 100 ms. Each widens the gap that is left. Only the finds' scripts check these three.
+A getter waited 13 s for a signaller in `BigInteger`, so these saves give up after 100 ms. Each widens the gap that is left. `SavesBeforeSignalsTest` has a case for each, which fails without its repair.

@@ -16,4 +16,4 @@ Find `undone/01`, by a model's test. It came with the [refusal of strangers](str
 
 **Left.** An earlier fork that is itself joined. On another thread it would hang if it needed one of the transaction's locks, and a refusal is better than that.
 
-The fix hung if the awaited job itself needed the transaction's lock (`latch/06`). That wait is now refused after 4 s. Only the find's script checks it.
+The fix hung if the awaited job itself needed the transaction's lock (`latch/06`). That wait is now refused after 4 s. The test is `SavesBeforeSignalsTest.aTransactionThatJoinsAJobWhichWaitsForItIsRefused`.

@@ -18,4 +18,4 @@ Find `design/07`, by a model's test.
 Both promises cannot hold then, since the stage builds on the holder's write and has told of its own, so the acknowledged write is kept. The tests are `WhoseTaskTest.itsWritesStayIfThatHoldIsUndone`, the five after it, and
 `TasksWritesTest.aCompletedStageFromBeforeTheHoldIsNotUndoneWithIt`. Each such stage that writes costs a save under the monitor, which was not measured. Until a roll from 0.5.0 has ended, only a stage on the object's own node saves.
 
-A tester then found (`latch/02`, `03`) that a stage in a holder's sort was refused, and that a future in a transient field made every stage save the whole hold. The first is left to the hold again. For the second, the barrier says what the holder has changed. Only the finds' scripts check these two.
+A tester then found (`latch/02`, `03`) that a stage in a holder's sort was refused, and that a future in a transient field made every stage save the whole hold. The first is left to the hold again. For the second, the barrier says what the holder has changed. `SavesBeforeSignalsTest` checks the second.

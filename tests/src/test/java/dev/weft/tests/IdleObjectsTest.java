@@ -7,9 +7,10 @@ import dev.weft.RefusedError;
 import dev.weft.Shared;
 import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
-import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
@@ -19,6 +20,8 @@ import org.junit.jupiter.api.Test;
 @OnCluster(nodes = 1, jvmOptions = "-Xmx400m")
 class IdleObjectsTest {
     private static final AtomicReference<Meter> REGISTERED = new AtomicReference<>();
+
+    private static final List<byte[]> BALLAST = new ArrayList<>();
 
     @Shared
     static class Filler {
@@ -56,10 +59,6 @@ class IdleObjectsTest {
     }
 
     @Test
-    @KnownBug(
-            value = "unnoticed-transient-use",
-            failsWith = "\\[the signatures of one text]\\s+Expected size: 1 but was: 2 in",
-            racy = true)
     void aValueThatAnInitialiserHasDrawnStaysTheSame() throws InterruptedException {
         Gate gate = Weft.get(Gate.class, "gate");
         Set<Integer> signatures = new HashSet<>();
@@ -70,6 +69,37 @@ class IdleObjectsTest {
         useOtherObjects();
         signatures.add(gate.sign("ticket"));
         assertThat(signatures).as("the signatures of one text").hasSize(1);
+    }
+
+    /** Fills three quarters of the node's heap, and lets a collection see that. */
+    private static boolean fillHeap() {
+        Runtime jvm = Runtime.getRuntime();
+        do {
+            while (jvm.totalMemory() - jvm.freeMemory() < jvm.maxMemory() / 4 * 3) {
+                BALLAST.add(new byte[100_000]);
+            }
+            System.gc();
+        } while (jvm.totalMemory() - jvm.freeMemory() < jvm.maxMemory() / 10 * 7);
+        return true;
+    }
+
+    @Test
+    void alsoIfOtherDataFillsTheHeap() throws Exception {
+        Gate gate = Weft.get(Gate.class, "beside ballast");
+        int signature = gate.sign("ticket");
+        Box.fresh().call(IdleObjectsTest::fillHeap);
+        try {
+            for (int i = 0; i < 20; i++) {
+                Weft.get(Gate.class, "another " + i).sign("ticket");
+            }
+            assertThat(gate.sign("ticket")).isEqualTo(signature);
+        } finally {
+            Box.fresh().call(() -> {
+                BALLAST.clear();
+                System.gc();
+                return true;
+            });
+        }
     }
 
     static final class Meter {
@@ -93,7 +123,6 @@ class IdleObjectsTest {
     }
 
     @Test
-    @KnownBug(value = "unnoticed-transient-use", failsWith = "\\[the lane's hits].*expected: 5\\s+but was: 0")
     void aCountThatAnotherObjectHasRaisedStaysUnlessThatIsRefused() throws Exception {
         Lane lane = Weft.get(Lane.class, "lane");
         lane.open();

@@ -18,8 +18,10 @@ import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
 import dev.weft.values.Values;
 import dev.weft.values.codec.DeferredOrders;
+import dev.weft.values.jdk.Loggers;
 import dev.weft.values.object.LoadSignals;
 import dev.weft.values.object.UnmadeFields;
+import dev.weft.values.reflect.HeapSize;
 import dev.weft.values.reflect.JdkLocks;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -155,6 +157,21 @@ final class Bodies implements Lifecycle {
     public Retention retention(Object body) {
         Identity identity = Identity.require(body);
         return identity.holdsLocks() ? Retention.ALWAYS : identity.retention();
+    }
+
+    @Override
+    public boolean mayShareTransients(Object body) {
+        return Parts.anyHasCaches(Identity.require(body));
+    }
+
+    @Override
+    public int heapBytes(Object body, int most) {
+        return HeapSize.of(
+                body,
+                most,
+                value -> value instanceof Identity
+                        || Loggers.isLogger(value.getClass())
+                        || (value != body && Identity.of(value) != null));
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.weft.objects.barrier;
 
 import dev.weft.jdk.JdkClass;
 import dev.weft.jdk.JdkField;
+import dev.weft.objects.shared.Caches;
 import dev.weft.objects.shared.Immutables;
 import dev.weft.thread.jvm.Fences;
 import dev.weft.thread.jvm.WriteBarrier;
@@ -43,6 +44,9 @@ public final class PartType {
     /** Whether an object of it can be changed in itself, and not only through what it holds. */
     final boolean isChangeable;
 
+    /** Whether it has a transient field that a load would lose. */
+    final boolean hasCaches;
+
     /** Whether it is one of the JDK's collections that throw at any attempt to change them. */
     final boolean isReadOnly;
 
@@ -78,6 +82,7 @@ public final class PartType {
                 fields.stream().filter(PartType::isBacking).map(Fields::getter).toList();
         hasJdkFields = Stream.<Class<?>>iterate(type, Objects::nonNull, Class::getSuperclass)
                 .anyMatch(each -> Classes.isJdk(each) && !fields(each).isEmpty());
+        hasCaches = Caches.anyOf(type);
         isView = !isReadOnly && !backings.isEmpty();
     }
 

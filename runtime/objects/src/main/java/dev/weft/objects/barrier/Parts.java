@@ -4,6 +4,7 @@ import dev.weft.RefusedError;
 import dev.weft.loop.SpinLock;
 import dev.weft.model.ThreadId;
 import dev.weft.objects.barrier.Claims.Claim;
+import dev.weft.objects.shared.Caches;
 import dev.weft.objects.shared.Constructions;
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Identity;
@@ -114,6 +115,9 @@ public final class Parts {
         /** Whether a walk has met all its parts. */
         private volatile boolean walked;
 
+        /** Whether a walk has met a part with a {@linkplain Caches cache}. */
+        private volatile boolean hasCaches;
+
         /** Whether the JDK may have attached a part unseen since the last walk began, and how many are under way. */
         private volatile boolean changed;
 
@@ -162,6 +166,12 @@ public final class Parts {
         return (Owner) identity.owner();
     }
 
+    /** Whether a part that outside code may hold has a cache. A use of a cache is no change, so nothing tells its owner. */
+    public static boolean anyHasCaches(Identity identity) {
+        Owner owner = ownerOf(identity);
+        return owner != null && owner.hasCaches;
+    }
+
     /** The tasks' package says here, before any task runs, how the calling thread's task enters the body that gave it. */
     public static void admitTasksBy(Predicate<Identity> entrance) {
         taskEntrance = entrance;
@@ -206,13 +216,18 @@ public final class Parts {
 
     /** Runs a load, whose initialisers and hooks are in no frame of the body, and may reach outside it all the same. */
     public static void loading(Identity identity, Runnable load) {
+        ifExposedBy(load, () -> watch(identity));
+    }
+
+    /** Runs the load, and then the other code if the load may have reached outside its body. */
+    public static void ifExposedBy(Runnable load, Runnable then) {
         LOADS.incrementAndGet();
         FrameMemo.forget(Thread.currentThread());
         try {
             int before = EXPOSURES.get();
             load.run();
             if (EXPOSURES.get() != before) {
-                watch(identity);
+                then.run();
             }
         } finally {
             LOADS.decrementAndGet();
@@ -518,8 +533,12 @@ public final class Parts {
                 if (!enters.test(value)) {
                     return false;
                 }
-                if (PartType.of(value).needsClaims()) {
+                PartType type = PartType.of(value);
+                if (type.needsClaims()) {
                     claim(value, mask);
+                }
+                if (type.hasCaches && !owner.hasCaches) {
+                    owner.hasCaches = true;
                 }
                 return true;
             });

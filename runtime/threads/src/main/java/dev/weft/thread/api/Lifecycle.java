@@ -56,6 +56,16 @@ public interface Lifecycle {
 
     Retention retention(Object body);
 
+    /** Whether code outside the body may hold a part with a transient field, and so use that unseen. Runs under the lock. */
+    default boolean mayShareTransients(Object body) {
+        return false;
+    }
+
+    /** About how much of the heap the body keeps, or {@code most} if that is less. Runs under the lock, and no application code. */
+    default int heapBytes(Object body, int most) {
+        return most;
+    }
+
     /**
      * The thread has ended or is fenced, and the body is given up. Unlocks the locks that it left held there, which
      * threads that are blocked in the JDK need before they can fail. Runs under the lock, and no application code.

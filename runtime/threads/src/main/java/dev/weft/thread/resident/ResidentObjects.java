@@ -41,8 +41,14 @@ public final class ResidentObjects {
 
     private static final int REUSES_PER_LOOK = 64;
 
+    /** An object is slight if it takes less of the heap than this. */
+    private static final int SLIGHT_BYTES = 16 << 10;
+
     /** Counted in saved bytes. A body may take any multiple of those, so the heap is watched too. */
     private final long idleLimitBytes = Runtime.getRuntime().maxMemory() / 16;
+
+    /** The room for all slight objects. It also bounds how much is measured at once, since that holds the lock. */
+    private final long slightLimitBytes = Math.min(4 << 20, idleLimitBytes / 4);
 
     private final LocalMember local;
     private final Application app;
@@ -69,6 +75,9 @@ public final class ResidentObjects {
 
     /** The idle objects that stay {@linkplain Retention#WHILE_THERE_IS_ROOM while there is room}. */
     private final IdleObjects spared = new IdleObjects();
+
+    /** Those of them that a full heap has found too small to be worth dropping. Counted in bytes of the heap. */
+    private final IdleObjects slight = new IdleObjects();
 
     private int reuses;
 
@@ -142,6 +151,7 @@ public final class ResidentObjects {
     private void unlist(ResidentObject resident) {
         idle.remove(resident);
         spared.remove(resident);
+        slight.remove(resident);
     }
 
     public void leave(ResidentObject resident) {
@@ -225,18 +235,44 @@ public final class ResidentObjects {
             drop(resident);
             return;
         }
-        boolean isNew =
-                (resident.retention() == Retention.NOT_AT_ALL ? idle : spared).add(resident, bytes + OVERHEAD_BYTES);
+        boolean isSpared = resident.retention() != Retention.NOT_AT_ALL
+                || (resident.isExposed()
+                        && app.lifecycle().mayShareTransients(Objects.requireNonNull(resident.body())));
+        boolean isNew = (isSpared ? spared : idle).add(resident, bytes + OVERHEAD_BYTES);
         // Objects that are only used again seldom take more room, and dropping them would have them loaded all the
         // time.
         boolean mustShrink = (isNew || ++reuses % REUSES_PER_LOOK == 0) && HeapUse.isTight();
         long limit = Math.min(idleLimitBytes, mustShrink ? idle.bytes() / 8 * 7 : Long.MAX_VALUE);
         shrink(idle, limit, resident);
         // Any use may have filled a transient field.
-        if ((mustShrink || (resident.retention() != Retention.NOT_AT_ALL && HeapUse.isTight()))
-                && HeapUse.isNearlyFull()) {
-            shrink(spared, spared.bytes() / 2, resident);
+        if ((mustShrink || (isSpared && HeapUse.isTight())) && HeapUse.isNearlyFull()) {
+            halveSpared(resident);
         }
+    }
+
+    /** Garbage or other data may be what fills the heap. To drop a slight object would then lose its values for nothing. */
+    private void halveSpared(ResidentObject newest) {
+        long limit = spared.bytes() / 2;
+        long measured = 0;
+        while (spared.bytes() > limit && spared.oldest() != newest) {
+            ResidentObject oldest = spared.oldest();
+            int bytes = slight.bytes() + measured < slightLimitBytes ? heapBytes(oldest) : SLIGHT_BYTES;
+            if (bytes < SLIGHT_BYTES) {
+                spared.remove(oldest);
+                slight.add(oldest, bytes);
+            } else {
+                measured += SLIGHT_BYTES;
+                drop(oldest);
+            }
+        }
+    }
+
+    private int heapBytes(ResidentObject resident) {
+        Object body = resident.body();
+        byte[] state = resident.state();
+        return body == null || state == null || state.length >= SLIGHT_BYTES
+                ? SLIGHT_BYTES
+                : app.lifecycle().heapBytes(body, SLIGHT_BYTES) + state.length + OVERHEAD_BYTES;
     }
 
     private void shrink(IdleObjects list, long limit, ResidentObject newest) {

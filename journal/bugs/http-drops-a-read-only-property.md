@@ -6,4 +6,4 @@ A model's test found it.
 - **Cause.** `HidingMarks` told Jackson of the ignored accessor but not of the marked one, so Jackson dropped the whole property.
 - **Fix.** `@JsonIgnore` does not count if the property's field or public getter has `@JsonProperty` and is not itself ignored.
 - **Test.** `HttpValuesTest.aPropertyIsSentIfOnlyAnotherAccessorIsIgnored`.
-- **Cost.** Results are made of fields. So an ignored field whose marked getter masks it is sent whole, as in 0.5.0.
+- **Cost.** An ignored field whose marked getter masks it was sent whole, until [that was fixed](http-sends-masked-fields.md).

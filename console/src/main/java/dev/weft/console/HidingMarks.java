@@ -79,7 +79,7 @@ final class HidingMarks extends NopAnnotationIntrospector {
                 && !says(find(Stream.of(reader.getAnnotations()), "JsonIgnore"), "value", "true");
     }
 
-    private static String propertyOf(Member member) {
+    static String propertyOf(Member member) {
         String name = member.getName();
         return (member instanceof Field ? name : name.replaceFirst("^(get|set|is)(?=\\p{Lu})", ""))
                 .toLowerCase(Locale.ROOT);
@@ -129,7 +129,7 @@ final class HidingMarks extends NopAnnotationIntrospector {
     }
 
     /** Empty if the application's Jackson is too old to have that element. */
-    private static Optional<Object> element(Annotation mark, String name) {
+    static Optional<Object> element(Annotation mark, String name) {
         try {
             return Optional.of(mark.annotationType().getMethod(name).invoke(mark));
         } catch (NoSuchMethodException _) {

@@ -2,11 +2,13 @@ package dev.weft.tests.operations;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.annotation.JacksonAnnotationsInside;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonIgnoreType;
 import com.fasterxml.jackson.annotation.JsonIncludeProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonValue;
 import com.google.common.collect.Range;
 import dev.weft.Exposed;
 import dev.weft.Shared;
@@ -14,7 +16,10 @@ import dev.weft.local.ClusterSpec;
 import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.TestApps;
 import dev.weft.tests.harness.TestCluster;
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.util.AbstractList;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +28,12 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.BeanProperty;
+import tools.jackson.databind.SerializationContext;
+import tools.jackson.databind.ValueSerializer;
+import tools.jackson.databind.annotation.JsonSerialize;
+import tools.jackson.databind.ser.std.ToStringSerializer;
 
 /** An argument or a result of a call over HTTP arrives whole, or is refused. The application has libraries of its own. */
 class HttpValuesTest {
@@ -141,6 +152,72 @@ class HttpValuesTest {
         }
     }
 
+    /** Keeps as many last characters as its mark says. */
+    public static class Stars extends ValueSerializer<String> {
+        private int kept = 2;
+
+        @Override
+        public ValueSerializer<?> createContextual(SerializationContext context, BeanProperty property) {
+            Stars stars = new Stars();
+            Sensitive mark = property.getAnnotation(Sensitive.class);
+            stars.kept = mark == null ? kept : mark.kept();
+            return stars;
+        }
+
+        @Override
+        public void serialize(String value, JsonGenerator out, SerializationContext context) {
+            out.writeString("***" + value.substring(value.length() - kept));
+        }
+    }
+
+    @Retention(RetentionPolicy.RUNTIME)
+    @JacksonAnnotationsInside
+    @JsonSerialize(using = Stars.class)
+    @interface Sensitive {
+        int kept();
+    }
+
+    record Login(@JsonSerialize(using = Stars.class) String token) {}
+
+    static class Customer {
+        @JsonIgnore
+        private String card = "hunter2";
+
+        private String iban = "hunter2";
+
+        @Sensitive(kept = 1)
+        private String phone = "hunter2";
+
+        @Sensitive(kept = 1)
+        private String fax;
+
+        @JsonSerialize(contentUsing = Stars.class)
+        List<String> codes = List.of("hunter2");
+
+        @JsonSerialize(using = ToStringSerializer.class)
+        long id = 7;
+
+        Login login = new Login("hunter2");
+        LocalDate since = LocalDate.EPOCH;
+
+        @JsonProperty
+        public String getCard() {
+            return "***" + card.substring(4);
+        }
+
+        @JsonSerialize(using = Stars.class)
+        public String getIban() {
+            return iban;
+        }
+    }
+
+    record Secret(String text) {
+        @JsonValue
+        String masked() {
+            return "***";
+        }
+    }
+
     interface Shape {}
 
     static class Round {
@@ -184,6 +261,16 @@ class HttpValuesTest {
         }
 
         @Exposed
+        public Customer customer() {
+            return new Customer();
+        }
+
+        @Exposed
+        public Secret secret() {
+            return new Secret("hunter2");
+        }
+
+        @Exposed
         public Account account() {
             return new Account();
         }
@@ -204,6 +291,8 @@ class HttpValuesTest {
         Path[] app = {
             TestApps.of(HttpValuesTest.class),
             TestCluster.locationOf(JsonIgnore.class),
+            TestCluster.locationOf(JsonGenerator.class),
+            TestCluster.locationOf(JsonSerialize.class),
             TestCluster.locationOf(Range.class)
         };
         cluster = TestCluster.start("HttpValuesTest", ClusterSpec.of(1, List.of(app)));
@@ -254,6 +343,19 @@ class HttpValuesTest {
     @Test
     void aPropertyIsSentIfOnlyAnotherAccessorIsIgnored() throws Exception {
         assertThat(run("totals").json().get("result")).hasToString("{\"byField\":3,\"byGetter\":2,\"readOnly\":1}");
+    }
+
+    @Test
+    void aFieldThatItsGetterOrItsSerializerMasksIsSentMasked() throws Exception {
+        assertThat(run("customer").json().get("result"))
+                .hasToString("{\"card\":\"***er2\",\"codes\":[\"***r2\"],\"fax\":null,\"iban\":\"***r2\",\"id\":7,"
+                        + "\"login\":{\"token\":\"***r2\"},\"phone\":\"***2\",\"since\":\"1970-01-01\"}");
+    }
+
+    @Test
+    @KnownBug(value = "http-unmasks-a-class", failsWith = "a value that its class masks")
+    void soIsAValueThatItsClassMasks() throws Exception {
+        assertThat(run("secret").text()).as("a value that its class masks").doesNotContain("hunter2");
     }
 
     @Test

@@ -12,4 +12,7 @@ Find `objects/19`, by a model's test.
 
 **Cost.** Code outside the object is refused the first `hashCode` of such a part, as any other change.
 
-**Left.** A draw behind another object's method, by the code. A test with a supplier in a static lost nothing at an undoing, for no known reason. A load was not tried. To count every unknown call as a draw would refuse readers of ordinary values, and keep hashes that a load must clear.
+**A draw by another object** was suspected from the code, and a load did lose it. `Draws` now follows other objects' methods without parameters, and counts a supplier of numbers, and a static's supplier or interface.
+`MisreadingTest.aHashCodeThatAnotherObjectHasDrawnIsKept` fails in five ways without that, and `oneThatIsWorkedOutIsNot` has five ordinary caches.
+
+**Left.** A draw behind an interface in a field, or a method with parameters, by the code. To count every unknown call as a draw would refuse readers of ordinary values, and keep hashes that a load must clear.

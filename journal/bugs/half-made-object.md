@@ -13,4 +13,8 @@ The list is a carried field, so the format is unchanged, and 0.5.0 keeps it. To 
 
 **Cost.** A test of a static flag for each call, and a map entry during each construction. In a half-made object, a field that the constructor had already set to a computed zero is refused too.
 
-**What is left.** The reads are found in the method's code and the methods that it names. One by way of an interface, reflection, a kept inner object or a scan's view still sees zero. A check at each read would need weaving on the hot path.
+**Other ways to the field** were suspected from the code: an interface, a kept lambda or inner object, reflection, a transient field's initialiser and a scan. Each read zero.
+`PossibleReads` now takes a call that is bound at run time to reach each method that could be meant, and a scan treats these fields as it does `DrawnFields`.
+`DisturbedLoadsTest.norInAnyOtherWay` has all six. In a half-made object, a method that calls any function is refused if one of the class's lambdas reads such a field. `weft get` leaves the field out.
+
+**What is left.** A read still sees zero if the JDK's code, or that of a class which is not nested in the object's, calls back for it. A check at each read would need weaving on the hot path.

@@ -10,4 +10,9 @@ Find `stops/04`, by a model's test.
 
 **Test.** `ScanTest.noWriteIsLostInAPartThatACopysInitialiserLeftInAStatic`.
 
-**Cost.** A scan walks each copy's parts. The write is refused, not saved. Copies for the tools' views, keys and the migration are still not frozen.
+**Cost.** A scan walks each copy's parts. The write is refused, not saved.
+
+**The other copies** were suspected from the code, and a booking after `weft get` was indeed lost. `CopiedParts` now freezes the parts of a copy for a look, a key or the migration too, if its load has reached outside it.
+`SavedStateViewsTest.noWriteIsLostInAPartThatALooksInitialiserLeftInAStatic` fails without that. Keys and the migration take the same code, and have no test of their own.
+
+**Left.** An object with no transient field is not frozen. The value of an added field may be a static's own object, which must stay changeable.

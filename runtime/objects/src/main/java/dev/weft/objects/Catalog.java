@@ -80,7 +80,7 @@ final class Catalog implements Values.References {
         DeferredOrders unchecked = new DeferredOrders(false, copy.identity.type.callbacks.hasOnLoad());
         var _ = copy.run(() -> {
             if (mayMeetOuterLoad(copy.identity.type) || !values.loadIfPlain(body, state)) {
-                loading(body, () -> unchecked.collect(() -> values.load(body, state)));
+                CopiedParts.loading(copy, () -> loading(body, () -> unchecked.collect(() -> values.load(body, state))));
             }
             return body;
         });

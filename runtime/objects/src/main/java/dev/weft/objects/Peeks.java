@@ -116,7 +116,8 @@ final class Peeks {
             DeferredOrders unused = new DeferredOrders(true, false); // those of the asking load are not the copy's
             Runnable fill = () -> identity.setHasAddedFields(unused.collect(() -> values.load(copy, state)));
             var _ = scratch.run(() -> {
-                ScopedValue.where(SILENCE, reading).run(() -> catalog.loading(copy, fill));
+                ScopedValue.where(SILENCE, reading)
+                        .run(() -> CopiedParts.loading(scratch, () -> catalog.loading(copy, fill)));
                 return copy;
             });
             scratch.requireNoRefusal();

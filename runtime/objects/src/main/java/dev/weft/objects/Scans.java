@@ -3,8 +3,6 @@ package dev.weft.objects;
 import dev.weft.RefusedError;
 import dev.weft.ThreadFailedError;
 import dev.weft.model.Ref;
-import dev.weft.objects.barrier.Parts;
-import dev.weft.objects.shared.Identity;
 import dev.weft.objects.shared.ScratchCopy;
 import dev.weft.objects.shared.ScratchCopy.Purpose;
 import dev.weft.objects.shared.SharedType;
@@ -15,11 +13,9 @@ import dev.weft.thread.api.Viewer;
 import dev.weft.thread.jvm.OutOfMemory;
 import dev.weft.values.Values;
 import dev.weft.values.object.DrawnFields;
-import dev.weft.values.reflect.Classes;
-import dev.weft.values.reflect.Fields;
+import dev.weft.values.object.UnmadeFields;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
-import java.lang.reflect.Modifier;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -28,7 +24,6 @@ import java.util.Spliterators;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
@@ -37,16 +32,6 @@ import org.jspecify.annotations.Nullable;
  * Both ends of {@code Weft.scan}, and the nodes' end of the tools' views. Each object is read into a {@link ScratchCopy}.
  */
 final class Scans {
-    private static final ClassValue<Boolean> HAS_TRANSIENTS = new ClassValue<>() {
-        @Override
-        protected Boolean computeValue(Class<?> type) {
-            return Fields.of(type).stream()
-                    .anyMatch(field -> Modifier.isTransient(field.getModifiers())
-                            && !field.isSynthetic()
-                            && !Classes.isJdk(field.getDeclaringClass()));
-        }
-    };
-
     private final Threads threads;
     private final Catalog catalog;
     private final Values values;
@@ -115,6 +100,7 @@ final class Scans {
                 DrawnFields drawn = load(scratch, state);
                 byte[] result = show(scratch, look);
                 if (!drawn.isEmpty() && !givesTheSameWithoutThem(type, ref, state, look, result)) {
+                    UnmadeFields.requireAllSet(scratch.body());
                     throw new RefusedError(
                             "The scan of " + ref + " uses " + String.join(" or ", drawn.names())
                                     + ", which is new and has no saved value yet. Call one of the object's methods first, which saves its new fields.");
@@ -148,7 +134,8 @@ final class Scans {
 
     /** Runs the load hook, the filter and the view. */
     private byte @Nullable [] show(ScratchCopy scratch, Function<Object, byte @Nullable []> look) {
-        boolean mayBeKnown = mayHaveGivenItselfOut(scratch.identity);
+        boolean mayBeKnown =
+                scratch.identity.type.callbacks.hasOnLoad() || CopiedParts.anyHasTransients(scratch.identity);
         if (!mayBeKnown) {
             scratch.markPrivate(() -> catalog.save(scratch, values));
         }
@@ -158,26 +145,10 @@ final class Scans {
                 return look.apply(scratch.body());
             } finally {
                 if (mayBeKnown) {
-                    freezeParts(scratch.identity);
+                    CopiedParts.freeze(scratch.identity, "a scan's");
                 }
             }
         });
-    }
-
-    /** Whether the copy's load runs a hook, or the initialiser of a transient field. */
-    private static boolean mayHaveGivenItselfOut(Identity copy) {
-        return copy.type.callbacks.hasOnLoad()
-                || copy.type.hasTransients()
-                || Parts.partsNow(copy).stream().anyMatch(part -> HAS_TRANSIENTS.get(part.getClass()));
-    }
-
-    /** The load may have put a part of the copy where the real object's was, as in a static. A change to that would be lost. */
-    private static void freezeParts(Identity copy) {
-        Ref ref = copy.ref;
-        Supplier<RefusedError> refusal = () -> new RefusedError(
-                "This is a part of a scan's copy of " + ref
-                        + ", so the change would not be saved. Have the load hook or the initialiser give statics the shared object itself.");
-        Parts.partsNow(copy).forEach(part -> Parts.freezeCopy(part, refusal));
     }
 
     /** One object that cannot be shown must not keep the others from an export. */

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import javax.tools.ToolProvider;
 import org.assertj.core.api.AbstractThrowableAssert;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -601,5 +602,65 @@ class MisreadingTest {
         Version second = version(truck.formatted(""));
         assertThat(first.load(second.codecs().codec.save(second.load(first.fresh()))))
                 .hasToString("KielBonn");
+    }
+
+    /** The open bug {@code removed-field-beside-a-transient}. */
+    @Test
+    void alsoIfThatHasItsType() throws Exception {
+        String truck = "static class Base { private transient String log; } static class Truck extends Base { %s }"
+                + " Truck truck = new Truck();";
+        Version first = version(truck.formatted("String log;")
+                + " { truck.log = \"Kiel\"; } public String toString() { return \"\" + truck.log; }");
+        Version second = version(truck.formatted(""));
+        Object back = first.load(second.codecs().codec.save(second.load(first.fresh())));
+        assertThat(back.toString()).as("the bug is gone: require Kiel").isNotEqualTo("Kiel");
+        Assumptions.abort("open bug removed-field-beside-a-transient");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SUPPLIER.getAsInt()", "BOXES.get()", "COUNTER.next()", "IDS.next()", "own.next()"})
+    void aHashCodeThatAnotherObjectHasDrawnIsKept(String draw) throws Exception {
+        Version version = version("""
+                interface Ids { int next(); }
+                static class Counter implements Ids { int last; public int next() { return ++last; } }
+                static final Counter COUNTER = new Counter();
+                static final Ids IDS = COUNTER;
+                static final IntSupplier SUPPLIER = COUNTER::next;
+                static final Supplier<Integer> BOXES = COUNTER::next;
+                static class Ticket {
+                    final Counter own = new Counter();
+                    private int hash;
+                    public boolean equals(Object other) { return other == this; }
+                    public int hashCode() { if (hash == 0) hash = %s; return hash; }
+                }
+                Ticket ticket = new Ticket();
+                { ticket.hashCode(); }
+                public String toString() { return "" + ticket.hashCode(); }
+                """.formatted(draw));
+        assertThat(version.load(version.fresh())).hasToString("1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"name.size()", "name.kept()", "Far.SEA.ordinal()", "Far.SEA.hashCode() | 1", "Name.NONE.size()"})
+    void oneThatIsWorkedOutIsNot(String sum) throws Exception {
+        Version version = version("""
+                static class Name {
+                    static final Name NONE = new Name();
+                    int kept;
+                    int size() { return 3; }
+                    int kept() { if (kept == 0) kept = size(); return kept; }
+                }
+                static class Key {
+                    final Name name = new Name();
+                    private int hash;
+                    public boolean equals(Object other) { return other instanceof Key; }
+                    public int hashCode() { if (hash == 0) hash = %s; return hash; }
+                }
+                Key key = new Key();
+                { key.hashCode(); }
+                public String toString() { return "" + key.hash; }
+                """.formatted(sum));
+        assertThat(version.load(version.fresh())).hasToString("0");
     }
 }

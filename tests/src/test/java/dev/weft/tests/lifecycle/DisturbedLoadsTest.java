@@ -25,12 +25,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -280,6 +282,85 @@ class DisturbedLoadsTest {
         gate(dock).add(1);
         Weft.delete(Dock.class, "north");
         assertThat(dock.capacity()).isEqualTo(4);
+    }
+
+    interface Sized {
+        int size();
+    }
+
+    /** As a dock, but its code comes to the unset field in other ways. */
+    @Shared
+    static class Shed implements Sized {
+        private int capacity;
+        private final List<String> goods = new ArrayList<>();
+        private final IntSupplier lambda = () -> capacity;
+        private final Sized inner = new Sized() {
+            @Override
+            public int size() {
+                return capacity;
+            }
+        };
+        private final transient int twice = 2 * capacity;
+
+        Shed() throws Exception {
+            Shed self = this;
+            Box.fresh().locked(self::store);
+            gate(this).add(1);
+            gate(this).awaitCount(2);
+            capacity = 4;
+        }
+
+        synchronized int store() {
+            goods.add("crate");
+            return goods.size();
+        }
+
+        @Override
+        public int size() {
+            return capacity;
+        }
+
+        int byInterface() {
+            return ((Sized) this).size();
+        }
+
+        int byLambda() {
+            return lambda.getAsInt();
+        }
+
+        int byInnerObject() {
+            return inner.size();
+        }
+
+        int byTransient() {
+            return twice;
+        }
+
+        int byReflection() throws ReflectiveOperationException {
+            return Shed.class.getDeclaredField("capacity").getInt(this);
+        }
+    }
+
+    static void useShed() {
+        Weft.get(Shed.class, "shed").size();
+    }
+
+    @Test
+    void norInAnyOtherWay() throws Exception {
+        Shed shed = Weft.get(Shed.class, "shed");
+        Faults.spawn("first-user", DisturbedLoadsTest.class, "useShed");
+        gate(shed).awaitCount(1);
+        Faults.killClient("first-user");
+        assertThat(Weft.start(Retry.DEFAULT, shed::store).join()).isEqualTo(2);
+        List<Callable<?>> reads = List.of(
+                shed::byInterface,
+                shed::byLambda,
+                shed::byInnerObject,
+                shed::byTransient,
+                shed::byReflection,
+                () -> Weft.scan(Shed.class, _ -> true, Shed::size).toList());
+        assertThat(reads).allSatisfy(read -> assertThatThrownBy(read::call).hasMessageContaining("Shed.capacity"));
+        assertThat(Weft.scan(Shed.class, _ -> true, Shed::store)).containsExactly(3);
     }
 
     /** As a dock, but its constructor ends, and gives its field zero. */

@@ -2,6 +2,8 @@ package dev.weft.tests.operations;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weft.PerProcess;
+import dev.weft.RefusedError;
 import dev.weft.Shared;
 import dev.weft.Weft;
 import dev.weft.local.ClusterSpec;
@@ -18,6 +20,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.AtomicStampedReference;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AutoClose;
@@ -102,6 +105,36 @@ class SavedStateViewsTest {
         }
     }
 
+    /** An initialiser gives one of its parts to a static. */
+    @Shared
+    static class Berth {
+        @PerProcess
+        static final AtomicReference<List<String>> LISTED = new AtomicReference<>();
+
+        private final List<String> ships = new ArrayList<>();
+        final transient boolean isListed = list(ships);
+
+        static boolean list(List<String> ships) {
+            LISTED.set(ships);
+            return true;
+        }
+
+        synchronized void moor() {
+            LISTED.get().add("Tern");
+        }
+
+        public static void main(String[] args) {
+            Berth berth = Weft.get(Berth.class, "b");
+            int before = berth.ships.size();
+            try {
+                berth.moor();
+                System.out.println("added " + (berth.ships.size() - before));
+            } catch (RefusedError e) {
+                System.out.println(e.getMessage());
+            }
+        }
+    }
+
     @BeforeAll
     static void start() throws Exception {
         cluster = TestCluster.start(
@@ -114,6 +147,13 @@ class SavedStateViewsTest {
         assertThat(weft("export", Shelf.class.getName()).awaitSuccess())
                 .as("the exported numbers")
                 .contains("7000001", "7000002", "7000003", "7000004", "7000005");
+    }
+
+    @Test
+    void noWriteIsLostInAPartThatALooksInitialiserLeftInAStatic() throws Exception {
+        assertThat(cluster.run(Berth.class).awaitSuccess()).contains("added 1");
+        assertThat(weft("get", Berth.class.getName() + "[b]").awaitSuccess()).contains("Tern");
+        assertThat(cluster.run(Berth.class).awaitSuccess()).containsAnyOf("added 1", "would not be saved");
     }
 
     @Test

@@ -72,6 +72,8 @@ public final class ScratchCopy implements AutoCloseable {
     /** Whether a job has changed the copy after the scan. It stays so, since the same change again would show no difference. */
     private volatile boolean isChangedLate;
 
+    private @Nullable Runnable lastStep;
+
     /** One that has no body yet. */
     public ScratchCopy(SharedType type, Ref ref, Purpose purpose) {
         this.identity = new Identity(type, ref);
@@ -194,9 +196,17 @@ public final class ScratchCopy implements AutoCloseable {
         }
     }
 
+    /** The closing thread runs the step. */
+    public void whenClosed(Runnable step) {
+        lastStep = step;
+    }
+
     @Override
     public void close() {
         maker = null;
         ended.complete(true);
+        if (lastStep != null) {
+            lastStep.run();
+        }
     }
 }

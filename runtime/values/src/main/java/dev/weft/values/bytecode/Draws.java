@@ -5,7 +5,9 @@ import java.lang.classfile.CodeElement;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.BranchInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.OperatorInstruction;
 import java.util.List;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -21,7 +23,7 @@ public final class Draws {
 
     private Draws() {}
 
-    /** It also looks into the method's helpers: those of its own class, and static ones without parameters. */
+    /** It also looks into the method's helpers: those of its own class, and other classes' that have no parameters. */
     public static boolean anyIn(MethodModel method, Function<String, @Nullable ClassModel> classes) {
         return anyIn(method, classes, HELPER_DEPTH);
     }
@@ -41,10 +43,32 @@ public final class Draws {
 
     private static boolean anyIn(MethodModel method, Function<String, @Nullable ClassModel> classes, int depth) {
         ClassModel own = method.parent().orElseThrow();
-        return ClassFiles.code(method).stream()
-                .anyMatch(element -> element instanceof InvokeInstruction call
-                        ? draws(call, own, classes, depth)
-                        : element instanceof Instruction step && step.opcode() == Opcode.PUTSTATIC);
+        boolean afterStatic = false;
+        for (CodeElement element : ClassFiles.code(method)) {
+            if (element instanceof Instruction step) {
+                if (step instanceof InvokeInstruction call
+                        ? asksASupplier(call, afterStatic) || draws(call, own, classes, depth)
+                        : step.opcode() == Opcode.PUTSTATIC) {
+                    return true;
+                }
+                afterStatic = step.opcode() == Opcode.GETSTATIC;
+            }
+        }
+        return false;
+    }
+
+    /** Its code cannot be seen. But the answer of a static's object that is given nothing does not come from the asker's fields. */
+    private static boolean asksASupplier(InvokeInstruction call, boolean afterStatic) {
+        String owner = call.owner().asInternalName();
+        return call.opcode() == Opcode.INVOKEINTERFACE
+                && isQuestion(call)
+                && (owner.matches("java/util/function/(Int|Long|Double)Supplier")
+                        || (afterStatic
+                                && (owner.equals("java/util/function/Supplier") || !owner.startsWith("java/"))));
+    }
+
+    private static boolean isQuestion(InvokeInstruction call) {
+        return call.typeSymbol().parameterCount() == 0 && !call.name().equalsString("hashCode");
     }
 
     private static boolean draws(
@@ -55,16 +79,22 @@ public final class Draws {
                 || !call.typeSymbol().returnType().isPrimitive()) {
             return SOURCES.matcher(owner + "." + call.name().stringValue()).matches();
         }
-        ClassModel helpers = own.thisClass().name().equalsString(owner)
-                ? own
-                : call.opcode() == Opcode.INVOKESTATIC && call.typeSymbol().parameterCount() == 0
-                        ? classes.apply(owner)
-                        : null;
+        boolean isOwn = own.thisClass().name().equalsString(owner);
+        ClassModel helpers = isOwn ? own : isQuestion(call) && !owner.startsWith("[") ? classes.apply(owner) : null;
         return helpers != null
                 && helpers.methods().stream()
                         .anyMatch(helper ->
                                 helper.methodName().equalsString(call.name().stringValue())
                                         && helper.methodTypeSymbol().equals(call.typeSymbol())
-                                        && anyIn(helper, classes, depth - 1));
+                                        && ((!isOwn && counts(helper)) || anyIn(helper, classes, depth - 1)));
+    }
+
+    /** Whether it does arithmetic and assigns a field with no branch, and so at each call. */
+    private static boolean counts(MethodModel method) {
+        List<CodeElement> code = ClassFiles.code(method);
+        return code.stream().noneMatch(BranchInstruction.class::isInstance)
+                && code.stream().anyMatch(OperatorInstruction.class::isInstance)
+                && code.stream()
+                        .anyMatch(element -> element instanceof Instruction step && step.opcode() == Opcode.PUTFIELD);
     }
 }

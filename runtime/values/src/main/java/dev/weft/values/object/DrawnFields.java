@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The added fields to which a load has given a value from chance, a clock or a counter. Only a real load saves such a value, so the
- * object never has the one that a copy gets.
+ * object never has the one that a copy gets. The {@link UnmadeFields} count too, since their zeros are no values either.
  */
 public final class DrawnFields {
     private static final ScopedValue<DrawnFields> WATCHER = ScopedValue.newInstance();

@@ -2,7 +2,7 @@ package dev.weft.values.object;
 
 import dev.weft.values.bytecode.ClassFiles;
 import dev.weft.values.bytecode.ConstructorAnalysis;
-import dev.weft.values.bytecode.FieldReads;
+import dev.weft.values.bytecode.PossibleReads;
 import dev.weft.values.codec.TypeCodec;
 import dev.weft.values.format.Primitive;
 import dev.weft.values.format.TypeLayout.FieldEntry;
@@ -15,9 +15,7 @@ import java.lang.classfile.CodeElement;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
-import java.lang.invoke.MethodType;
 import java.lang.reflect.Member;
-import java.lang.reflect.Method;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -97,6 +95,12 @@ public final class UnmadeFields {
             fields.keySet().retainAll(List.of(names.split(";")));
             LOADED.put(object, new Unmade(fields, new ConcurrentHashMap<>()));
             any = true;
+            DrawnFields unsaved = DrawnFields.maybeWatcher();
+            if (unsaved != null) {
+                fields.values().stream()
+                        .filter(slot -> isZero(slot, object))
+                        .forEach(slot -> unsaved.add(object, slot));
+            }
         }
     }
 
@@ -104,7 +108,8 @@ public final class UnmadeFields {
     public static void requireSetFor(Object body, Member member) {
         Unmade unmade = any ? LOADED.get(body) : null;
         if (unmade != null) {
-            requireSet(body, unmade, unmade.reads.computeIfAbsent(member, _ -> readBy(body.getClass(), member)));
+            requireSet(
+                    body, unmade, unmade.reads.computeIfAbsent(member, _ -> PossibleReads.of(body.getClass(), member)));
         }
     }
 
@@ -118,6 +123,19 @@ public final class UnmadeFields {
         }
     }
 
+    /** The same for code that may read any field. */
+    public static void requireAllSet(Object body) {
+        Unmade unmade = any ? LOADED.get(body) : null;
+        if (unmade != null) {
+            requireSet(
+                    body,
+                    unmade,
+                    unmade.fields.values().stream()
+                            .map(slot -> slot.field().getName())
+                            .collect(Collectors.toSet()));
+        }
+    }
+
     private static void requireSet(Object body, Unmade unmade, Set<String> read) {
         unmade.fields.values().removeIf(slot -> !isZero(slot, body));
         for (FieldSlot slot : unmade.fields.values()) {
@@ -127,20 +145,5 @@ public final class UnmadeFields {
                         + " have it made again.");
             }
         }
-    }
-
-    private static Set<String> readBy(Class<?> type, Member member) {
-        if (!(member instanceof Method method)) {
-            return Set.of(member.getName());
-        }
-        String descriptor = MethodType.methodType(method.getReturnType(), method.getParameterTypes())
-                .descriptorString();
-        List<CodeElement> code = ClassFiles.chain(type).stream()
-                .flatMap(model -> model.methods().stream())
-                .filter(model -> model.methodName().equalsString(method.getName())
-                        && model.methodType().equalsString(descriptor))
-                .flatMap(model -> ClassFiles.code(model).stream())
-                .toList();
-        return FieldReads.of(code, type.getClassLoader());
     }
 }

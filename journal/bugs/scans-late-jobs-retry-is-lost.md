@@ -7,4 +7,4 @@ A model's test found it.
 - **Fix.** After one refusal, every late job of that copy is refused.
 - **Test.** `ScanTest.aLateJobsRetryIsRefusedToo`.
 - **Cost.** A job that only reads such a changed copy is refused too.
-- **Still open.** A first store of the value that the copy has shows no difference either: `scans-late-job-loses-a-store`.
+- **Later.** A first store of the value that the copy has [is refused too](scans-late-job-loses-a-store.md).

@@ -21,6 +21,7 @@ public enum JdkClass {
     DIRECT_METHOD_HANDLE("java.lang.invoke.DirectMethodHandle"),
     FIELD_METHOD_HANDLE("java.lang.invoke.DirectMethodHandle$Accessor"),
     ARRAY_ACCESSOR("java.lang.invoke.MethodHandleImpl$ArrayAccessor"),
+    ADAPTED_VAR_HANDLE("java.lang.invoke.IndirectVarHandle"),
     FIELD_VAR_HANDLE("java.lang.invoke.VarHandleReferences$FieldInstanceReadOnly"),
     INT_UPDATER("java.util.concurrent.atomic.AtomicIntegerFieldUpdater$AtomicIntegerFieldUpdaterImpl"),
     LONG_UPDATER("java.util.concurrent.atomic.AtomicLongFieldUpdater$CASUpdater"),

@@ -51,7 +51,7 @@ final class CopiedParts {
         Ref ref = copy.ref;
         Supplier<RefusedError> refusal = () -> new RefusedError(
                 "This is a part of " + whose + " copy of " + ref
-                        + ", so the change would not be saved. Have the load hook or the initialiser give statics the shared object itself.");
+                        + ", so the change would not be saved. Have the load hook or the initialiser give statics the shared object itself, and a scan leave no job behind.");
         Parts.partsNow(copy).forEach(part -> Parts.freezeCopy(part, refusal));
     }
 }

@@ -137,7 +137,8 @@ final class Scans {
         boolean mayBeKnown =
                 scratch.identity.type.callbacks.hasOnLoad() || CopiedParts.anyHasTransients(scratch.identity);
         if (!mayBeKnown) {
-            scratch.markPrivate(() -> catalog.save(scratch, values));
+            scratch.markPrivate(
+                    () -> catalog.save(scratch, values), () -> CopiedParts.freeze(scratch.identity, "a scan's"));
         }
         return scratch.<byte @Nullable [], RuntimeException>run(() -> {
             try {

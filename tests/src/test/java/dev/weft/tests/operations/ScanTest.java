@@ -20,6 +20,7 @@ import dev.weft.tests.harness.OnCluster;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
@@ -200,7 +201,23 @@ class ScanTest {
         @PerProcess
         static final Map<String, BlockingQueue<IntSupplier>> PUT_OFF = new ConcurrentHashMap<>();
 
+        private final Map<String, Integer> limits = new HashMap<>(Map.of("day", 1));
+        private final int[] peaks = {1};
         private int ticks;
+
+        boolean resetAPartLater(boolean array) {
+            return putOff(Weft.keyOf(this), () -> array ? peaks[0] = 1 : limits.put("day", 1));
+        }
+
+        boolean sumLater() {
+            return putOff(Weft.keyOf(this), () -> {
+                int sum = peaks[0] + limits.get("day") + new ArrayList<>(limits.values()).size();
+                for (Map.Entry<String, Integer> limit : limits.entrySet()) {
+                    sum += limit.getValue();
+                }
+                return sum;
+            });
+        }
 
         static boolean putOff(String key, IntSupplier job) {
             return PUT_OFF.computeIfAbsent(key, _ -> new LinkedBlockingQueue<>())
@@ -454,7 +471,6 @@ class ScanTest {
     }
 
     @Test
-    @KnownBug(value = "scans-late-job-loses-a-store", failsWith = "the tick after a store that was not refused")
     void aLateJobsStoreOfTheCopysOwnValueIsNotLost() {
         String key = prefix;
         Meter real = Weft.get(Meter.class, key);
@@ -470,6 +486,21 @@ class ScanTest {
         } else {
             assertThat(refusal).hasMessageContaining("a scan's copy");
         }
+    }
+
+    @Test
+    void norIsSuchAStoreIntoAPart() {
+        String key = prefix;
+        Meter real = Weft.get(Meter.class, key);
+        real.tick();
+        for (boolean array : new boolean[] {false, true}) {
+            assertThat(Weft.scan(Meter.class, it -> Weft.keyOf(it).equals(key), it -> it.resetAPartLater(array)))
+                    .containsExactly(true);
+            assertThatThrownBy(real::runPutOff).hasMessageContaining("a scan's copy");
+        }
+        assertThat(Weft.scan(Meter.class, it -> Weft.keyOf(it).equals(key), Meter::sumLater))
+                .containsExactly(true);
+        assertThat(real.runPutOff()).isEqualTo(4);
     }
 
     @Test

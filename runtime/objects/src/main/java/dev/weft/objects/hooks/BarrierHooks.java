@@ -256,6 +256,13 @@ public final class BarrierHooks {
         return IndirectCalls.before(invoked, argument, place);
     }
 
+    /** As {@link #invoking}, for a store by a {@code VarHandle}. The target of an adapted one need not be its first argument. */
+    public static @Nullable Object storingByHandle(@Nullable Object handle, @Nullable Object argument, int place) {
+        return handle != null && handle.getClass() == IndirectCalls.ADAPTED_VAR_HANDLE
+                ? IndirectCalls.before(handle, argument, place)
+                : null;
+    }
+
     /** As {@link #invoking}, for a list or an array of all the arguments. */
     public static @Nullable Object invokingWithAll(Object handle, @Nullable Object arguments, int place) {
         if (arguments == null) {

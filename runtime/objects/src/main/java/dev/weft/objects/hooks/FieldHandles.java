@@ -40,6 +40,11 @@ final class FieldHandles {
         MethodHandle checked = MethodHandles.foldArguments(
                 direct,
                 check.asType(MethodType.methodType(void.class, direct.type().parameterType(0))));
+        return standingFor(direct, checked);
+    }
+
+    /** Returns the checked handle, which reflection then takes for the direct one. */
+    static MethodHandle standingFor(MethodHandle direct, MethodHandle checked) {
         DIRECT.put(checked, direct);
         return checked;
     }

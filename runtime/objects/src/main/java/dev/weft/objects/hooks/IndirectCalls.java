@@ -12,6 +12,7 @@ import dev.weft.values.reflect.Classes;
 import dev.weft.values.reflect.Fields;
 import dev.weft.values.reflect.JdkValues;
 import dev.weft.values.reflect.WeakIdentityMap;
+import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandleInfo;
 import java.lang.invoke.MethodHandles;
@@ -34,6 +35,11 @@ final class IndirectCalls {
     private static final Pattern GETTER = Pattern.compile("(get|is)(?!And|Then)[A-Z].*");
     private static final WeakIdentityMap<Contents> CONTENTS = new WeakIdentityMap<>();
 
+    static final Class<?> ADAPTED_VAR_HANDLE = JdkClass.ADAPTED_VAR_HANDLE.get();
+
+    /** Stands for a field updater or the like that is itself called indirectly, so that its field is not known. */
+    private static final Object SOME_ACCESSOR = new Object();
+
     private static final MethodHandle INVOKE = findInvoke();
 
     /** A member that a handle uses on objects of that class. {@code accessor} is null for a method. */
@@ -49,10 +55,16 @@ final class IndirectCalls {
     private IndirectCalls() {}
 
     /** Comes once for each argument, and once with place -1. Returns an object to look at again after the call. */
-    static @Nullable Object before(Object invoked, @Nullable Object argument, int place) {
+    static @Nullable Object before(@Nullable Object invoked, @Nullable Object argument, int place) {
         if (invoked instanceof Method method) {
             if (place == 1 && argument instanceof Object[] all && all.length > 0 && changesFirst(method)) {
                 return BarrierHooks.changingByCall(all[0]);
+            }
+            if (place == 1
+                    && argument instanceof Object[] all
+                    && all.length > 1
+                    && isAccessorsStore(method.getDeclaringClass(), method.getName())) {
+                return storingInto(all[0]);
             }
             return place == 0
                             && argument != null
@@ -60,16 +72,17 @@ final class IndirectCalls {
                     ? BarrierHooks.changingByCall(argument)
                     : null;
         }
-        if (!(invoked instanceof MethodHandle handle)) {
+        if (invoked == null) {
             return null; // the call throws
         }
-        Contents contents = contentsOf(handle);
+        Contents contents = contentsOf(invoked);
         if (place >= 0) {
             return apply(contents, argument);
         }
         // A bound object may lead to any part. And an adapter may run code that saves the frame before its setter
         // stores.
-        boolean hidesChanges = !contents.bound.isEmpty() || (contents.setsAField() && !isDirect(handle));
+        boolean hidesChanges = !contents.bound.isEmpty()
+                || (contents.setsAField() && !(invoked instanceof MethodHandle handle && isDirect(handle)));
         Frame frame = hidesChanges ? CurrentThreads.frame() : null;
         if (frame != null) {
             frame.reach(Frame.ALL_FIELDS); // this mark outlasts a save
@@ -91,6 +104,15 @@ final class IndirectCalls {
 
     private static boolean changesFirst(Method method) {
         return Use.changesFirstArgument(method.getDeclaringClass().getName(), method.getName());
+    }
+
+    private static boolean isAccessorsStore(Class<?> owner, String method) {
+        return owner.getClassLoader() == null && Use.isAccessor(owner.getName()) && Use.isAccessorsStore(method);
+    }
+
+    private static @Nullable Object storingInto(@Nullable Object target) {
+        FieldHooks.reflecting(SOME_ACCESSOR, target, true);
+        return BarrierHooks.changingByReflection(target);
     }
 
     /** Gives a handle that does the same, for a proxy whose calls the JDK makes with no woven code near. */
@@ -136,6 +158,12 @@ final class IndirectCalls {
             if (operand == null || !member.owner.isInstance(operand)) {
                 continue;
             }
+            if (member.accessor == SOME_ACCESSOR) {
+                // Any operand may be the target, but another shared object is taken for the value.
+                Identity shared = Identity.of(operand);
+                changed = shared == null || shared.frame() != null ? storingInto(operand) : changed;
+                continue;
+            }
             if (member.accessor != null) {
                 FieldHooks.reflecting(member.accessor, operand, member.writes);
             }
@@ -158,11 +186,16 @@ final class IndirectCalls {
                 FieldHandles.unchecked(handle).getClass());
     }
 
-    private static Contents contentsOf(MethodHandle handle) {
+    /** Takes a {@code MethodHandle}, or an adapted {@code VarHandle}. The call's own hooks report a memory segment. */
+    private static Contents contentsOf(Object handle) {
         Contents contents = CONTENTS.get(handle);
         if (contents == null) {
             contents = new Contents(new ArrayList<>(), new ArrayList<>());
-            collect(handle, contents);
+            if (!(handle instanceof VarHandle variable)) {
+                collect(handle, contents);
+            } else if (variable.coordinateTypes().indexOf(MemorySegment.class) != 0) {
+                collect(variable.toMethodHandle(VarHandle.AccessMode.SET), contents);
+            }
             CONTENTS.put(handle, contents);
         }
         return contents;
@@ -205,6 +238,9 @@ final class IndirectCalls {
         if (kind == MethodHandleInfo.REF_getField || kind == MethodHandleInfo.REF_putField) {
             into.members.add(new Member(
                     owner, info.reflectAs(Field.class, JdkAccess.LOOKUP), kind == MethodHandleInfo.REF_putField));
+        } else if (isAccessorsStore(owner, info.getName())
+                && info.getMethodType().parameterCount() > 1) {
+            into.members.add(new Member(Object.class, SOME_ACCESSOR, true));
         } else if (Classes.isJdk(owner) && !Modifier.isStatic(info.getModifiers())) {
             into.members.add(new Member(owner, null, mayWrite(info.getName())));
         } else if (Use.changesFirstArgument(owner.getName(), info.getName())

@@ -5,12 +5,18 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
+import java.util.Arrays;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import org.jspecify.annotations.Nullable;
 
 /** Sends the methods of locks and monitors to their {@link Substitutes} also when they are called by reflection or by a handle. */
 public final class InvocationHooks {
+    private static final Set<String> LOCKING = Set.of("lock", "lockInterruptibly", "tryLock", "unlock");
+
+    private static final MethodHandle IS_LOCK = findIsLock();
+
     private InvocationHooks() {}
 
     /** The method to invoke in this one's place. */
@@ -59,7 +65,36 @@ public final class InvocationHooks {
     static MethodHandle substituted(MethodHandle handle, String name) throws IllegalAccessException {
         MethodType type = handle.type();
         MethodHandle substitute = maybeSubstitute(type.parameterType(0), name, type.dropParameterTypes(0, 1));
-        return substitute == null ? handle : substitute.asType(type);
+        return substitute == null ? substitutedForLocks(handle, name) : substitute.asType(type);
+    }
+
+    /** The receiver of an interface or an abstract class may be a lock, which shows only at each call. */
+    private static MethodHandle substitutedForLocks(MethodHandle handle, String name) throws IllegalAccessException {
+        MethodType type = handle.type();
+        Class<?> receiver = type.parameterType(0);
+        Method substitute = LOCKING.contains(name) && isAbstractIn(receiver, name)
+                ? find(name, type.changeParameterType(0, Lock.class))
+                : null;
+        if (substitute == null) {
+            return handle;
+        }
+        MethodHandle isLock = IS_LOCK.asType(MethodType.methodType(boolean.class, receiver));
+        MethodHandle ofLock = MethodHandles.lookup().unreflect(substitute).asType(type);
+        return FieldHandles.standingFor(handle, MethodHandles.guardWithTest(isLock, ofLock, handle));
+    }
+
+    private static boolean isAbstractIn(Class<?> type, String name) {
+        return Arrays.stream(type.getMethods())
+                .anyMatch(method -> method.getName().equals(name) && Modifier.isAbstract(method.getModifiers()));
+    }
+
+    private static MethodHandle findIsLock() {
+        try {
+            return MethodHandles.lookup()
+                    .bind(Lock.class, "isInstance", MethodType.methodType(boolean.class, Object.class));
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError(e.getMessage(), e);
+        }
     }
 
     /** The same for a static method of that class. */

@@ -51,6 +51,13 @@ public final class ThreadHooks {
         TaskSignals.publishingIn(target);
     }
 
+    /** Before a change to a {@code StringBuffer}. */
+    public static void appending(@Nullable Object buffer) {
+        if (buffer != null) {
+            TaskSignals.appending(buffer);
+        }
+    }
+
     public static void poll() {
         if (Attention.wanted()) {
             attend();

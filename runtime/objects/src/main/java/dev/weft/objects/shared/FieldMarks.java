@@ -6,20 +6,26 @@ import dev.weft.thread.state.Frame;
 /** Notes in a frame which of its body's fields have been used. */
 public final class FieldMarks {
     /** Stands in for a frame in plain objects. Its masks are full, so nobody writes to it. */
-    public static final Frame PLAIN = new Frame(Ref.of("", ""));
+    public static final Frame PLAIN = notingOnlyStores();
 
     static {
         PLAIN.written = -1;
-        PLAIN.reached = -1;
-        PLAIN.filled = -1;
-        PLAIN.readOnly = -1;
-        PLAIN.read = -1;
-        PLAIN.hasRead = true;
-        PLAIN.hasReadUnmarked = true;
-        PLAIN.keepsPart = true;
     }
 
     private FieldMarks() {}
+
+    /** As {@link #PLAIN}, but woven code marks in it the fields that it assigns. */
+    static Frame notingOnlyStores() {
+        Frame frame = new Frame(Ref.of("", ""));
+        frame.reached = -1;
+        frame.filled = -1;
+        frame.readOnly = -1;
+        frame.read = -1;
+        frame.hasRead = true;
+        frame.hasReadUnmarked = true;
+        frame.keepsPart = true;
+        return frame;
+    }
 
     /** A method begins to run in the frame. */
     static void met(Frame frame) {

@@ -304,8 +304,12 @@ public final class Identity {
     }
 
     private @Nullable Frame findFrame() {
-        if (loader == Thread.currentThread() || scratchHere() != null) {
+        if (loader == Thread.currentThread()) {
             return FieldMarks.PLAIN;
+        }
+        ScratchCopy copy = scratchHere();
+        if (copy != null) {
+            return copy.marks();
         }
         Frame frame = body == null ? null : CurrentThreads.frame();
         if (frame == null || !frame.ref().equals(ref) || frame.body() != body) {

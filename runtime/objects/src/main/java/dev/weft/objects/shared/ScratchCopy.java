@@ -3,6 +3,7 @@ package dev.weft.objects.shared;
 import dev.weft.RefusedError;
 import dev.weft.model.Ref;
 import dev.weft.thread.jvm.ThreadLocals;
+import dev.weft.thread.state.Frame;
 import dev.weft.values.codec.KeyUse;
 import java.util.Arrays;
 import java.util.Objects;
@@ -69,6 +70,12 @@ public final class ScratchCopy implements AutoCloseable {
     /** Encodes the copy. Null unless it is {@linkplain #markPrivate private}. */
     private volatile @Nullable Supplier<byte[]> state;
 
+    /** Has the write barrier refuse each change to the copy's parts. Null once that is done. */
+    private volatile @Nullable Runnable freezeOfParts;
+
+    /** Notes the fields that are assigned after the scan. A comparison would miss a store of the value that the copy has. */
+    private final Frame lateStores = FieldMarks.notingOnlyStores();
+
     /** Whether a job has changed the copy after the scan. It stays so, since the same change again would show no difference. */
     private volatile boolean isChangedLate;
 
@@ -120,8 +127,14 @@ public final class ScratchCopy implements AutoCloseable {
         return maker == Thread.currentThread() || current() == this;
     }
 
+    /** The frame in which code that uses the copy as a plain object makes its marks. */
+    Frame marks() {
+        return ended.isDone() ? lateStores : FieldMarks.PLAIN;
+    }
+
     /** Its load has run no code that could have given it to others. */
-    public void markPrivate(Supplier<byte[]> encoder) {
+    public void markPrivate(Supplier<byte[]> encoder, Runnable freezeParts) {
+        freezeOfParts = freezeParts;
         state = encoder;
     }
 
@@ -139,9 +152,14 @@ public final class ScratchCopy implements AutoCloseable {
         if (encoder == null || !ended.isDone() || current() == this) {
             return run(code);
         }
+        Runnable freeze = freezeOfParts;
+        if (freeze != null) {
+            freeze.run(); // jobs that begin together each do it
+            freezeOfParts = null;
+        }
         byte[] before = encoder.get();
         T result = run(code);
-        if (isChangedLate || !Arrays.equals(before, encoder.get())) {
+        if (isChangedLate || lateStores.written != 0 || !Arrays.equals(before, encoder.get())) {
             isChangedLate = true;
             throw new RefusedError("This code was made by a scan's copy of " + identity.ref
                     + ", and has changed that copy after the scan, so the change is not saved."

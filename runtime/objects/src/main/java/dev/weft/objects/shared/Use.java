@@ -30,6 +30,23 @@ public enum Use {
             binarySearch|equals|hashCode|mismatch|spliterator|stream|toString|disjoint|enumeration|frequency|\
             (lastI|i)ndexOfSubList|list|max|min|nCopies|reverseOrder""");
 
+    private static final Pattern ACCESSOR = Pattern.compile("""
+            java.lang.reflect.(Field|Array)|java.lang.invoke.VarHandle|(sun|jdk.internal).misc.Unsafe|\
+            java.util.concurrent.atomic.\\w*Updater""");
+
+    private static final Pattern ACCESSORS_STORE =
+            Pattern.compile("(set|put|getAnd|compareAnd|weakCompare|lazySet|\\w+AndGet).*");
+
+    /** Whether the class's methods reach into the fields or the elements of their first argument. Its name may have dots or slashes. */
+    public static boolean isAccessor(String className) {
+        return ACCESSOR.matcher(className).matches();
+    }
+
+    /** Whether such a class's method of this name stores there. */
+    public static boolean isAccessorsStore(String method) {
+        return ACCESSORS_STORE.matcher(method).matches();
+    }
+
     /** Whether it is a method of {@code Arrays} or {@code Collections} that may change its first argument. */
     public static boolean changesFirstArgument(String className, String method) {
         return (className.equals("java.util.Arrays") || className.equals("java.util.Collections"))

@@ -82,6 +82,16 @@ public final class TaskSignals {
         }
     }
 
+    /** As {@link #publishing}, for a {@code StringBuffer}. Most are scratch, so only a task that has something new saves for one. */
+    public static void appending(Object buffer) {
+        Frame frame = any && !FrameMemo.isInNoFrame() ? CurrentThreads.frame() : null;
+        if (frame != null
+                && frame.tasks().isVisiting()
+                && (frame.hasSeenChanges() || TaskRun.current().changesUnseen)) {
+            publishingIn(buffer);
+        }
+    }
+
     /** As {@link #publishing}, whatever the object's class. A change to a part is saved by whoever reads it. */
     public static void publishingIn(@Nullable Object via) {
         Threads threads = CurrentThreads.maybe();

@@ -85,10 +85,6 @@ public final class JdkEffects {
     private static final Pattern CONSUMED = Pattern.compile(
             "Ljava/(util/(Random|random/RandomGenerator)|lang/(StringBuilder|StringBuffer|Appendable));");
 
-    private static final Pattern ACCESSOR = Pattern.compile("""
-            java/lang/reflect/(Field|Array)|java/lang/invoke/VarHandle|(sun|jdk/internal)/misc/Unsafe|\
-            java/util/concurrent/atomic/\\w*Updater""");
-
     private static final ClassDesc SEGMENT = ClassDesc.of("java.lang.foreign.MemorySegment");
 
     private static final ClassDesc PACKET = ClassDesc.of("java.net.DatagramPacket");
@@ -126,11 +122,8 @@ public final class JdkEffects {
         if (owner.equals("java/util/Arrays") || owner.equals("java/util/Collections")) {
             return index == 0 ? Use.changesFirstArgument(Names.dotted(owner), method) : method.equals("shuffle");
         }
-        if (ACCESSOR.matcher(owner).matches()) {
-            return method.equals("copyMemory")
-                    ? index == 2
-                    : index == 0
-                            && Names.matches(method, "(set|put|getAnd|compareAnd|weakCompare|lazySet|\\w+AndGet).*");
+        if (isAccessor(owner)) {
+            return method.equals("copyMemory") ? index == 2 : index == 0 && Use.isAccessorsStore(method);
         }
         if (owner.equals("java/lang/foreign/MemorySegment")) {
             return method.equals("copy")
@@ -214,7 +207,7 @@ public final class JdkEffects {
 
     /** Whether the type's methods reach into the fields or the elements of their first argument. */
     public static boolean isAccessor(String owner) {
-        return ACCESSOR.matcher(owner).matches();
+        return Use.isAccessor(owner);
     }
 
     /** Whether the method fills an array that a callback has given it, and returns that. */
@@ -278,7 +271,7 @@ public final class JdkEffects {
 
     /** Whether all that a method outside the JDK's plain classes does to its arguments is told by {@link #changesArgument}. */
     public static boolean isKnown(String owner, String method) {
-        return ACCESSOR.matcher(owner).matches()
+        return isAccessor(owner)
                 || Names.matches(
                         owner, "java/lang/(Inheritable)?ThreadLocal|java/util/logging/.*|java/lang/System\\$Logger")
                 || (owner.startsWith("java/io/") && Names.matches(method, "(write|print|append|format).*"));

@@ -1,5 +1,6 @@
 package dev.weft.weave.rewrite;
 
+import dev.weft.objects.shared.Use;
 import dev.weft.values.bytecode.Listing;
 import dev.weft.values.bytecode.Operands;
 import dev.weft.weave.analysis.CacheStores;
@@ -491,7 +492,11 @@ final class ChangeSites {
             site.hook("generating");
         }
         if (JdkEffects.invokes(call.owner().asInternalName(), call.name().stringValue())) {
-            reportInvocation(call);
+            reportInvocation(call, call.name().equalsString("invokeWithArguments") ? "invokingWithAll" : "invoking");
+        } else if (call.owner().name().equalsString("java/lang/invoke/VarHandle")
+                && call.opcode() != Opcode.INVOKESTATIC
+                && Use.isAccessorsStore(call.name().stringValue())) {
+            reportInvocation(call, "storingByHandle");
         }
         changesUnknown = JdkEffects.changesUnknown(
                 call.owner().asInternalName(), call.name().stringValue(), type);
@@ -546,9 +551,8 @@ final class ChangeSites {
     }
 
     /** Only the method or the handle can tell what it changes, so it is shown with each argument, and once with none. */
-    private void reportInvocation(InvokeInstruction call) {
+    private void reportInvocation(InvokeInstruction call, String hook) {
         MethodTypeDesc type = call.typeSymbol();
-        String hook = call.name().equalsString("invokeWithArguments") ? "invokingWithAll" : "invoking";
         int[] slots = site.storeArguments(type);
         for (int i = -1; i < slots.length; i++) {
             if (i < 0 || !type.parameterType(i).isPrimitive()) {

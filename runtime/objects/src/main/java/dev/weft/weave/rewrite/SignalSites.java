@@ -82,6 +82,12 @@ final class SignalSites {
         if (hasReceiver && JdkEffects.isAccessor(owner) && showTarget(call, owner, name)) {
             return;
         }
+        if (hasReceiver && owner.equals("java/lang/StringBuffer")) {
+            if (signals(owner, name)) {
+                showReceiver(call, "appending");
+            }
+            return;
+        }
         boolean isContainer = hasReceiver && isContainer(owner);
         if (HANDS_ON.matcher(owner + "." + name).matches()
                 || HandOvers.spawns(site.owner.hierarchy, owner, name, call.typeSymbol())) {

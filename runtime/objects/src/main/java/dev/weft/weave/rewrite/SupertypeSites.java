@@ -16,11 +16,13 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Weaves a call on an interface that may stand for a lock, a semaphore or another class of the JDK's whose calls get
+ * Weaves a call on an interface or an abstract class that may stand for a lock, a semaphore or another class of the JDK's whose calls get
  * code of their own. Only the receiver can tell, so the call becomes
  * {@code receiver instanceof Lock lock ? bridge(lock) : the call itself}. The bridge calls the method by the JDK's type.
  */
 final class SupertypeSites {
+    private static final String LOCK = "java/util/concurrent/locks/Lock";
+
     private SupertypeSites() {}
 
     /**
@@ -28,13 +30,20 @@ final class SupertypeSites {
      * bridge, and a process of 0.5.0 cannot read it then.
      */
     static boolean mayLock(Hierarchy hierarchy, Opcode opcode, String owner, String name, MethodTypeDesc type) {
-        return hiddenOwners(hierarchy, opcode, owner, name, type).stream()
-                .anyMatch(jdk -> jdk.startsWith("java/util/concurrent/locks/") || jdk.equals(PermitSites.SEMAPHORE));
+        return opcode == Opcode.INVOKEINTERFACE
+                && hiddenOwners(hierarchy, opcode, owner, name, type).stream()
+                        .anyMatch(jdk ->
+                                jdk.startsWith("java/util/concurrent/locks/") || jdk.equals(PermitSites.SEMAPHORE));
     }
 
     /** The JDK's types that the receiver may have besides the named one, and that would change how the call is woven. */
     private static List<String> hiddenOwners(
             Hierarchy hierarchy, Opcode opcode, String owner, String name, MethodTypeDesc type) {
+        if (opcode == Opcode.INVOKEVIRTUAL) {
+            return Substitutions.receiversOf(name, type).contains(LOCK) && isLeftToSubclasses(hierarchy, owner, name)
+                    ? List.of(LOCK)
+                    : List.of();
+        }
         // A future cannot inherit its get as a supplier's, since that throws no checked exception.
         if (opcode != Opcode.INVOKEINTERFACE || owner.equals("java/util/function/Supplier")) {
             return List.of();
@@ -44,6 +53,14 @@ final class SupertypeSites {
             owners.add(PermitSites.SEMAPHORE);
         }
         return owners.stream().anyMatch(jdk -> hierarchy.isSubtype(owner, jdk)) ? List.of() : owners;
+    }
+
+    /** Whether the method is abstract in a class that is no lock itself. */
+    private static boolean isLeftToSubclasses(Hierarchy hierarchy, String type, String method) {
+        return hierarchy.wovenChain(type).stream()
+                        .anyMatch(info -> info.abstractMethods().contains(method))
+                && !hierarchy.isShareable(type)
+                && !hierarchy.isSubtype(type, LOCK);
     }
 
     /** Comes before all other code for the call. Returns the label to bind after all that, if there is one. */

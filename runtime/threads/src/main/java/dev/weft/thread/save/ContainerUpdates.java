@@ -80,10 +80,15 @@ public final class ContainerUpdates {
     /** Whether the frame puts off its own saves. In a plain container that is whole, it would else save once for each element. */
     static boolean isMidway(Frame frame) {
         return frame.updates().innermost() != null
-                && (!containers(frame, true).isEmpty()
+                && (isTorn(frame)
                         || containers(frame, false).stream()
                                 .anyMatch(
                                         each -> each.getClass().getPackageName().equals("java.util")));
+    }
+
+    /** Whether a container that the frame is updating may be half done just now. */
+    static boolean isTorn(Frame frame) {
+        return frame.updates().innermost() != null && !containers(frame, true).isEmpty();
     }
 
     /** Comes before any look at the live state. */

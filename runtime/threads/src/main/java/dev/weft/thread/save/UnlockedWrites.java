@@ -222,7 +222,7 @@ public final class UnlockedWrites {
             kept.saveIfSeenBy(frame);
             saveIfStranger(frame);
         }
-        if (frame != null && !ContainerUpdates.isMidway(frame) && !frame.isInHold() && !leavesSaveToCaller(frame)) {
+        if (frame != null && !putsOffCheckpoint(frame) && !frame.isInHold() && !leavesSaveToCaller(frame)) {
             try {
                 if (!saveOrOwe(frame)) {
                     saveSignalled(frame);
@@ -239,6 +239,12 @@ public final class UnlockedWrites {
         }
     }
 
+    /** A task may signal from an update's callback, so it saves there if it has something new and the container is whole. */
+    private static boolean putsOffCheckpoint(Frame frame) {
+        return ContainerUpdates.isMidway(frame)
+                && (!frame.tasks().isVisiting() || ContainerUpdates.isTorn(frame) || !frame.hasSeenChanges());
+    }
+
     /** The call is about to signal outside its object. */
     public void signalling(Frame call, boolean savesOwn) {
         if (call.isPaused()) {
@@ -249,10 +255,7 @@ public final class UnlockedWrites {
             return;
         }
         saveIfStranger(call);
-        if (call.savesForItself()
-                && !KeptWrites.isInUpdate(call)
-                && needsSave(call)
-                && new ForCall(call).tryBy(call.segment)) {
+        if (call.savesForItself() && needsSave(call) && new ForCall(call).tryBy(call.segment)) {
             call.markSavedForSignal();
             entered(call);
         }
@@ -290,7 +293,7 @@ public final class UnlockedWrites {
                 || resident.holder() != frame.segment
                 || frame.isDead()
                 || resident.isDeletedInHold()
-                || KeptWrites.isInUpdate(frame)
+                || isInStrangersUpdate(frame)
                 || !resident.maySave(frame)) {
             return false;
         }
@@ -299,6 +302,16 @@ public final class UnlockedWrites {
             frame.markSaved();
         }
         return true;
+    }
+
+    /** A stranger saves once its own update is over. It cannot wait for the holder's, since its future completes when it ends. */
+    private static boolean isInStrangersUpdate(Frame stranger) {
+        for (Frame frame = stranger; frame != null; frame = frame.outer) {
+            if (frame.resident == stranger.resident && frame.tasks().isStranger() && ContainerUpdates.isTorn(frame)) {
+                return true;
+            }
+        }
+        return ContainerUpdates.isMidway(stranger) && !stranger.hasSeenChanges();
     }
 
     /** The rule's cases 2 and 3, with the marks of the holder's own frames for its changes. A refusal leaves the writes to the hold. */
@@ -455,7 +468,7 @@ public final class UnlockedWrites {
         Frame caller = frame.saves().log() == null ? frame.tasks().parent() : null;
         boolean isStep = caller != null;
         for (Frame outer = frame.outer; outer != null && caller == null; outer = outer.outer) {
-            caller = outer.resident == frame.resident && ContainerUpdates.isMidway(outer) ? outer : null;
+            caller = outer.resident == frame.resident && savesFor(outer, frame) ? outer : null;
         }
         if (caller == null) {
             return false;
@@ -469,6 +482,12 @@ public final class UnlockedWrites {
                     isSurelyClean(frame) ? 0 : frame.touched() | frame.saves().saving());
             return true;
         }
+    }
+
+    /** A stage that a callback runs completes its future when it ends, so it saves for itself if the container is whole. */
+    private static boolean savesFor(Frame updater, Frame inner) {
+        boolean isStage = inner.tasks().isVisiting() && inner.outer != null && inner.outer.resident == inner.resident;
+        return isStage ? ContainerUpdates.isTorn(updater) : ContainerUpdates.isMidway(updater);
     }
 
     /** A call tells of its write by returning, so it leaves this save until then. A task may tell by leaving the lock, so it waits if it can. True if it has saved the whole object. */

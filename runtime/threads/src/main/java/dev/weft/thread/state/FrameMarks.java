@@ -136,8 +136,13 @@ public abstract sealed class FrameMarks extends FrameTimes permits FramePath {
 
     /** Whether the call may have a change that its next signal would tell of. One that only goes on reading has none. */
     public final boolean hasNewsForSignal() {
+        return seenSinceSignal ? hasSeenChanges() : touched() != 0;
+    }
+
+    /** Whether it has an unsaved change that the barrier has seen. A task's parts are claimed, so that is each which woven code makes. */
+    public final boolean hasSeenChanges() {
         FrameSaves saves = frame().saves();
-        return (seenSinceSignal ? changed() | saves.owed() | saves.hidden() : touched()) != 0;
+        return (changed() | saves.owed() | saves.hidden()) != 0;
     }
 
     /** False once the call has counted that many, which must fit a byte. */

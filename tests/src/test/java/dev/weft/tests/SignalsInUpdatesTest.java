@@ -1,0 +1,252 @@
+package dev.weft.tests;
+
+import static dev.weft.tests.harness.Promises.EVENTUALLY;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weft.LogicalThread;
+import dev.weft.Shared;
+import dev.weft.Weft;
+import dev.weft.tests.harness.Box;
+import dev.weft.tests.harness.KnownBug;
+import dev.weft.tests.harness.OnCluster;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A write is saved before its signal, also if that comes from a callback of a collection, or goes by a {@code StringBuffer}. */
+@OnCluster
+class SignalsInUpdatesTest {
+    private static final Map<String, Wire> WIRES = new ConcurrentHashMap<>();
+
+    /** What one object's code shares with the rest of its node. */
+    private static final class Wire {
+        final CountDownLatch told = new CountDownLatch(1);
+        final StringBuffer text = new StringBuffer();
+        final CompletableFuture<Integer> news = new CompletableFuture<>();
+        CompletableFuture<?> stage;
+        volatile boolean isOver;
+
+        /** A spin is no signal, as a wait would be. */
+        void stay() {
+            while (!isOver) {
+                Thread.onSpinWait();
+            }
+        }
+
+        void tellAndStay() {
+            told.countDown();
+            stay();
+        }
+    }
+
+    private static Wire wire(String key) {
+        return WIRES.computeIfAbsent(key, _ -> new Wire());
+    }
+
+    enum Update {
+        COMPUTE,
+        REMOVE_IF,
+        REPLACE_ALL,
+        SORT
+    }
+
+    @Shared
+    static class Ledger {
+        private final List<Integer> items = new ArrayList<>(List.of(2, 1));
+        private final Map<String, Integer> counts = new ConcurrentHashMap<>();
+        private int paid;
+
+        @SuppressWarnings("UnusedVariable")
+        private Object spoiler;
+
+        private void within(Update update, Wire wire, Runnable callback) {
+            Comparator<Integer> order = (one, other) -> {
+                callback.run();
+                return one - other;
+            };
+            switch (update) {
+                case COMPUTE -> counts.compute("a", (_, _) -> order.compare(1, 0));
+                case REMOVE_IF -> items.removeIf(item -> order.compare(item, 1) == 0);
+                case REPLACE_ALL -> items.replaceAll(item -> order.compare(item, -1));
+                case SORT -> items.sort(order);
+            }
+        }
+
+        void pay(Update update) {
+            Wire wire = wire(Weft.keyOf(this));
+            within(update, wire, () -> {
+                paid = 1;
+                wire.tellAndStay();
+            });
+        }
+
+        void payByTask(Update update) {
+            CompletableFuture.runAsync(() -> pay(update)).join();
+        }
+
+        void payByTaskAndAppend() {
+            Wire wire = wire(Weft.keyOf(this));
+            CompletableFuture.runAsync(() -> {
+                        paid = 1;
+                        wire.text.append("paid");
+                        wire.stay();
+                    })
+                    .join();
+        }
+
+        void subscribe() {
+            Wire wire = wire(Weft.keyOf(this));
+            wire.stage = wire.news.thenAccept(amount -> paid = amount);
+        }
+
+        void publishAndStay(Update update) {
+            Wire wire = wire(Weft.keyOf(this));
+            within(update, wire, () -> {
+                wire.news.complete(1);
+                wire.stay();
+            });
+        }
+
+        synchronized void publishInVain(Update update) {
+            Wire wire = wire(Weft.keyOf(this));
+            within(update, wire, () -> wire.news.complete(1));
+            wire.stage.join();
+            spoiler = new ThreadLocal<>();
+        }
+
+        /** Each of these would be a pass over the state, if it saved. */
+        int signalOften(int times) {
+            Wire wire = wire(Weft.keyOf(this));
+            return CompletableFuture.supplyAsync(() -> {
+                        items.addAll(IntStream.range(0, times).boxed().toList());
+                        items.removeIf(item -> {
+                            wire.told.countDown();
+                            return item % 2 == 0;
+                        });
+                        items.sort((one, other) -> {
+                            wire.told.countDown();
+                            return other - one;
+                        });
+                        items.forEach(wire.text::append);
+                        return items.size();
+                    })
+                    .join();
+        }
+
+        synchronized String show() {
+            return paid + " " + items + " " + counts;
+        }
+    }
+
+    private final String tag = "{" + UUID.randomUUID() + "}";
+
+    private Ledger fresh() {
+        Ledger ledger = Weft.get(Ledger.class, tag + UUID.randomUUID());
+        ledger.show();
+        return ledger;
+    }
+
+    /** What a crash would leave of the payment, once another object has heard of it. */
+    private int savedOnceHeard(Ledger ledger, Runnable call) throws Exception {
+        String key = Weft.keyOf(ledger);
+        Box neighbour = Weft.get(Box.class, tag);
+        LogicalThread<?> caller = Weft.start(() -> {
+            call.run();
+            return null;
+        });
+        try {
+            neighbour.call(() -> {
+                Wire wire = wire(key);
+                while (wire.told.getCount() > 0
+                        && wire.text.isEmpty()
+                        && (wire.stage == null || !wire.stage.isDone())) {
+                    Thread.sleep(1);
+                }
+                return null;
+            });
+            return Weft.scan(Ledger.class, it -> Weft.keyOf(it).equals(key), it -> it.paid)
+                    .findFirst()
+                    .orElseThrow();
+        } finally {
+            neighbour.call(() -> wire(key).isOver = true);
+            caller.join();
+        }
+    }
+
+    private interface Scene {
+        int saved(Ledger ledger, Update update) throws Exception;
+    }
+
+    private void assertSavedIn(List<Update> updates, Scene scene) throws Exception {
+        List<Update> unsaved = new ArrayList<>();
+        for (Update update : updates) {
+            if (scene.saved(fresh(), update) != 1) {
+                unsaved.add(update);
+            }
+        }
+        assertThat(unsaved).as("the updates that kept a write unsaved").isEmpty();
+    }
+
+    private static List<Update> allButASort() {
+        return Stream.of(Update.values())
+                .filter(update -> update != Update.SORT)
+                .toList();
+    }
+
+    @Test
+    void aTaskSavesBeforeItSignalsFromACallback() throws Exception {
+        assertSavedIn(allButASort(), (ledger, update) -> savedOnceHeard(ledger, () -> ledger.payByTask(update)));
+    }
+
+    @Test
+    void soDoesACall() throws Exception {
+        assertSavedIn(allButASort(), (ledger, update) -> savedOnceHeard(ledger, () -> ledger.pay(update)));
+    }
+
+    @Test
+    @KnownBug(value = "signal-inside-a-sort", failsWith = "the updates that kept a write unsaved")
+    void soDoesATaskThatIsSortingAListOfTheState() throws Exception {
+        assertSavedIn(List.of(Update.SORT), (ledger, update) -> savedOnceHeard(ledger, () -> ledger.payByTask(update)));
+    }
+
+    @Test
+    void aStageThatACallbackRunsIsSavedWhenItEnds() throws Exception {
+        assertSavedIn(allButASort(), (ledger, update) -> {
+            ledger.subscribe();
+            return savedOnceHeard(ledger, () -> ledger.publishAndStay(update));
+        });
+    }
+
+    @Test
+    void aStageThatAHoldersCallbackRunsIsNotUndoneWithTheHold() {
+        for (Update update : List.of(Update.values())) {
+            Ledger ledger = fresh();
+            ledger.subscribe();
+            assertThatThrownBy(() -> ledger.publishInVain(update)).hasMessageContaining("Ledger.spoiler");
+            assertThat(ledger.show()).as("%s", update).isEqualTo("1 [2, 1] {}");
+        }
+    }
+
+    @Test
+    void aTaskSavesBeforeItAppendsToAStringBuffer() throws Exception {
+        Ledger ledger = fresh();
+        assertThat(savedOnceHeard(ledger, ledger::payByTaskAndAppend)).isOne();
+    }
+
+    @Test
+    void aTaskThatOnlyGoesOnSignallingDoesNotSaveEachTime() {
+        Ledger ledger = fresh();
+        assertThat(CompletableFuture.supplyAsync(() -> ledger.signalOften(200_000)))
+                .succeedsWithin(EVENTUALLY)
+                .isEqualTo(100_001);
+    }
+}

@@ -56,7 +56,7 @@ public class MissingEntriesTest {
             new Entry("JdkEffects", "getThenReset", "setValue"),
             new Entry("JdkEffects", "forEachRemaining", "getOrDefault"),
             new Entry("JdkEffects", "random/RandomGenerator", "Appendable"),
-            new Entry("JdkEffects", "misc/Unsafe", "Array"),
+            new Entry("Use", "misc.Unsafe", "Array"),
             new Entry("JdkEffects", ")Consumer", "Int"),
             new Entry("JdkEffects", "", "drainTo"),
             new Entry("JdkEffects$Inherited", "", "AtomicInteger"),

@@ -30,7 +30,7 @@ import org.junit.jupiter.api.Test;
 class IndirectWritesTest {
     private static final Map<String, Object> LENT = new ConcurrentHashMap<>();
 
-    private interface Store {
+    interface Store {
         void run() throws Throwable;
     }
 
@@ -164,7 +164,7 @@ class IndirectWritesTest {
             MethodHandles.Lookup lookup = MethodHandles.lookup();
             MethodHandle lock = lookup.findVirtual(Guard.class, "lock", methodType(void.class));
             assertThat(lookup.revealDirect(lock).getName()).isEqualTo("lock");
-            Guard noLock = () -> value++;
+            Guard noLock = () -> value = 1;
             lock.invokeExact(noLock);
             lock.invokeExact((Guard) bolt);
         }

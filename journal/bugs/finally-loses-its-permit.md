@@ -17,7 +17,7 @@ release, if the release was in `Weft.uncancellable`, or if a resource such as `n
 
 **Cost.** More reading of class files, once for each place that takes a permit. A release in only some arms of a `switch` in the `finally` now counts as conditional, like one in an `if`.
 
-**Left open.** A plain helper counts even if it releases by a condition (`helper-frees-a-handed-on-permit`). To demand a sure release there would lose the permits of helpers that choose a semaphore, or that test for null.
+**Left to [a later fix](helper-frees-a-handed-on-permit.md).** A plain helper counted even if it released by a condition.
 
 **A doubt about a test.** The [earlier fix](permit-too-many.md) changed the program of `aFailoverDoesNotDoubleAPermitThatARunningCallHasHandedOn`. The old one released its permit twice, in a `finally` and from outside,
 so it has a permit too many with no failover too. `aPermitThatIsReleasedTwiceCountsTheSameWithAndWithoutAFailover` now runs it both ways.

@@ -10,7 +10,6 @@ import dev.weft.Shared;
 import dev.weft.ThreadFailedError;
 import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
-import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
 import java.util.EnumMap;
 import java.util.EnumSet;
@@ -36,13 +35,21 @@ class ReleasingFinallysTest {
         WRAPPER,
         WRAPPER_OF_A_FACTORY,
         WRAPPER_IN_A_FINALLY,
+        HELPER_IF_TAKEN,
+        HELPER_THAT_CHOOSES,
+        HELPER_THAT_TESTS_FOR_NULL,
+        HELPER_OF_A_FIELD_THAT_MAY_BE_NULL,
+        HELPER_IN_BOTH_ARMS_OF_A_RECURSION,
         AFTER_A_BLOCK_UNLESS_HANDED_ON,
         IN_A_BLOCK_UNLESS_HANDED_ON,
         UNCANCELLABLE_UNLESS_HANDED_ON,
         UNCANCELLABLE_OF_ANOTHER_SEMAPHORE,
         WRAPPER_OF_ANOTHER_SEMAPHORE,
         WRAPPER_UNLESS_HANDED_ON,
-        HELPER_UNLESS_HANDED_ON
+        HELPER_UNLESS_HANDED_ON,
+        HELPER_IF_NOT_HANDED_ON,
+        HELPER_OF_A_FIELD_THAT_IS_CLEARED,
+        UNLESS_THE_CALLER_HANDS_ON
     }
 
     record Permit(Semaphore from) implements AutoCloseable {
@@ -75,6 +82,7 @@ class ReleasingFinallysTest {
         private final Semaphore ramp = new Semaphore(1);
         private final Object monitor = new Object();
         private final ReentrantLock lock = new ReentrantLock();
+        private transient @Nullable Semaphore owed;
         private int active;
         private transient int cache;
         private @Nullable Object unsavable;
@@ -98,6 +106,14 @@ class ReleasingFinallysTest {
                 case WRAPPER_OF_ANOTHER_SEMAPHORE -> wrapperOfAnotherSemaphore(gate);
                 case WRAPPER_UNLESS_HANDED_ON -> wrapperUnlessHandedOn(gate);
                 case HELPER_UNLESS_HANDED_ON -> helperUnlessHandedOn(gate);
+                case HELPER_IF_TAKEN -> helperIfTaken(gate);
+                case HELPER_THAT_CHOOSES -> helperThatChooses(gate, false);
+                case HELPER_THAT_TESTS_FOR_NULL -> helperThatTestsForNull(gate);
+                case HELPER_OF_A_FIELD_THAT_MAY_BE_NULL -> helperOfAFieldThatMayBeNull(gate);
+                case HELPER_IN_BOTH_ARMS_OF_A_RECURSION -> helperInBothArmsOfARecursion(gate);
+                case HELPER_IF_NOT_HANDED_ON -> helperIfNotHandedOn(gate);
+                case HELPER_OF_A_FIELD_THAT_IS_CLEARED -> helperOfAFieldThatIsCleared(gate);
+                case UNLESS_THE_CALLER_HANDS_ON -> unlessTheCallerHandsOn(gate, true);
             }
             return true;
         }
@@ -301,6 +317,134 @@ class ReleasingFinallysTest {
             }
         }
 
+        private void helperIfTaken(Box gate) throws InterruptedException {
+            boolean taken = seats.tryAcquire();
+            long began = System.nanoTime();
+            try {
+                pass(gate);
+            } finally {
+                leave(began, taken, "ferry");
+            }
+        }
+
+        private void helperThatChooses(Box gate, boolean byCar) throws InterruptedException {
+            if (byCar) {
+                ramp.acquire();
+            } else {
+                seats.acquire();
+            }
+            try {
+                pass(gate);
+            } finally {
+                releaseOne(byCar);
+            }
+        }
+
+        private void helperThatTestsForNull(Box gate) throws InterruptedException {
+            seats.acquire();
+            try {
+                pass(gate);
+            } finally {
+                releaseIfAny(seats);
+            }
+        }
+
+        private void helperOfAFieldThatMayBeNull(Box gate) throws InterruptedException {
+            seats.acquire();
+            try {
+                pass(gate);
+            } finally {
+                releaseASeatIfAny();
+            }
+        }
+
+        private void helperInBothArmsOfARecursion(Box gate) throws InterruptedException {
+            seats.acquire();
+            try {
+                pass(gate);
+            } finally {
+                countDown(2);
+            }
+        }
+
+        private void helperIfNotHandedOn(Box gate) throws InterruptedException {
+            boolean handedOn = false;
+            seats.acquire();
+            try {
+                pass(gate);
+                handedOn = true;
+            } finally {
+                leave(0, !handedOn, "ferry");
+            }
+        }
+
+        private void helperOfAFieldThatIsCleared(Box gate) throws InterruptedException {
+            seats.acquire();
+            owed = seats;
+            try {
+                pass(gate);
+                owed = null;
+            } finally {
+                releaseWhatIsOwed();
+            }
+        }
+
+        private void unlessTheCallerHandsOn(Box gate, boolean handsOn) throws InterruptedException {
+            seats.acquire();
+            try {
+                pass(gate);
+            } finally {
+                if (!handsOn) {
+                    seats.release();
+                }
+            }
+        }
+
+        private void leave(long began, boolean hasSeat, String name) {
+            if (hasSeat) {
+                seats.release();
+            }
+        }
+
+        private void releaseOne(boolean byCar) {
+            if (byCar) {
+                ramp.release();
+            } else {
+                seats.release();
+            }
+        }
+
+        private static void releaseIfAny(@Nullable Semaphore semaphore) {
+            if (semaphore != null) {
+                semaphore.release();
+            }
+        }
+
+        private void releaseASeatIfAny() {
+            if (seats != null) {
+                seats.release();
+            }
+        }
+
+        private void releaseWhatIsOwed() {
+            releaseIfAny(owed);
+        }
+
+        private void countDown(int left) {
+            if (left > 0) {
+                skip(left);
+                releaseIfAny(seats);
+            } else {
+                releaseIfAny(seats);
+            }
+        }
+
+        private void skip(int left) {
+            if (left > 0) {
+                skip(left - 1);
+            }
+        }
+
         private Permit seat() {
             return new Permit(seats);
         }
@@ -345,7 +489,7 @@ class ReleasingFinallysTest {
 
     @Test
     void aPermitThatIsSureToBeReleasedIsFreed() throws Exception {
-        assertFree(2, EnumSet.range(Form.AFTER_A_BLOCK, Form.WRAPPER_IN_A_FINALLY));
+        assertFree(2, EnumSet.range(Form.AFTER_A_BLOCK, Form.HELPER_IN_BOTH_ARMS_OF_A_RECURSION));
     }
 
     @Test
@@ -354,8 +498,7 @@ class ReleasingFinallysTest {
     }
 
     @Test
-    @KnownBug(value = "helper-frees-a-handed-on-permit", failsWith = "HELPER_UNLESS_HANDED_ON=2")
-    void alsoIfTheConditionIsInAHelper() throws Exception {
-        assertFree(1, EnumSet.of(Form.HELPER_UNLESS_HANDED_ON));
+    void alsoIfTheConditionIsInAHelperOrAParameter() throws Exception {
+        assertFree(1, EnumSet.range(Form.HELPER_UNLESS_HANDED_ON, Form.UNLESS_THE_CALLER_HANDS_ON));
     }
 }

@@ -9,6 +9,8 @@ import java.lang.classfile.Instruction;
 import java.lang.classfile.Label;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
+import java.lang.classfile.TypeKind;
+import java.lang.classfile.instruction.ConstantInstruction;
 import java.lang.classfile.instruction.ExceptionCatch;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
@@ -22,6 +24,7 @@ import java.lang.classfile.instruction.StoreInstruction;
 import java.lang.classfile.instruction.ThrowInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.DirectMethodHandleDesc;
+import java.lang.reflect.AccessFlag;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -37,6 +40,7 @@ import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -181,7 +185,7 @@ public record ReleasingFinallys(String taken, Set<String> released) {
                 if (isCallsResource && isCall(at, "close")) {
                     return Set.of(ANY);
                 }
-                return isCall(at, "uncancellable") ? lambdasReleases(at - 1, isSettled) : releasesOf(at);
+                return isCall(at, "uncancellable") ? lambdasReleases(at - 1, isSettled) : releasesOf(at, isSettled);
             }));
         }
 
@@ -212,7 +216,7 @@ public record ReleasingFinallys(String taken, Set<String> released) {
                     return List.of();
                 }
                 List<Integer> next = next(at);
-                if (next.size() > 1 && isSettled.test(at - 1)) {
+                if (next.size() > 1 && (isSettled.test(subjectOf(at)) || readsFinalSemaphore(at - 1))) {
                     List<Integer> releasing = next.stream()
                             .filter(arm -> reachedFrom(arm).intersects(releases))
                             .toList();
@@ -228,28 +232,93 @@ public record ReleasingFinallys(String taken, Set<String> released) {
                     && made.className().name().equalsString("java/lang/AssertionError");
         }
 
-        /** For a lambda that is known to run at once. Its conditions are settled if all that it captures is. */
+        /** The instruction that gives what the branch tests, also if that is compared with a constant or is the enum of a switch. */
+        private int subjectOf(int branch) {
+            int at = branch - 1;
+            if (steps.get(branch).opcode().name().startsWith("IF_") && isConstant(at)) {
+                return at - 1;
+            }
+            int ordinal = steps.get(at).opcode() == Opcode.IALOAD ? at - 1 : at;
+            return isCall(ordinal, "ordinal") ? ordinal - 1 : at;
+        }
+
+        /** A static of its own class's type is taken for an enum's constant. */
+        private boolean isConstant(int at) {
+            return steps.get(at) instanceof ConstantInstruction
+                    || (steps.get(at) instanceof FieldInstruction field
+                            && field.opcode() == Opcode.GETSTATIC
+                            && field.typeSymbol().equals(field.owner().asSymbol()));
+        }
+
+        /** Whether such a field is null was the same when the permit was taken. */
+        private boolean readsFinalSemaphore(int at) {
+            if (!(steps.get(at) instanceof FieldInstruction read
+                    && read.typeSymbol().equals(ClassDesc.ofInternalName(SEMAPHORE)))) {
+                return false;
+            }
+            return lineage(read.owner().asInternalName())
+                    .flatMap(model -> model.fields().stream())
+                    .filter(field -> field.fieldName().equalsString(read.name().stringValue()))
+                    .limit(1)
+                    .anyMatch(field -> field.flags().has(AccessFlag.FINAL));
+        }
+
+        /** For a lambda that is known to run at once. */
         private Set<String> lambdasReleases(int at, IntPredicate isSettled) {
             if (!(steps.get(at) instanceof InvokeDynamicInstruction lambda
                     && lambda.bootstrapArgs().size() > 1
                     && lambda.bootstrapArgs().get(1) instanceof DirectMethodHandleDesc target)) {
                 return Set.of();
             }
-            boolean capturesSettled = IntStream.range(at - lambda.typeSymbol().parameterCount(), at)
-                    .allMatch(isSettled);
+            BitSet settled = settledSlots(at, lambda.typeSymbol().parameterList(), 0, isSettled);
             String owner = target.owner().descriptorString();
             return body(owner.substring(1, owner.length() - 1), target.methodName(), target.lookupDescriptor())
-                    .map(body -> body.sureReleases(i -> capturesSettled && body.loadsParameter(i)))
+                    .map(body -> body.sureReleases(settled, new HashMap<>()))
                     .orElse(Set.of());
         }
 
-        /** For a whole method. It follows no further lambda or wrapper, so a recursion ends. */
-        private Set<String> sureReleases(IntPredicate isSettled) {
-            return sureReleases(0, isSettled, this::helpedReleasesOf);
+        /** For a whole method, whose parameters in those slots are settled. It follows helpers, but no further lambda or wrapper. */
+        private Set<String> sureReleases(BitSet settled, Map<String, Set<String>> helpers) {
+            IntPredicate isSettled = at -> steps.get(at) instanceof LoadInstruction load
+                    && settled.get(load.slot())
+                    && lastStore(load.slot(), at) < 0;
+            return sureReleases(0, isSettled, at -> helpedReleasesOf(at, isSettled, helpers));
         }
 
-        private boolean loadsParameter(int at) {
-            return steps.get(at) instanceof LoadInstruction load && lastStore(load.slot(), at) < 0;
+        /** The callee's slots that get a settled argument. It reads back over constants, variables and fields, and no further. */
+        private BitSet settledSlots(int call, List<ClassDesc> parameters, int firstSlot, IntPredicate isSettled) {
+            BitSet settled = new BitSet();
+            int slot = firstSlot
+                    + parameters.stream()
+                            .mapToInt(type -> TypeKind.from(type).slotSize())
+                            .sum();
+            int at = call - 1;
+            for (ClassDesc parameter : parameters.reversed()) {
+                int last = at;
+                while (at > 0 && steps.get(at).opcode() == Opcode.GETFIELD) {
+                    at--;
+                }
+                if (at < 0 || !pushesOnly(at) || isJumpedInto(at + 1, call)) {
+                    break;
+                }
+                slot -= TypeKind.from(parameter).slotSize();
+                settled.set(slot, isSettled.test(last) || readsFinalSemaphore(last));
+                at--;
+            }
+            return settled;
+        }
+
+        private boolean pushesOnly(int at) {
+            Instruction step = steps.get(at);
+            return step instanceof LoadInstruction
+                    || step instanceof ConstantInstruction
+                    || step.opcode() == Opcode.GETSTATIC;
+        }
+
+        private boolean isJumpedInto(int first, int last) {
+            return steps.stream()
+                    .flatMap(step -> Listing.targets(step).stream())
+                    .anyMatch(target -> place(target) >= first && place(target) <= last);
         }
 
         private int lastStore(int slot, int before) {
@@ -261,13 +330,11 @@ public record ReleasingFinallys(String taken, Set<String> released) {
         }
 
         /** A wrapper has its own name for the semaphore, so a release by one also counts for the semaphore that it was made with. */
-        private Set<String> releasesOf(int at) {
-            Set<String> released = helpedReleasesOf(at);
+        private Set<String> releasesOf(int at, IntPredicate isSettled) {
+            Set<String> released = new HashSet<>(helpedReleasesOf(at, isSettled, new HashMap<>()));
             if (!released.isEmpty()
                     && steps.get(at) instanceof InvokeInstruction call
-                    && body(call)
-                            .filter(body -> !body.sureReleases(_ -> false).isEmpty())
-                            .isPresent()) {
+                    && body(call).isPresent()) {
                 wrappedBy(at - 1).ifPresent(released::add);
             }
             return released;
@@ -308,54 +375,65 @@ public record ReleasingFinallys(String taken, Set<String> released) {
         }
 
         private Optional<Code> body(String owner, String name, String descriptor) {
+            return lineage(owner)
+                    .flatMap(model -> method(model, name, descriptor).flatMap(MethodModel::code).stream())
+                    .findFirst()
+                    .map(code -> new Code(code, loader));
+        }
+
+        /** That class and its superclasses, as far as they are not the JDK's. */
+        private Stream<ClassModel> lineage(String owner) {
             ClassModel model = owner.startsWith("java/") ? null : ClassFiles.maybeOf(owner, loader);
-            return model == null
-                    ? Optional.empty()
-                    : method(model, name, descriptor)
-                            .flatMap(MethodModel::code)
-                            .map(code -> new Code(code, loader))
-                            .or(() -> body(model.superclass().orElseThrow().asInternalName(), name, descriptor));
+            return model == null ? Stream.empty() : Stream.concat(Stream.of(model), lineage(superclassOf(model)));
         }
 
-        private Set<String> helpedReleasesOf(int at) {
-            Set<String> released = new HashSet<>();
-            addReleasesOf(at, released, new HashSet<>());
-            return released;
+        private static String superclassOf(ClassModel model) {
+            return model.superclass().orElseThrow().asInternalName();
         }
 
-        /** Whether the condition is a variable that has its value before the method's next call, as {@code acquired} has. */
+        /**
+         * Whether the condition is a variable that tells if the call took a permit. That is one which the method sets before its next
+         * call, as it does {@code acquired}, or which it has read on its way to the call. Any other may say who is to release.
+         */
         private boolean isSettled(int condition, int call) {
-            int next = call + 1;
-            while (next < steps.size() && !(steps.get(next) instanceof InvokeInstruction)) {
-                next++;
+            if (!(steps.get(condition) instanceof LoadInstruction load)) {
+                return false;
             }
-            return steps.get(condition) instanceof LoadInstruction load && lastStore(load.slot(), condition) < next;
+            int stored = lastStore(load.slot(), condition);
+            return stored > call
+                    ? IntStream.range(call + 1, stored).noneMatch(at -> steps.get(at) instanceof InvokeInstruction)
+                    : IntStream.range(stored + 1, call)
+                            .anyMatch(
+                                    at -> steps.get(at) instanceof LoadInstruction read && read.slot() == load.slot());
         }
 
-        /** Follows the calls of the application's methods. */
-        private void addReleasesOf(int at, Set<String> released, Set<String> seen) {
+        /**
+         * What that instruction is sure to release, itself or by the application's methods.
+         *
+         * @param helpers what is known of the methods met so far. One that is still being read has nothing, so a recursion ends
+         */
+        private Set<String> helpedReleasesOf(int at, IntPredicate isSettled, Map<String, Set<String>> helpers) {
             if (!(steps.get(at) instanceof InvokeInstruction call)) {
-                return;
+                return Set.of();
             }
-            String name = call.name().stringValue();
-            String descriptor = call.type().stringValue();
-            String owner = call.owner().asInternalName();
-            while (!owner.startsWith("java/") && seen.size() < MOST_METHODS && seen.add(owner + name + descriptor)) {
-                ClassModel model = ClassFiles.maybeOf(owner, loader);
-                if (model == null) {
-                    return;
-                }
-                Optional<CodeModel> body = method(model, name, descriptor).flatMap(MethodModel::code);
-                if (body.isPresent()) {
-                    Code callee = new Code(body.get(), loader);
-                    IntStream.range(0, callee.steps.size()).forEach(i -> callee.addReleasesOf(i, released, seen));
-                    return;
-                }
-                owner = model.superclass().orElseThrow().asInternalName();
+            Optional<Code> body = body(call);
+            if (body.isEmpty()) {
+                return isCall(at, "release") && isSemaphore(call.owner().asInternalName())
+                        ? Set.of(receiverOf(at))
+                        : Set.of();
             }
-            if (owner.equals(SEMAPHORE) && name.equals("release")) {
-                released.add(receiverOf(at));
+            int firstSlot = call.opcode() == Opcode.INVOKESTATIC ? 0 : 1;
+            BitSet settled = settledSlots(at, call.typeSymbol().parameterList(), firstSlot, isSettled);
+            String key = call.owner().asInternalName() + '.' + call.name() + call.type() + settled;
+            if (helpers.size() < MOST_METHODS && helpers.putIfAbsent(key, Set.of()) == null) {
+                helpers.put(key, body.get().sureReleases(settled, helpers));
             }
+            return helpers.getOrDefault(key, Set.of());
+        }
+
+        private boolean isSemaphore(String owner) {
+            return owner.equals(SEMAPHORE)
+                    || lineage(owner).map(Code::superclassOf).anyMatch(SEMAPHORE::equals);
         }
 
         private boolean isCall(int at, String name) {

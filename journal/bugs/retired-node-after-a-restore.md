@@ -8,4 +8,4 @@ A model's test found it. After a restore and a full stop, a retired machine star
 
 **Test.** `PlacerTest.aNodeFromBeforeARestoreIsRefusedWhileNothingIsServed`. The find's own script has not been run again.
 
-**Still open,** as `two-histories`: after old disks, the terms of two histories overlap, so counters cannot tell them apart. An untried idea is a random number for each of the controllers' leaderships, which nodes remember.
+After old disks the terms of two histories overlap, so counters cannot tell them apart. [`two-histories`](two-histories.md) has that.

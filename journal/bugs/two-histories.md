@@ -1,4 +1,4 @@
-# One history overwrote another (narrowed)
+# One history overwrote another
 
 A model found it by reading the limits, in "Every witness has an old disk". It is beyond what the promises assume.
 
@@ -8,10 +8,17 @@ A model found it by reading the limits, in "Every witness has an old disk". It i
 
 **Fix.** From level 2 on, a primary reports the controllers' time of day when its term begins. The map and the nodes keep it. A node with higher numbers and an earlier time is refused, and so is one with lower numbers and a later time.
 
-**What is left.** Once the served history has passed the lost one in all its numbers, the node looks like any that has been away, and its copies are replaced. To tell, the map would need every time at which each shard has begun a term.
+**That was not enough.** Once the served history had passed the lost one in all its numbers, the node looked like any that had been away, and its copies were replaced.
+
+**Second fix.** Controllers can go back only between two eras. So they keep one gap for each era: from the last time of a term that they knew, to the first that they began (`Gaps`).
+No node of this history can have a time in a gap. One that has is refused, if the shard has been served since and no other node had told of that term in time.
+
+**What it cannot see.** A lost history in which none of the node's shards began a term, as after copies of running disks. Its writes look like an unsaved tail, which is [a limit](../../docs/limits.md#every-witness-has-an-old-disk).
 
 **Ideas that I dropped.** A random number for each leadership needs a list of them in every view. Terms that follow the clock do not fit their 24 bits at a useful grain.
+The time at which each node left would be smaller still, but misses a node that has run on its old disk, and then gets its newer one back.
 
-**Tests.** `PlacerTest.aNodeWithAForgottenHistoryIsRefusedWhileNothingIsServed`, and `LostDisksTest.oldControllersAndAnOldNodeServeTheirStateButRefuseALaterNodeAndSpareItsData` on real processes. `PlacerTest.aNodeIsRefusedThoughTheClusterHasOutrunItsForgottenHistory` shows what is left.
+**Tests.** `PlacerTest.aNodeWithAForgottenHistoryIsRefusedWhileNothingIsServed`, and `LostDisksTest.oldControllersAndAnOldNodeServeTheirStateButRefuseALaterNodeAndSpareItsData` on real processes. For the second fix, `PlacerTest.aNodeIsRefusedThoughTheClusterHasOutrunItsForgottenHistory` and `LostDisksTest.alsoOnceTheyHaveRestartedMoreOftenThanInTheLostHistory`.
+Two older tests gave a node "of the same history" a time at which their map had begun no term. Their map now begins that term, and their assertions are as they were.
 
-**Cost.** Version 5 of the shard map and version 2 of a node's history, with six more bytes for each shard.
+**Cost.** Version 5 of the shard map and version 2 of a node's history, with six more bytes for each shard. The controllers' state grows by 13 bytes for each era.

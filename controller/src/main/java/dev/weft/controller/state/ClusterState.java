@@ -93,6 +93,7 @@ public final class ClusterState implements Writable {
 
     /** Makes this the first state of a new era. It may be older than what members have seen, so none of them stays. */
     public void beginEra() {
+        placer.beginEra();
         Step step = new Step(this);
         step.forgetEverybody(view.epoch(), "a majority of the controllers restarted");
         step.publish();

@@ -212,10 +212,14 @@ public final class Layout implements ShardMap {
                 .toList();
     }
 
+    /** The latest {@link Entry#servedAt}, which is 0 at the first level. */
+    long lastServedAt() {
+        return Arrays.stream(entries).mapToLong(Entry::servedAt).max().orElse(0);
+    }
+
     /** Writes what changed after that epoch; with 0, everything. */
     public void writeSince(long epoch, Out out) {
-        boolean needsNewest = Arrays.stream(entries).anyMatch(entry -> entry.servedAt() != 0)
-                || Arrays.stream(nodes).anyMatch(Node::stopping);
+        boolean needsNewest = lastServedAt() != 0 || Arrays.stream(nodes).anyMatch(Node::stopping);
         int version = needsNewest ? VERSION : FIRST_LEVELS_VERSION;
         out.u8(version).varint(nodes.length).varint(entries.length);
         writeChanged(nodes, Node::revision, Node::write, epoch, out);

@@ -28,6 +28,7 @@ public final class Placer {
     private final Entry[] entries;
     private final Map<String, Integer> byName = new HashMap<>();
     private final Map<Long, Integer> byIncarnation = new HashMap<>();
+    private final Gaps gaps;
     private Layout layout;
     private boolean changed;
     private Rules rules = Rules.PRESENT;
@@ -49,11 +50,16 @@ public final class Placer {
 
     /** The shards are first placed once {@code firstNodes} nodes are members. */
     public Placer(int shards, int firstNodes) {
-        this(new Layout(new Node[0], Collections.nCopies(shards, Entry.UNPLACED).toArray(Entry[]::new)), firstNodes);
+        this(
+                new Layout(
+                        new Node[0], Collections.nCopies(shards, Entry.UNPLACED).toArray(Entry[]::new)),
+                firstNodes,
+                new Gaps());
     }
 
-    private Placer(Layout layout, int firstNodes) {
+    private Placer(Layout layout, int firstNodes, Gaps gaps) {
         this.layout = layout;
+        this.gaps = gaps;
         this.firstNodes = firstNodes;
         nodes = new ArrayList<>(layout.nodes());
         draft = new Draft(layout);
@@ -67,13 +73,22 @@ public final class Placer {
     }
 
     public static Placer read(In in) {
-        return new Placer(Layout.EMPTY.updated(in), in.count());
+        Layout layout = Layout.EMPTY.updated(in);
+        return new Placer(layout, in.count(), layout.lastServedAt() == 0 ? new Gaps() : Gaps.read(in));
     }
 
     /** Writes the state as of the last commit. */
     public void write(Out out) {
         layout.writeSince(0, out);
         out.varint(firstNodes);
+        if (layout.lastServedAt() != 0) {
+            gaps.write(out);
+        }
+    }
+
+    /** The controllers go on from their disks, which may be old. */
+    public void beginEra() {
+        gaps.eraBegan(layout.lastServedAt());
     }
 
     /** The map as of the last commit. */
@@ -101,6 +116,7 @@ public final class Placer {
         byIncarnation.put(incarnation, id);
         for (JoinHistory.Line line : history.lines()) {
             Entry entry = entries[line.shard()];
+            gaps.heard(line, entry);
             if (line.newerThan(entry)) {
                 IntList voters = IntImmutableList.toList(line.voters().stream().mapToInt(this::idOf));
                 set(line.shard(), entry.reminded(line, voters));
@@ -127,7 +143,8 @@ public final class Placer {
             return 0; // the join itself refuses such bytes, with the reason
         }
         return lines.stream()
-                .filter(line -> line.shard() < layout.count() && line.hasForkedFrom(layout))
+                .filter(line -> line.shard() < layout.count())
+                .filter(line -> line.hasForkedFrom(layout) || gaps.hide(line, layout.entry(line.shard())))
                 .count();
     }
 
@@ -222,12 +239,18 @@ public final class Placer {
                         (rules == Rules.OF_LOG_FORMAT_2 ? entry.revised() : entry).withReached(report.stamp());
                     case SPARE_COPY, CONDITION -> throw new IllegalStateException(report + " is not the primary's");
                     case SAVED -> entry.withReached(report.stamp());
-                    case BEGUN -> entry.begunAt(report.stamp());
+                    case BEGUN -> begun(entry, report.stamp());
                     case RATE -> entry.withRate(WriteRate.unpack(report.stamp()));
                     case QUORUM_EMPTY -> entry.afterLoss();
                     case MOVE_STUCK -> entry.cancelled();
                     case HAND_OVER_STUCK -> entry.brokenOff().ledBy(from);
                 });
+    }
+
+    private Entry begun(Entry entry, long millis) {
+        Entry next = entry.begunAt(millis);
+        gaps.termBegan(next.servedAt());
+        return next;
     }
 
     private boolean canLead(Entry entry, int node) {

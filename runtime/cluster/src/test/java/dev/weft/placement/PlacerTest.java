@@ -660,9 +660,18 @@ class PlacerTest {
 
     private void serveOneShardAtAndStop(long millis) {
         start(3, 3, 1);
+        beginTermAt(1_000);
+        beginTermAtAndStop(millis);
+    }
+
+    private void beginTermAt(long millis) {
         Out begun = new Out();
         new Report(0, placer.layout().entry(0).revision(), Report.Kind.BEGUN, Node.NONE, millis).write(begun);
         placer.reported(placer.layout().primary(0), begun.toBytes());
+    }
+
+    private void beginTermAtAndStop(long millis) {
+        beginTermAt(millis);
         IntStream.range(0, 3).forEach(this::stopMachine);
         Out saved = new Out();
         placer.write(saved);
@@ -705,15 +714,39 @@ class PlacerTest {
                 .isZero();
     }
 
+    /** The era's first term is far above those of any history here. */
+    private void serveInANewEraAtAndStop(long millis, byte[] firstNodesHistory) {
+        placer.beginEra();
+        placer.joined(++epoch, "witness", new Location("elsewhere", ""), "", firstNodesHistory);
+        placer.evicted(epoch);
+        placer.goOnAbove(placer.layout().entry(0).term() + 20);
+        IntStream.range(0, 3).forEach(this::join);
+        settle();
+        beginTermAtAndStop(millis);
+    }
+
     @Test
     void aNodeIsRefusedThoughTheClusterHasOutrunItsForgottenHistory() {
         serveOneShardAtAndStop(2_000);
-        placer.goOnAbove(20);
-        IntStream.range(0, 3).forEach(this::join);
-        settle();
-        assertThat(placer.forkedShards(history(9, 0, 1_000)))
-                .as("if two-histories is fixed, require one, and take its line from the known issues")
-                .isZero();
-        Assumptions.abort("the known bug two-histories shows");
+        serveInANewEraAtAndStop(4_000, new byte[0]);
+        assertThat(placer.forkedShards(history(9, 0, 3_000))).isOne();
+        serveInANewEraAtAndStop(6_000, new byte[0]);
+        assertThat(placer.forkedShards(history(9, 0, 3_000))).as("an era later").isOne();
+        for (long millis : new long[] {0, 2_000, 4_000, 6_000}) {
+            assertThat(placer.forkedShards(history(9, 0, millis)))
+                    .as("one that has been away since %d", millis)
+                    .isZero();
+        }
+    }
+
+    @Test
+    void aNodeIsLetInIfAnotherHasToldOfItsHistoryInTime() {
+        serveOneShardAtAndStop(2_000);
+        serveInANewEraAtAndStop(4_000, history(9, 0, 3_000));
+        assertThat(placer.forkedShards(history(9, 0, 3_000))).isZero();
+        assertThat(placer.forkedShards(history(8, 0, 2_500))).isZero();
+        assertThat(placer.forkedShards(history(10, 0, 3_500)))
+                .as("one that knows a later term than that node")
+                .isOne();
     }
 }

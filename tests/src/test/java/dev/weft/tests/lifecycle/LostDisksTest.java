@@ -148,6 +148,49 @@ class LostDisksTest {
         }
     }
 
+    @Test
+    @Tag("long")
+    void alsoOnceTheyHaveRestartedMoreOftenThanInTheLostHistory(@TempDir Path folder) throws Exception {
+        try (TestCluster cluster = TestCluster.start("outrun-history", 3)) {
+            LocalCluster local = cluster.local();
+            List<LocalProcess> all = local.processes();
+            List<LocalProcess> others = all.stream()
+                    .filter(process -> !process.name().equals("node-2"))
+                    .toList();
+            cluster.run(Add.class).awaitSuccess();
+            local.down();
+            others.forEach(process -> Folders.copy(process.dataDir(), folder.resolve(process.name())));
+            start(local, all);
+            local.awaitReady(Command.PATIENCE);
+            assertThat(cluster.run(Add.class).awaitSuccess()).contains("found 1");
+            local.down();
+            for (LocalProcess process : others) {
+                Folders.delete(process.dataDir());
+                Folders.copy(folder.resolve(process.name()), process.dataDir());
+                local.start(process.name());
+            }
+            Command.weft("status", "--wait", 15, "--dir", cluster.dir()).awaitExit();
+            Command.weft("accept-data-loss", "--yes", "--dir", cluster.dir()).awaitSuccess();
+            for (int found = 1; found <= 2; found++) {
+                assertThat(cluster.run(Add.class).awaitSuccess()).contains("found " + found);
+                local.down();
+                start(local, others);
+            }
+            assertThat(cluster.run(Add.class).awaitSuccess()).contains("found 3");
+            Path log = cluster.dir().resolve("logs/node-2.log");
+            int seen = Files.readString(log).length();
+            local.start("node-2");
+            awaitInLog(cluster, "(?s)^.{" + seen + "}.*(gone back to old disks|Joined as)");
+            assertThat(Files.readString(log).substring(seen)).doesNotContain("Joined as");
+        }
+    }
+
+    private static void start(LocalCluster local, List<LocalProcess> processes) throws InterruptedException {
+        for (LocalProcess process : processes) {
+            local.start(process.name());
+        }
+    }
+
     private static void awaitInLog(TestCluster cluster, String regex) throws IOException, InterruptedException {
         while (!Pattern.compile(regex)
                 .matcher(Files.readString(cluster.dir().resolve("logs/node-2.log")))

@@ -14,6 +14,11 @@ If one knows the thread, the join throws `RefusedError`, as for a forgotten resu
 **What we did not do.** Calling every outcome unknown once its origin is gone needs no witness. But a thread that dies with its client must give `ExecutionException`, which retries and released programs rely on.
 Keeping the results too would take memory without a bound.
 
-**Left.** Witnesses keep this in memory, and only a living origin tells new ones. A thread that ends just as its origin is cut off passes for failed too, like a call whose answer is lost.
+**Second fix.** Witnesses keep this in memory, and once they had restarted their silence still passed for a failure. A node now answers "not ended" only if the origin has sent it all its reports, and it has dropped none that could be this one.
+An origin briefs its witnesses at its first thread, and keeps each one informed for as long as that is a member. If none can vouch, a join that begins after the origin is gone throws `RefusedError`, and says that the outcome is unknown.
 
-**Tests.** `SignalsInFaultsTest.aThreadThatHasSucceededIsNotJoinedAsFailedWhileItsOriginIsPaused` and the two after it, of which the last is expected to fail.
+**Its cost.** Two more messages from each process that starts a thread. A thread that did die with its origin is also called unknown once its witnesses are gone, or in a cluster of one node if that node started it.
+
+**Left, as a limit.** A join that is waiting when the origin is lost reports a failure unless a witness knows better, like a call whose answer is lost. So it does for a thread that ends just as its origin is cut off. Below level 2 there are no witnesses.
+
+**Tests.** `SignalsInFaultsTest.aThreadThatHasSucceededIsNotJoinedAsFailedWhileItsOriginIsPaused` and the three after it.

@@ -17,7 +17,6 @@ import dev.weft.ThreadFailedError;
 import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Faults;
-import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
 import java.time.Duration;
 import java.util.List;
@@ -250,7 +249,6 @@ class SignalsInFaultsTest {
     }
 
     @Test
-    @KnownBug(value = "success-joined-as-failure", failsWith = "what the join throws.*ExecutionException")
     void norOnceEveryNodeHasRestartedToo() throws Exception {
         Faults.spawn("old-payer", SignalsInFaultsTest.class, "payAndExit");
         Faults.awaitSuccess("old-payer");
@@ -260,6 +258,23 @@ class SignalsInFaultsTest {
             Faults.start(node);
             Faults.awaitReady();
         }
-        assertThat(catchThrowable(payment::join)).as("what the join throws").isInstanceOf(Error.class);
+        assertThat(catchThrowable(payment::join))
+                .as("what the join throws")
+                .isInstanceOf(RefusedError.class)
+                .hasMessageContaining("may have succeeded or failed");
+    }
+
+    static void startAndSleep() throws Exception {
+        Desk.named("only thread").put(Weft.start(SignalsInFaultsTest::sleep));
+        sleep();
+    }
+
+    @Test
+    void aLateJoinStillReportsAThreadThatDiedWithAnOriginOfNoOtherThread() throws Exception {
+        Faults.spawn("lone-origin", SignalsInFaultsTest.class, "startAndSleep");
+        LogicalThread<?> only = Desk.named("only thread").await();
+        Faults.killClient("lone-origin");
+        eventually(() -> !only.isAlive());
+        assertThatThrownBy(only::join).hasCauseInstanceOf(ThreadFailedError.class);
     }
 }

@@ -6,6 +6,7 @@ import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.lifecycle.LifecycleMessages.Ends;
 import dev.weft.thread.state.Lifetime;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -21,8 +22,8 @@ final class EndReports {
     private final LocalMember local;
     private final Consumer<Lifetime> report = this::report;
     private final ThreadNumbers all = new ThreadNumbers();
+    private final List<Long> witnesses = new ArrayList<>();
     private ThreadNumbers unsent = new ThreadNumbers();
-    private List<Long> witnesses = List.of();
     private @Nullable View chosenIn;
     private boolean hasJustSent;
 
@@ -49,7 +50,7 @@ final class EndReports {
     private void send() {
         hasJustSent = unsent.blocks() > 0;
         if (hasJustSent) {
-            Ends ends = new Ends(unsent.pairs());
+            Ends ends = new Ends(false, unsent.forgotten(), unsent.pairs());
             unsent = new ThreadNumbers();
             witnesses.forEach(witness -> local.send(witness, ends));
             briefNewWitnesses();
@@ -57,16 +58,18 @@ final class EndReports {
         }
     }
 
-    /** Must follow each change of the view. */
+    /** Must follow each change of the view. A witness stays one for as long as it is a member, since it takes what it knows for all. */
     @SuppressWarnings("ReferenceEquality") // a shortcut
     void briefNewWitnesses() {
-        if (all.blocks() > 0 && (chosenIn != local.view() || witnesses.isEmpty())) {
+        if (chosenIn != local.view() || witnesses.isEmpty()) {
             chosenIn = local.view();
-            List<Long> earlier = witnesses;
-            witnesses = Witnesses.of(local.self, Witnesses.TOLD, local);
-            witnesses.stream()
-                    .filter(witness -> !earlier.contains(witness))
-                    .forEach(witness -> local.send(witness, new Ends(all.pairs())));
+            witnesses.removeIf(local::isGone);
+            for (long witness : Witnesses.of(local.self, Witnesses.TOLD, local)) {
+                if (!witnesses.contains(witness)) {
+                    witnesses.add(witness);
+                    local.send(witness, new Ends(true, all.forgotten(), all.pairs()));
+                }
+            }
         }
     }
 }

@@ -1,6 +1,7 @@
 package dev.weft.thread.lifecycle;
 
 import dev.weft.ThreadFailedError;
+import dev.weft.membership.Levels;
 import dev.weft.membership.View;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.base.Limits;
@@ -10,11 +11,14 @@ import dev.weft.thread.lifecycle.LifecycleMessages.AskEnded;
 import dev.weft.thread.lifecycle.LifecycleMessages.Join;
 import dev.weft.thread.lifecycle.LifecycleMessages.Joined;
 import dev.weft.thread.lifecycle.LifecycleMessages.Unjoin;
+import dev.weft.thread.lifecycle.Witnesses.Word;
 import dev.weft.thread.message.Inbox;
 import dev.weft.thread.message.Message;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
+import java.util.Collections;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -59,6 +63,7 @@ public final class Joins {
     /** A process that has joined again still knows how the threads of its earlier incarnations ended. */
     public Query ask(ThreadId thread, boolean probe) {
         long successor = !probe && local.isGone(thread.origin()) ? local.view().successorOf(thread.origin()) : 0;
+        boolean needsWitness = local.isGone(thread.origin()) && local.membership.level() >= Levels.SECOND;
         Query asked = ask(
                 successor != 0 ? successor : thread.origin(),
                 thread,
@@ -69,42 +74,57 @@ public final class Joins {
                 asked.member,
                 thread,
                 probe,
-                asked.reply.thenCompose(reply -> unlessEnded(thread, reply)));
+                asked.reply.thenCompose(reply -> unlessEnded(thread, reply, needsWitness)));
     }
 
-    private CompletableFuture<Reply> unlessEnded(ThreadId thread, Reply reply) {
+    /** A join that was waiting when the origin was lost has failed like a call whose answer is lost. A later one needs a witness for that. */
+    private CompletableFuture<Reply> unlessEnded(ThreadId thread, Reply reply, boolean needsWitness) {
         CompletableFuture<Reply> safe = whenSafe(thread, reply);
-        return reply.kind() == Reply.Kind.FAILED && local.isGone(thread.origin())
-                ? askWitnesses(thread)
-                        .thenCompose(
-                                hasEnded -> hasEnded ? CompletableFuture.completedFuture(resultLost(thread)) : safe)
-                : safe;
+        if (reply.kind() != Reply.Kind.FAILED || !local.isGone(thread.origin())) {
+            return safe;
+        }
+        return askWitnesses(thread).thenCompose(word -> switch (word) {
+            case ENDED ->
+                CompletableFuture.completedFuture(
+                        refusal(thread, "has ended and did not fail, but only its origin has its result"));
+            case UNKNOWN ->
+                needsWitness
+                        ? safe.thenApply(_ -> refusal(thread, "may have succeeded or failed, and only its origin knew"))
+                        : safe;
+            case NOT_ENDED -> safe;
+        });
     }
 
-    /** Completes with whether any says that the thread has ended. */
-    private CompletableFuture<Boolean> askWitnesses(ThreadId thread) {
-        CompletableFuture<Boolean> hasEnded = new CompletableFuture<>();
+    /** Completes with the most that any of them knows. */
+    private CompletableFuture<Word> askWitnesses(ThreadId thread) {
+        CompletableFuture<Word> most = new CompletableFuture<>();
+        EnumSet<Word> words = EnumSet.of(Word.UNKNOWN);
         List<Query> asked = Witnesses.of(thread.origin(), Witnesses.ASKED, local).stream()
                 .map(witness -> ask(witness, thread, true, number -> new AskEnded(number, thread)))
                 .toList();
         CompletableFuture<?>[] answers = asked.stream()
-                .map(query -> query.reply.thenApply(reply -> reply.yes() && hasEnded.complete(true)))
+                .map(query -> query.reply.thenAccept(reply -> {
+                    words.add(Word.in(reply));
+                    if (words.contains(Word.ENDED)) {
+                        most.complete(Word.ENDED);
+                    }
+                }))
                 .toArray(CompletableFuture<?>[]::new);
         var _ = CompletableFuture.allOf(answers)
-                .handle((_, expelled) ->
-                        expelled == null ? hasEnded.complete(false) : hasEnded.completeExceptionally(expelled));
+                .handle((_, expelled) -> expelled == null
+                        ? most.complete(Collections.max(words))
+                        : most.completeExceptionally(expelled));
         local.loop.schedule(WITNESS_NANOS, () -> {
-            hasEnded.complete(false);
+            most.complete(Collections.max(words));
             asked.forEach(query -> close(query.number));
         });
-        return hasEnded;
+        return most;
     }
 
-    private Reply resultLost(ThreadId thread) {
+    private Reply refusal(ThreadId thread, String fate) {
         return Reply.of(
                 Reply.Kind.REFUSED,
-                "thread " + thread + " has ended and did not fail, but only its origin has its result: "
-                        + local.view().describeGone(thread.origin())
+                "thread " + thread + " " + fate + ": " + local.view().describeGone(thread.origin())
                         + ". Join it again if that process comes back, or keep results in shared objects");
     }
 

@@ -52,22 +52,27 @@ public final class LifecycleMessages {
         }
     }
 
-    /** From an origin to its {@link Witnesses}: the {@link ThreadNumbers} of threads that have ended without failing. */
+    /**
+     * From an origin to its {@link Witnesses}: the {@link ThreadNumbers} of threads that have ended without failing.
+     *
+     * @param isAll these are all so far, and each later one will follow
+     * @param forgotten see {@link ThreadNumbers#forgotten}
+     */
     @SuppressWarnings("ArrayRecordComponent")
-    public record Ends(long[] pairs) implements Message {
+    public record Ends(boolean isAll, long forgotten, long[] pairs) implements Message {
         public static final int TAG = 23;
 
         public static Ends read(In in) {
-            return new Ends(Baggage.readNumbers(in));
+            return new Ends(in.bool(), in.varint() - 1, Baggage.readNumbers(in));
         }
 
         @Override
         public void write(Out out) {
-            Baggage.writeNumbers(out.u8(TAG), pairs);
+            Baggage.writeNumbers(out.u8(TAG).bool(isAll).varint(forgotten + 1), pairs);
         }
     }
 
-    /** Asks a witness whether it was told of that thread. {@link Joined} answers. */
+    /** Asks a node about that thread. {@link Joined} answers with a {@link Witnesses.Word}. */
     public record AskEnded(long query, ThreadId thread) implements Message {
         public static final int TAG = 24;
 

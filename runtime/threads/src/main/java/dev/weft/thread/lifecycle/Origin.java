@@ -172,7 +172,9 @@ public final class Origin {
     private ThreadSegment create(boolean isOrdinary, @Nullable String name) {
         ThreadSegment segment = segments.create(new ThreadId(local.self, ++lastNumber), new CallChain(1));
         segment.beginHere(new Lifetime(segment.id, isOrdinary, name, local.loop.heldNanos()));
-
+        if (lastNumber == 1) {
+            reports.briefNewWitnesses();
+        }
         return segment;
     }
 
@@ -330,7 +332,9 @@ public final class Origin {
     /** Nothing announces the end of an ordinary thread. */
     public void tick() {
         ordinary.removeIf(this::endIfOver);
-        reports.briefNewWitnesses();
+        if (lastNumber > 0) {
+            reports.briefNewWitnesses();
+        }
     }
 
     private boolean endIfOver(ThreadSegment segment) {

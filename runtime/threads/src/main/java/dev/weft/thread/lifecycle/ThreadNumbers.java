@@ -10,12 +10,16 @@ final class ThreadNumbers {
 
     private final Long2LongLinkedOpenHashMap blocks = new Long2LongLinkedOpenHashMap(2);
 
+    /** No block above this one has been forgotten. */
+    private long forgotten = -1;
+
     void add(long number) {
         add(number / Long.SIZE, 1L << number);
     }
 
     /** Takes what {@link #pairs} gave. */
-    void addAll(long[] pairs) {
+    void addAll(long[] pairs, long theirForgotten) {
+        forgotten = Math.max(forgotten, theirForgotten);
         for (int i = 0; i < pairs.length; i += 2) {
             add(pairs[i], pairs[i + 1]);
         }
@@ -24,12 +28,21 @@ final class ThreadNumbers {
     private void add(long block, long bits) {
         blocks.putAndMoveToLast(block, blocks.get(block) | bits);
         if (blocks.size() > MOST_BLOCKS) {
+            forgotten = Math.max(forgotten, blocks.firstLongKey());
             blocks.removeFirstLong();
         }
     }
 
     boolean contains(long number) {
         return (blocks.get(number / Long.SIZE) & (1L << number)) != 0;
+    }
+
+    boolean mayHaveForgotten(long number) {
+        return number / Long.SIZE <= forgotten;
+    }
+
+    long forgotten() {
+        return forgotten;
     }
 
     int blocks() {

@@ -11,14 +11,29 @@ import dev.weft.thread.message.Inbox;
 import dev.weft.thread.message.Reply;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 
 /**
  * An origin's <em>witnesses</em> are the nodes that know which of its threads have ended, so that those do not pass for failed once it
  * is gone. They keep no results. This is a node's side of that; {@link EndReports} is the origin's.
  */
 final class Witnesses {
+    /** Whether a thread has ended without failing. A later word overrules an earlier one. The order is part of the wire format. */
+    enum Word {
+        UNKNOWN,
+        NOT_ENDED,
+        ENDED;
+
+        /** The view answers for a node that is gone, with a no. That is {@link #UNKNOWN}. */
+        static Word in(Reply reply) {
+            return values()[(int) reply.number()];
+        }
+    }
+
     static final int TOLD = 2;
 
     /** Nodes that have joined since the origin was lost may rank ahead of its witnesses. */
@@ -33,6 +48,9 @@ final class Witnesses {
 
     /** The origin that has reported last comes last. */
     private final LinkedHashMap<Long, ThreadNumbers> ended = new LinkedHashMap<>();
+
+    /** Of these origins' reports, none is missing. */
+    private final Set<Long> briefedBy = new HashSet<>();
 
     private int blocks;
 
@@ -61,17 +79,42 @@ final class Witnesses {
     private void told(long origin, Ends ends) {
         ThreadNumbers numbers = ended.computeIfAbsent(origin, _ -> new ThreadNumbers());
         ended.putLast(origin, numbers);
+        if (ends.isAll()) {
+            briefedBy.add(origin);
+        }
         blocks -= numbers.blocks();
-        numbers.addAll(ends.pairs());
+        numbers.addAll(ends.pairs(), ends.forgotten());
         blocks += numbers.blocks();
         while (blocks > MOST_BLOCKS || ended.size() > MOST_ORIGINS) {
-            blocks -= ended.pollFirstEntry().getValue().blocks();
+            forgetOne();
         }
     }
 
+    /** An origin briefs a witness only once, so those that are gone go first. */
+    private void forgetOne() {
+        long origin = ended.keySet().stream()
+                .filter(local::isGone)
+                .findFirst()
+                .orElse(ended.firstEntry().getKey());
+        briefedBy.remove(origin);
+        blocks -= Objects.requireNonNull(ended.remove(origin)).blocks();
+    }
+
     private void asked(long from, AskEnded question) {
-        ThreadId thread = question.thread();
+        Reply reply = Reply.of(Reply.Kind.DONE, wordOn(question.thread()).ordinal());
+        local.send(from, new Joined(question.query(), reply));
+    }
+
+    private Word wordOn(ThreadId thread) {
         ThreadNumbers numbers = ended.get(thread.origin());
-        local.send(from, new Joined(question.query(), Reply.of(numbers != null && numbers.contains(thread.number()))));
+        if (numbers == null) {
+            return Word.UNKNOWN;
+        }
+        if (numbers.contains(thread.number())) {
+            return Word.ENDED;
+        }
+        return briefedBy.contains(thread.origin()) && !numbers.mayHaveForgotten(thread.number())
+                ? Word.NOT_ENDED
+                : Word.UNKNOWN;
     }
 }

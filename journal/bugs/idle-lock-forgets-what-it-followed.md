@@ -12,6 +12,6 @@ At a hand-over, a key with such a set counts as borrowed and is given back at on
 
 **Not chosen.** A record for each hold that changes nothing would also do, but would make readers write. Keeping a borrowed object until its set is saved could keep a hot one on loan for ever.
 
-**Left.** If the lock's own node dies, its set goes with it. The booking would then have to stay unsaved on another node throughout that failover, and that node die too. That was not tried.
+**Left.** If the lock's own node dies, its set goes with it. [A later fix](idle-lock-fails-over.md) has that.
 
 **Test.** `IdleLocksTest`, whose four cases fail without the fix.

@@ -59,6 +59,7 @@ enum Scenario {
     RECORD_PASSES_A_REPORT(6, scripts -> scripts.rescues().recordPassesAReport()),
     PAUSED_WITH_RECORDS(6, scripts -> scripts.rescues().pausedWithRecords()),
     TWO_HOMES_LOST(8, scripts -> scripts.rescues().twoHomesLost()),
+    IDLE_LOCK_LOST(8, scripts -> scripts.rescues().idleLockLost()),
     GUEST_IS_HANDED_OVER(8, scripts -> scripts.rescues().guestIsHandedOver()),
     TIMER_OUTLIVES_ITS_NODE(6, scripts -> scripts.rescues().timerOutlivesItsNode()),
     SHORT_LAPSE(40, Scripts::shortLapse),

@@ -291,6 +291,11 @@ class SimulationTest {
     }
 
     @Test
+    void aLockThatFailsOverStillFollowsWhatWasWrittenUnderIt() throws InterruptedException {
+        assertPasses(5, Scenario.IDLE_LOCK_LOST);
+    }
+
+    @Test
     void aLogsSuccessorRescuesItsGuests() throws InterruptedException {
         assertPasses(5, Scenario.GUEST_IS_HANDED_OVER);
     }

@@ -221,6 +221,52 @@ public final class RescueScripts {
     }
 
     /**
+     * A thread writes under a lock that it leaves unchanged, and goes on. The written shard cannot save, and the lock's node dies.
+     * The next holder writes while that thread lives, so its write has followed. Then the thread's node dies too.
+     */
+    public void idleLockLost() {
+        atRest(() -> {
+            Ref written = workload.hotObject();
+            List<MemberHost> copies = scripts.copiesOf(written);
+            MemberHost home = scripts.owner(written);
+            Ref lock = workload.lockedObjects().stream()
+                    .filter(ref -> !copies.contains(scripts.owner(ref))
+                            && !scripts.copiesOf(ref).contains(home))
+                    .findFirst()
+                    .orElseThrow();
+            byte[] before = stored(written, written);
+            faults.strike(
+                    Fault.LINK,
+                    copies,
+                    3 * SECOND,
+                    () -> cluster.wires.cut((from, to) -> from == home && to != home && copies.contains(to)));
+            Plan first = workload.writeUnderAndSleep(written, lock, written, 5 * SECOND, client);
+            faults.after(50 * MILLI, () -> scripts.kill(scripts.owner(lock), 9 * SECOND));
+            faults.after(100 * MILLI, () -> {
+                Plan next = workload.writeFromEndOf(List.of(), 0, lock, client);
+                whenDone(next, () -> {
+                    boolean hasFollowed = next.succeeded && !first.isDone();
+                    scripts.kill(home, 9 * SECOND);
+                    faults.after(
+                            15 * SECOND,
+                            () -> scripts.expect(
+                                    !hasFollowed || !Arrays.equals(before, stored(written, written)),
+                                    "Causality",
+                                    "the write to " + lock + " survives without the one before it, to " + written));
+                });
+            });
+        });
+    }
+
+    private void whenDone(Plan plan, Runnable step) {
+        if (plan.isDone()) {
+            step.run();
+        } else {
+            faults.after(MILLI, () -> whenDone(plan, step));
+        }
+    }
+
+    /**
      * A record is saved only as a guest, and its home stays closed for long. Meanwhile the log that has the guest is handed over,
      * and its former primary dies.
      */

@@ -360,6 +360,16 @@ public final class Workload {
         launch(plan, origin);
     }
 
+    /** Starts a thread that writes under a lock which it leaves unchanged. It begins in one object, and then sleeps that long there. */
+    public Plan writeUnderAndSleep(Ref from, Ref lock, Ref written, long nanos, MemberHost origin) {
+        Plan plan = blank();
+        Step visit = plan.root.add(Step.Kind.VISIT, objects().indexOf(from));
+        write(visit.add(Step.Kind.CALL, objects().indexOf(lock)), written);
+        visit.add(Step.Kind.SLEEP, -1).nanos = nanos;
+        launch(plan, origin);
+        return plan;
+    }
+
     /** Starts a thread that calls from one object into another, and there stores a wake-up and writes. */
     public Plan setTimer(Ref from, Ref object, MemberHost origin) {
         Plan plan = blank();

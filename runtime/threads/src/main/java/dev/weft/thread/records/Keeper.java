@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Keeper {
     /** A log first asks its own third copy, within 200 ms. Another log helps only if that has failed too. */
-    private static final long SLOW_NANOS = 250 * Limits.MILLI;
+    static final long SLOW_NANOS = 250 * Limits.MILLI;
 
     /** A log that has saved nothing for this long is not merely slow. */
     private static final long STALLED_NANOS = 1_500 * Limits.MILLI;

@@ -38,6 +38,7 @@ public final class MemberRecords implements RecordSets {
     private final Records cursor = new Records();
     private final KeepRequests requests;
     private final Keeper keeper;
+    private final FenceSaves fenceSaves;
     private final Rescue rescue;
 
     private CarriedRecord[] arrived = new CarriedRecord[ROOM];
@@ -48,7 +49,8 @@ public final class MemberRecords implements RecordSets {
         nextFlushNanos = local.loop.nanoTime();
         requests = new KeepRequests(local, logs, walk, counts, this::arrive);
         keeper = new Keeper(local, logs, walk, requests, counts);
-        rescue = new Rescue(local, logs, remembered, walk, requests);
+        fenceSaves = new FenceSaves(local, logs, keeper, this::arrive);
+        rescue = new Rescue(local, logs, remembered, walk, requests, fenceSaves);
         local.membership.claimFrom(this::claims);
         rescue.reviewSoon();
     }
@@ -234,6 +236,7 @@ public final class MemberRecords implements RecordSets {
             byte[] set = walk.encode();
             remembered.round(walk.highestRound()).add(set);
             rescue.leftByTerm(set);
+            fenceSaves.ending(log);
             log.unsaved().stream()
                     .map(record -> record.link)
                     .filter(link -> !link.isEmpty())

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It looks only at a node fence, and when a log is read or ends. A record that arrives at another time is still owed by its
  * sender, whose eviction would be another fence. So a look can take its time over the sets that it began with, and nothing is
- * reported until it is over.
+ * reported until it is over. Nor is anything reported while a record from before the fence is unsaved: see {@link FenceSaves}.
  */
 final class Rescue {
     private record Id(int shard, long stamp, long round) {}
@@ -34,6 +34,7 @@ final class Rescue {
     private static final class Parcel {
         final Out set = new Out();
         final Set<Id> ids = new HashSet<>();
+        boolean mayBeOpen;
 
         /** False if it has that record already. */
         boolean add(Records record) {
@@ -50,9 +51,13 @@ final class Rescue {
         final byte[] set;
         boolean isSent;
 
-        Debt(int shard, byte[] set) {
+        /** It may have a record that no log has saved. */
+        boolean mayBeOpen;
+
+        Debt(int shard, Parcel parcel) {
             this.shard = shard;
-            this.set = set;
+            set = parcel.set.toBytes();
+            mayBeOpen = parcel.mayBeOpen;
         }
     }
 
@@ -61,6 +66,7 @@ final class Rescue {
     private final Remembered remembered;
     private final SetWalk walk;
     private final KeepRequests requests;
+    private final FenceSaves saves;
 
     private final Set<Debt> debts = new LinkedHashSet<>();
 
@@ -80,13 +86,21 @@ final class Rescue {
     private long nodeFence = -1;
     private @Nullable Report reported;
     private boolean isDue;
+    private boolean isSavingOwn;
 
-    Rescue(LocalMember local, TermLogs logs, Remembered remembered, SetWalk walk, KeepRequests requests) {
+    Rescue(
+            LocalMember local,
+            TermLogs logs,
+            Remembered remembered,
+            SetWalk walk,
+            KeepRequests requests,
+            FenceSaves saves) {
         this.local = local;
         this.logs = logs;
         this.remembered = remembered;
         this.walk = walk;
         this.requests = requests;
+        this.saves = saves;
         look = SlicedScan.goingFirst(local.loop, Runnable::run, this::lookEnded);
     }
 
@@ -119,6 +133,7 @@ final class Rescue {
             debts.clear();
             parcels.clear();
             look.clear();
+            saveOwn(nodeFence);
             addSteps(remembered.sets(), remembered.savedSets(), steps);
         }
         newSets.clear();
@@ -126,13 +141,39 @@ final class Rescue {
         look.run(steps);
     }
 
+    private void saveOwn(long fence) {
+        isSavingOwn = saves.saveOwn(() -> {
+            if (fence == nodeFence) {
+                isSavingOwn = false;
+                reviewSoon();
+            }
+        });
+    }
+
     /** A report is true of one moment, so there is none while a change is yet to be looked at. */
     private void lookEnded() {
-        parcels.forEach((shard, parcel) -> debts.add(new Debt(shard, parcel.set.toBytes())));
+        parcels.forEach((shard, parcel) -> owe(new Debt(shard, parcel)));
         parcels.clear();
         if (!isDue && local.expelled() == null) {
             pay();
-            report();
+            if (!isSavingOwn && debts.stream().noneMatch(debt -> debt.mayBeOpen)) {
+                report();
+            }
+        }
+    }
+
+    /** A shard that cannot take its debt must not hold up the others. */
+    private void owe(Debt debt) {
+        debts.add(debt);
+        if (debt.mayBeOpen) {
+            local.loop.schedule(Keeper.SLOW_NANOS, () -> {
+                if (debts.contains(debt)) {
+                    saves.saveElsewhere(debt.set, () -> {
+                        debt.mayBeOpen = false;
+                        reviewSoon();
+                    });
+                }
+            });
         }
     }
 
@@ -144,6 +185,7 @@ final class Rescue {
     /** A record's open ancestors are among those that it came with. */
     private void addOwedWithAncestors(byte[] set) {
         for (Parcel parcel : addOwed(reader.over(set))) {
+            parcel.mayBeOpen = true;
             for (reader.over(set); reader.next(); ) {
                 if (!isPassed(reader)) {
                     var _ = parcel.add(reader);

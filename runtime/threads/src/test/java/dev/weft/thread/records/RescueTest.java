@@ -30,6 +30,9 @@ class RescueTest {
         failOverAndRead();
 
         assertThat(heir.guests(0)).containsExactlyInAnyOrder("a", "b");
+        cluster.loop.runFor(300);
+        assertThat(holder.reports).as("while no log has saved them").isEmpty();
+        holder.saveLog(2);
         assertThat(holder.reports).containsExactly(new Report(cluster.nodeFence(), IntList.of(0), IntList.of(2, 0)));
         heir.saveLog(0);
         assertThat(holder.reports).last().isEqualTo(new Report(cluster.nodeFence(), IntList.of(), IntList.of(2, 0)));
@@ -46,8 +49,21 @@ class RescueTest {
         assertThat(holder.reports).isEmpty();
 
         cluster.loop.runFor(10);
-        assertThat(holder.reports).containsExactly(new Report(cluster.nodeFence(), IntList.of(0), IntList.of(2, 0)));
         assertThat(heir.guests(0)).hasSize(records);
+        heir.saveLog(0);
+        assertThat(holder.reports).containsExactly(new Report(cluster.nodeFence(), IntList.of(), IntList.of(2, 0)));
+    }
+
+    @Test
+    void norUntilTheNodesOwnRecordsAreSaved() {
+        holder.write(2, "a", NONE);
+        holder.reports.clear();
+        failOverAndRead();
+        cluster.loop.runFor(10);
+        assertThat(holder.reports).isEmpty();
+
+        holder.saveLog(2);
+        assertThat(holder.reports).containsExactly(new Report(cluster.nodeFence(), IntList.of(), IntList.of(2, 0)));
     }
 
     @Test

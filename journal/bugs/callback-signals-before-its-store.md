@@ -22,10 +22,11 @@ A store that left its copy as it was seemed to need no exchange. But the next fe
 
 **A bug of this fix,** found by a model's test as `latch/05`. A synchronized wrapper has only final fields, so it passed for immutable and joined the loan. The callback's next `add` to its own list was then refused (`Exchanges.fillsASynchronizedListOfItsOwn`).
 
-**Still open.** The [known issue](../../docs/known-issues.md#a-callbacks-signals-do-not-always-publish-its-changes) lists the cases. An atomic that joined the loan could not be changed again, which would refuse programs that work today.
+**Still open.** The [known issue](../../docs/known-issues.md#a-callbacks-signals-do-not-always-publish-its-changes) lists the cases. A concurrent collection that joined the loan could not be changed again, which would refuse programs that work today.
+An atomic number or flag does join, since its one field can go back again. If the callback and another thread then both change it, the callback gets an error.
 The bound on comparisons is there because a loop that fills a borrowed list and calls out would take quadratic time.
 
-**Tests.** `CallbacksTest.aThreadThatGoesAheadOnACallbacksSignalOverwritesNothing`, and the programs of `Exchanges`. `norIfTheCallbackHasAttachedAnAtomic` is marked.
+**Tests.** `CallbacksTest.aThreadThatGoesAheadOnACallbacksSignalOverwritesNothing`, and the programs of `Exchanges`. `norIfTheCallbackHasAttachedAnAtomic` shows the atomic, and `norIfItHasAttachedAConcurrentMap` is marked.
 
 **Cost.** A signal after a change costs a comparison of the whole loan on both sides and a round trip. A lender without the monitor also saves, if a lent value is its part.
 

@@ -16,7 +16,8 @@ A field of an inner class counted as its own data unless it led into the sender'
 `ReusedValues` now reads the class and those around it. A field is guarded if some code fills it from a variable that is read again later, also through a constructor, a setter or a private helper.
 Guarding every field that a parameter fills would refuse `new Collector(new ArrayList<>())`, which the manual recommends, and a job that is handed over.
 
-It is still open for a value that is wrapped or comes from a call, since `new ArrayList<>(items)` and `List.of(booking)` look alike.
+It follows a value into the JDK's read-only wrappers, as in `List.of(booking)`. It is still open for any other wrapper, and for a call's result.
+To guard the elements of `new ArrayList<>(items)` would refuse the copy that the manual recommends.
 
-The tests are `CallbackCopiesTest.norIsAKeptListenersChangeToWhatItsOwnFieldHolds`, `howeverThatFieldWasFilled` and `aKeptJobMayChangeWhatItsMakerHasHandedOver`. `alsoIfTheValueIsInsideAnother` is marked.
+The tests are `CallbackCopiesTest.norIsAKeptListenersChangeToWhatItsOwnFieldHolds`, `howeverThatFieldWasFilled` and `aKeptJobMayChangeWhatItsMakerHasHandedOver`. `alsoIfTheValueIsInsideAListThatMayChange` is marked.
 The answer is for the class, so one such use guards that field in all its objects. The first sending of each class reads its nest's code, which was not timed.

@@ -13,9 +13,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A change to a callback's copy must reach the original or be refused, and a refusal must cost no other write. */
@@ -32,6 +35,7 @@ class CallbackCopiesTest {
     @Shared
     static class Dock {
         private final Booking booking = new Booking();
+        private final List<Booking> waiting = new ArrayList<>();
         private final AtomicInteger visits = new AtomicInteger();
         private final List<Runnable> listeners = new ArrayList<>();
 
@@ -51,6 +55,23 @@ class CallbackCopiesTest {
             action.accept(visits);
         }
 
+        synchronized void withAFormerPart(Consumer<Booking> action) {
+            waiting.add(new Booking());
+            action.accept(waiting.removeLast());
+        }
+
+        synchronized void withEachAsItIsAdded(int others, Consumer<Booking> action) {
+            Stream.generate(Booking::new).limit(others).forEach(waiting::add);
+            for (int i = 0; i < 6; i++) {
+                waiting.add(new Booking());
+                action.accept(waiting.getLast());
+            }
+        }
+
+        synchronized String lastCarrier() {
+            return waiting.getLast().carrier;
+        }
+
         synchronized String carrier() {
             return booking.carrier;
         }
@@ -68,6 +89,8 @@ class CallbackCopiesTest {
     static class Carrier {
         private final List<Booking> own = new ArrayList<>();
         private int calls;
+        private final transient CompletableFuture<Void> gate = new CompletableFuture<>();
+        private transient CompletableFuture<Void> lateTask;
 
         private final class Signer implements Runnable {
             private final Booking booking;
@@ -122,6 +145,46 @@ class CallbackCopiesTest {
                 leftOver.carrier = name();
             } catch (RefusedError e) {
                 return "refused";
+            }
+            return dock.carrier();
+        }
+
+        String signALeftover(Dock dock, String way) {
+            Consumer<Booking> keeper = booking -> {
+                leftOver = booking;
+                if (way.equals("taken in")) {
+                    own.add(booking);
+                }
+            };
+            switch (way) {
+                case "a new one" -> dock.withANewBooking(keeper);
+                case "a former part" -> dock.withAFormerPart(keeper);
+                case "in a loop" -> dock.withEachAsItIsAdded(0, keeper);
+                case "in a loop, beside many" -> dock.withEachAsItIsAdded(60_000, keeper);
+                default -> dock.withBooking(keeper);
+            }
+            own.clear();
+            try {
+                leftOver.carrier = name();
+            } catch (RefusedError e) {
+                return "refused";
+            }
+            return way.startsWith("in a loop") ? dock.lastCarrier() : leftOver.carrier;
+        }
+
+        String signByALateTask(Dock dock) {
+            dock.withBooking(booking -> {
+                calls++;
+                lateTask = CompletableFuture.runAsync(() -> {
+                    gate.join();
+                    booking.carrier = "Kestrel";
+                });
+            });
+            gate.complete(null);
+            try {
+                lateTask.join();
+            } catch (CompletionException e) {
+                return e.getCause().getClass().getSimpleName();
             }
             return dock.carrier();
         }
@@ -193,6 +256,19 @@ class CallbackCopiesTest {
             }
         }
 
+        private final class OfItsOwnList implements Runnable {
+            private final List<Booking> bookings;
+
+            OfItsOwnList(List<Booking> bookings) {
+                this.bookings = bookings;
+            }
+
+            @Override
+            public void run() {
+                bookings.removeFirst().carrier = name();
+            }
+        }
+
         String signByAnotherKeptListener(Dock dock, String way) {
             Booking booking = new Booking();
             Settable settable = new Settable();
@@ -202,6 +278,7 @@ class CallbackCopiesTest {
                         switch (way) {
                             case "inherited, from a helper" -> heirFor(booking);
                             case "from a setter" -> settable;
+                            case "in a new list" -> new OfItsOwnList(new ArrayList<>(List.of(booking)));
                             default -> new OfAList(List.of(booking));
                         });
                 dock.fire();
@@ -284,11 +361,36 @@ class CallbackCopiesTest {
     }
 
     @Test
-    @KnownBug(value = "kept-argument", failsWith = "\\[the dock's booking].*\"nobody\"")
     void aChangeToAnArgumentThatAStaticHasKeptIsNotLost() {
         assertThat(carrier().signWhatAStaticHas(dock()))
                 .as("the dock's booking")
                 .isIn("Kestrel", "refused");
+    }
+
+    @Test
+    void norIsATasksAfterTheCallbackHasEnded() {
+        assertThat(carrier().signByALateTask(dock())).isIn("Kestrel", "RefusedError");
+    }
+
+    @Test
+    void norOneToAPartThatALoopHasJustAdded() {
+        assertThat(carrier().signALeftover(dock(), "in a loop")).isIn("Kestrel", "refused");
+    }
+
+    /** A collection of garbage can bring on another walk. */
+    @Test
+    @KnownBug(value = "kept-argument", failsWith = "\\[the dock's booking].*\"nobody\"", racy = true)
+    void alsoIfTheStateIsLarge() {
+        assertThat(carrier().signALeftover(dock(), "in a loop, beside many"))
+                .as("the dock's booking")
+                .isIn("Kestrel", "refused");
+    }
+
+    @Test
+    void aKeptArgumentThatWasHandedOverOrTakenInMayBeChanged() {
+        for (String way : List.of("a new one", "a former part", "taken in")) {
+            assertThat(carrier().signALeftover(dock(), way)).as(way).isEqualTo("Kestrel");
+        }
     }
 
     @Test
@@ -300,7 +402,7 @@ class CallbackCopiesTest {
 
     @Test
     void howeverThatFieldWasFilled() {
-        for (String way : List.of("inherited, from a helper", "from a setter")) {
+        for (String way : List.of("inherited, from a helper", "from a setter", "in a list")) {
             assertThat(carrier().signByAnotherKeptListener(Weft.get(Dock.class, key + way), way))
                     .as(way)
                     .isIn("Kestrel", "refused");
@@ -309,8 +411,8 @@ class CallbackCopiesTest {
 
     @Test
     @KnownBug(value = "kept-listener", failsWith = "\\[the sender's booking].*\"nobody\"")
-    void alsoIfTheValueIsInsideAnother() {
-        assertThat(carrier().signByAnotherKeptListener(dock(), "in a list"))
+    void alsoIfTheValueIsInsideAListThatMayChange() {
+        assertThat(carrier().signByAnotherKeptListener(dock(), "in a new list"))
                 .as("the sender's booking")
                 .isIn("Kestrel", "refused");
     }

@@ -22,6 +22,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
@@ -34,6 +35,11 @@ import org.junit.jupiter.api.Test;
 /** A callback's changes to the values that it has borrowed, beside other threads and under faults. */
 @OnCluster
 class CallbacksTest {
+    // The length of an array tells the adder what to put into it. A concurrent map makes its changes wait for its end.
+    private static final int NOTHING = 0;
+    private static final int A_MAP = 1;
+    private static final int AN_ATOMIC = 2;
+
     private static final int FIRST_ITEMS = 2000;
 
     /** A callback counts in one place of it, and another thread in the next. */
@@ -127,7 +133,7 @@ class CallbacksTest {
         /** If it is given room for an atomic, its changes cannot be stored before it ends. */
         BiConsumer<int[], Object[]> adderUnder(Dock lock, Box.Code<?> next) {
             return (counts, room) -> {
-                Arrays.fill(room, new AtomicInteger());
+                Arrays.fill(room, room.length == A_MAP ? new ConcurrentHashMap<>() : new AtomicInteger());
                 synchronized (lock) {
                     counts[0] += items.size() + 1;
                     lock.addAll(List.of(0));
@@ -259,9 +265,9 @@ class CallbacksTest {
         }
     }
 
-    private static LogicalThread<?> startAdding(Scene scene, int[] count, boolean storesLate) {
+    private static LogicalThread<?> startAdding(Scene scene, int[] count, int room) {
         return Weft.start(() -> {
-            scene.borrower.adderUnder(scene.lender, scene.pause()).accept(count, new Object[storesLate ? 1 : 0]);
+            scene.borrower.adderUnder(scene.lender, scene.pause()).accept(count, new Object[room]);
             return null;
         });
     }
@@ -270,7 +276,7 @@ class CallbacksTest {
     void theNextHolderOfACallbacksMonitorMayNotOverwriteItsChange() throws Exception {
         Scene scene = Scene.create();
         int[] count = {0};
-        LogicalThread<?> callback = startAdding(scene, count, true);
+        LogicalThread<?> callback = startAdding(scene, count, A_MAP);
         scene.signals.awaitCount(1);
         synchronized (scene.lender) {
             int seen = count[0];
@@ -330,20 +336,25 @@ class CallbacksTest {
 
     @Test
     void aThreadThatGoesAheadOnACallbacksSignalOverwritesNothing() throws Exception {
-        goAheadOnASignal(false);
+        goAheadOnASignal(NOTHING);
+    }
+
+    @Test
+    void norIfTheCallbackHasAttachedAnAtomic() throws Exception {
+        goAheadOnASignal(AN_ATOMIC);
     }
 
     @Test
     @KnownBug(value = "callback-signals-before-its-store", failsWith = "\\[the total].*expected: 11\\s+but was: 10")
-    void norIfTheCallbackHasAttachedAnAtomic() throws Exception {
-        goAheadOnASignal(true);
+    void norIfItHasAttachedAConcurrentMap() throws Exception {
+        goAheadOnASignal(A_MAP);
     }
 
     /** The callback's 1 may be missing only if its call has failed. */
-    private static void goAheadOnASignal(boolean storesLate) throws Exception {
+    private static void goAheadOnASignal(int room) throws Exception {
         Scene scene = Scene.create();
         int[] count = {0};
-        LogicalThread<?> callback = startAdding(scene, count, storesLate);
+        LogicalThread<?> callback = startAdding(scene, count, room);
         scene.signals.awaitCount(1);
         int seen = count[0];
         scene.signals.add(1);

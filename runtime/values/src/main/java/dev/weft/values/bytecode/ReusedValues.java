@@ -12,6 +12,7 @@ import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LoadInstruction;
 import java.lang.classfile.instruction.TypeCheckInstruction;
+import java.lang.constant.ClassDesc;
 import java.lang.reflect.AccessFlag;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -20,8 +21,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the fields of an inner class that its maker fills from a variable which it goes on to use, as in {@code listen(new
@@ -41,6 +44,9 @@ public final class ReusedValues {
                     : declared.stream().filter(new ReusedValues(type)::isReused).toList();
         }
     };
+
+    private static final Pattern WRAPPERS = Pattern.compile(
+            "java/util/((List|Set|Optional)\\.of(Nullable)?|Collections\\.(singleton(List)?|unmodifiable\\w+))");
 
     private record Body(String owner, MethodModel method, Listing listing, Operands operands) {
         IntStream indices() {
@@ -106,12 +112,32 @@ public final class ReusedValues {
             case FieldInstruction read
             when read.opcode() == Opcode.GETFIELD ->
                 isReused(body, body.operands.producer(producer, 0), consumer, followed);
+            case InvokeInstruction call
+            when isWrapper(call) ->
+                IntStream.range(0, call.typeSymbol().parameterCount())
+                        .anyMatch(slot -> mayChange(body.operands.input(producer, slot).type)
+                                && isReused(body, body.operands.producer(producer, slot), consumer, followed));
             case LoadInstruction load
             when !Objects.requireNonNull(body.operands.output(producer)).isThis ->
                 (!own.contains(body.owner) && new LaterUses(body.listing, body.operands).any(producer, consumer))
                         || isReusedByACaller(body, load.slot(), followed);
             case null, default -> false;
         };
+    }
+
+    /** Whether it makes a read-only collection or an optional, through which only what it was given can be changed. */
+    private static boolean isWrapper(InvokeInstruction call) {
+        return call.opcode() == Opcode.INVOKESTATIC
+                && WRAPPERS.matcher(call.owner().asInternalName() + "." + call.name())
+                        .matches();
+    }
+
+    /** A name beside a new value says nothing about that value. */
+    private static boolean mayChange(@Nullable ClassDesc type) {
+        return type != null
+                && (type.isArray()
+                        || type.packageName().equals("java.util")
+                        || !type.packageName().startsWith("java."));
     }
 
     /** Any other method's caller may be another object, and then gives a copy. */

@@ -14,13 +14,18 @@ import dev.weft.values.registry.OpaqueValue;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.ConcurrentModificationException;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -159,6 +164,16 @@ public final class BorrowedValues {
         return shadow.maybeEntry(copy) != null;
     }
 
+    /** Whether an argument that passes the test is borrowed itself. */
+    public boolean hasArgument(Predicate<Object> test) {
+        return Arrays.stream(values).anyMatch(value -> value != null && lent.find(value) >= 0 && test.test(value));
+    }
+
+    /** All objects that have travelled, by their numbers. */
+    public List<Object> numbered() {
+        return Collections.unmodifiableList(received);
+    }
+
     public boolean mayHaveNewChanges() {
         return canExchange && stores != null && stores.hasNewStores();
     }
@@ -211,9 +226,16 @@ public final class BorrowedValues {
             return false;
         }
         return changed.find(object) >= 0
+                || isPlainAtomic(object)
                 || (!codec.is(TypeCodec.HOOKED | TypeCodec.RESOLVES | TypeCodec.INNER)
                         && codec.is(TypeCodec.IMMUTABLE | TypeCodec.REFILLABLE)
                         && !JdkTypes.isConcurrent(object.getClass())); // a wrapper guards what is inside it
+    }
+
+    /** It has one field, which goes back by compare-and-set. So the borrower may go on changing one that it has made. */
+    private static boolean isPlainAtomic(Object object) {
+        Class<?> type = object.getClass();
+        return type == AtomicInteger.class || type == AtomicLong.class || type == AtomicBoolean.class;
     }
 
     private void exchanged(Shadow next, Written written) {
@@ -328,7 +350,8 @@ public final class BorrowedValues {
                         && JdkTypes.isConcurrent(holder.object().getClass())
                 ? holder.object().getClass()
                 : type;
-        if (JdkTypes.isConcurrent(guard) && !(entry.object() instanceof Iterator)) {
+        boolean isOwnAtomic = isPlainAtomic(entry.object()) && attached.find(entry.object()) >= 0;
+        if (JdkTypes.isConcurrent(guard) && !(entry.object() instanceof Iterator) && !isOwnAtomic) {
             return "other threads may be using a " + guard.getTypeName() + " at the same time";
         }
         if (guarded.containsKey(entry.object())) {

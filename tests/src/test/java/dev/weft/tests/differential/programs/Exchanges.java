@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -86,6 +87,11 @@ public final class Exchanges {
         synchronized void loadAndCount() {
             bay.pallets += 100;
             bay.extra = new AtomicInteger(1);
+        }
+
+        synchronized void loadAndIndex() {
+            bay.pallets += 100;
+            bay.extra = new ConcurrentHashMap<>();
         }
 
         void awaitAndLoad() throws InterruptedException {
@@ -213,6 +219,13 @@ public final class Exchanges {
             });
         }
 
+        void readsAfterItsLenderHasAttachedAConcurrentMap(Dock dock, Relay relay) {
+            dock.with(bay -> {
+                dock.loadAndIndex();
+                log.add(bay.pallets);
+            });
+        }
+
         void changesAfterAnIndirectReentry(Dock dock, Relay relay) {
             dock.with(bay -> {
                 relay.load(dock);
@@ -284,6 +297,10 @@ public final class Exchanges {
     }
 
     @KnownBug(value = "callback-reads-a-stale-copy", failsWith = "but was: \"\\[0]100")
+    public static Object readsAfterItsLenderHasAttachedAConcurrentMap(Run run) {
+        return show(run, Carrier::readsAfterItsLenderHasAttachedAConcurrentMap);
+    }
+
     public static Object readsAfterItsLenderHasAttachedAnAtomic(Run run) {
         return show(run, Carrier::readsAfterItsLenderHasAttachedAnAtomic);
     }

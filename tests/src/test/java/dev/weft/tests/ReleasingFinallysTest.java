@@ -10,6 +10,7 @@ import dev.weft.Shared;
 import dev.weft.ThreadFailedError;
 import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
+import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
 import java.util.EnumMap;
 import java.util.EnumSet;
@@ -35,6 +36,10 @@ class ReleasingFinallysTest {
         WRAPPER,
         WRAPPER_OF_A_FACTORY,
         WRAPPER_IN_A_FINALLY,
+        TWO_IN_VARIABLES,
+        TWICE_FOR_ONE_RELEASE,
+        IN_A_RECURSION,
+        IN_A_LATER_ROUND,
         HELPER_IF_TAKEN,
         HELPER_THAT_CHOOSES,
         HELPER_THAT_TESTS_FOR_NULL,
@@ -49,7 +54,11 @@ class ReleasingFinallysTest {
         HELPER_UNLESS_HANDED_ON,
         HELPER_IF_NOT_HANDED_ON,
         HELPER_OF_A_FIELD_THAT_IS_CLEARED,
-        UNLESS_THE_CALLER_HANDS_ON
+        UNLESS_THE_CALLER_HANDS_ON,
+        UNDER_A_LIMIT_IN_A_VARIABLE,
+        FROM_A_VARIABLE_UNDER_A_LIMIT,
+        BESIDE_ITS_OWN_PERMIT,
+        BEFORE_A_LIMIT_IN_A_VARIABLE
     }
 
     record Permit(Semaphore from) implements AutoCloseable {
@@ -106,6 +115,14 @@ class ReleasingFinallysTest {
                 case WRAPPER_OF_ANOTHER_SEMAPHORE -> wrapperOfAnotherSemaphore(gate);
                 case WRAPPER_UNLESS_HANDED_ON -> wrapperUnlessHandedOn(gate);
                 case HELPER_UNLESS_HANDED_ON -> helperUnlessHandedOn(gate);
+                case TWO_IN_VARIABLES -> twoInVariables(gate);
+                case TWICE_FOR_ONE_RELEASE -> twiceForOneRelease(gate);
+                case IN_A_RECURSION -> inARecursion(gate);
+                case IN_A_LATER_ROUND -> inALaterRound(gate);
+                case UNDER_A_LIMIT_IN_A_VARIABLE -> underALimitInAVariable(gate);
+                case FROM_A_VARIABLE_UNDER_A_LIMIT -> fromAVariableUnderALimit(gate);
+                case BESIDE_ITS_OWN_PERMIT -> besideItsOwnPermit(gate);
+                case BEFORE_A_LIMIT_IN_A_VARIABLE -> beforeALimitInAVariable(gate);
                 case HELPER_IF_TAKEN -> helperIfTaken(gate);
                 case HELPER_THAT_CHOOSES -> helperThatChooses(gate, false);
                 case HELPER_THAT_TESTS_FOR_NULL -> helperThatTestsForNull(gate);
@@ -445,6 +462,107 @@ class ReleasingFinallysTest {
             }
         }
 
+        private void twoInVariables(Box gate) throws InterruptedException {
+            Semaphore left = ramp;
+            Semaphore right = seats;
+            left.acquire();
+            right.acquire();
+            try {
+                pass(gate);
+            } finally {
+                left.release();
+                right.release();
+            }
+        }
+
+        private void twiceForOneRelease(Box gate) throws InterruptedException {
+            seats.acquire();
+            seats.acquire();
+            try {
+                pass(gate);
+            } finally {
+                seats.release(2);
+            }
+        }
+
+        private void inARecursion(Box gate) throws InterruptedException {
+            recurse(gate, 2);
+        }
+
+        private void inALaterRound(Box gate) throws InterruptedException {
+            for (int round = 0; round < 3; round++) {
+                if (!seats.tryAcquire()) {
+                    seats.acquire();
+                }
+                try {
+                    if (round == 2) {
+                        pass(gate);
+                    }
+                } finally {
+                    seats.release();
+                }
+            }
+        }
+
+        private void underALimitInAVariable(Box gate) throws InterruptedException {
+            Semaphore limit = ramp;
+            limit.acquire();
+            try {
+                handOn(gate);
+            } finally {
+                limit.release();
+            }
+        }
+
+        private void fromAVariableUnderALimit(Box gate) throws InterruptedException {
+            Semaphore some = seats;
+            ramp.acquire();
+            try {
+                some.acquire();
+                pass(gate);
+            } finally {
+                ramp.release();
+            }
+        }
+
+        private void besideItsOwnPermit(Box gate) throws InterruptedException {
+            seats.acquire();
+            try {
+                handOn(gate);
+            } finally {
+                seats.release();
+            }
+        }
+
+        private void beforeALimitInAVariable(Box gate) throws InterruptedException {
+            Semaphore limit = ramp;
+            seats.acquire();
+            limit.acquire();
+            try {
+                pass(gate);
+            } finally {
+                limit.release();
+            }
+        }
+
+        private void handOn(Box gate) throws InterruptedException {
+            seats.acquire();
+            pass(gate);
+        }
+
+        private void recurse(Box gate, int depth) throws InterruptedException {
+            seats.acquire();
+            try {
+                if (depth > 1) {
+                    recurse(gate, depth - 1);
+                } else {
+                    pass(gate);
+                }
+            } finally {
+                seats.release();
+            }
+        }
+
         private Permit seat() {
             return new Permit(seats);
         }
@@ -500,5 +618,16 @@ class ReleasingFinallysTest {
     @Test
     void alsoIfTheConditionIsInAHelperOrAParameter() throws Exception {
         assertFree(1, EnumSet.range(Form.HELPER_UNLESS_HANDED_ON, Form.UNLESS_THE_CALLER_HANDS_ON));
+    }
+
+    @Test
+    void andIfTheReleaseIsForAnEarlierPermit() throws Exception {
+        assertFree(1, EnumSet.range(Form.UNDER_A_LIMIT_IN_A_VARIABLE, Form.BESIDE_ITS_OWN_PERMIT));
+    }
+
+    @Test
+    @KnownBug(value = "finally-of-a-later-permit", failsWith = "BEFORE_A_LIMIT_IN_A_VARIABLE=2")
+    void orForALaterOne() throws Exception {
+        assertFree(1, EnumSet.of(Form.BEFORE_A_LIMIT_IN_A_VARIABLE));
     }
 }

@@ -1,13 +1,27 @@
 package dev.weft.objects.barrier;
 
+import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.FrameLocks;
+import dev.weft.thread.state.FrameLocks.Borrowing;
 import dev.weft.values.bytecode.ReleasingFinallys;
 import java.lang.StackWalker.StackFrame;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Tells from the calling thread's stack whether a {@code finally} of its present call will release the permit that it has just taken. */
+/**
+ * Tells from the calling thread's stack whether a {@code finally} of its present call will release the permit that it has just taken.
+ * Each release serves one acquisition, which <em>claims</em> it until the thread gives those permits back.
+ */
+@SuppressWarnings("ReferenceEquality") // a semaphore is known by its identity
 final class PermitFinallys {
     private static final StackWalker STACK = StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
 
@@ -22,9 +36,36 @@ final class PermitFinallys {
 
     private PermitFinallys() {}
 
-    static boolean willRelease() {
-        return STACK.walk(frames ->
-                willRelease(frames.dropWhile(PermitFinallys::isRuntimes).takeWhile(frame -> !isRuntimes(frame))));
+    /** False if no release is left for these permits. */
+    static boolean claim(Frame call, Semaphore semaphore, int count) {
+        List<Borrowing> open = new ArrayList<>(call.locks().borrowings());
+        boolean isClaimed = STACK.walk(frames -> claim(
+                frames.dropWhile(PermitFinallys::isRuntimes).takeWhile(frame -> !isRuntimes(frame)),
+                open,
+                semaphore,
+                count));
+        if (isClaimed) {
+            FrameLocks.setBorrowings(call, open);
+        }
+        return isClaimed;
+    }
+
+    /** Frees the claims of that many permits, the newest first. The calls are the thread's, from the innermost. */
+    static void released(List<Frame> calls, Semaphore semaphore, int count) {
+        int left = count;
+        for (Frame call : calls) {
+            List<Borrowing> open = call.locks().borrowings();
+            for (int i = open.size() - 1; i >= 0 && left > 0; i--) {
+                Borrowing each = open.get(i);
+                if (each.semaphore() == semaphore) {
+                    open.remove(i);
+                    if (each.count() > left) {
+                        open.add(i, new Borrowing(semaphore, each.name(), each.method(), each.count() - left));
+                    }
+                    left -= each.count();
+                }
+            }
+        }
     }
 
     private static boolean isRuntimes(StackFrame frame) {
@@ -33,22 +74,47 @@ final class PermitFinallys {
     }
 
     /** The first frame is the one that has called the semaphore. */
-    private static boolean willRelease(Stream<StackFrame> frames) {
-        String semaphore = null;
+    private static boolean claim(Stream<StackFrame> frames, List<Borrowing> open, Semaphore semaphore, int count) {
+        String name = null;
         String callee = null;
+        Set<String> methods = new HashSet<>();
+        List<String> released = new ArrayList<>();
         for (Iterator<StackFrame> each = frames.iterator(); each.hasNext(); ) {
             StackFrame frame = each.next();
-            String called = callee;
-            ReleasingFinallys finallys = KNOWN.get(frame.getDeclaringClass())
-                    .computeIfAbsent(
-                            new Place(frame.getMethodName(), frame.getDescriptor(), frame.getByteCodeIndex()),
-                            _ -> ReleasingFinallys.after(frame, called));
-            semaphore = semaphore == null ? finallys.taken() : semaphore;
-            if (finallys.release(semaphore)) {
+            ReleasingFinallys finallys = finallysOf(frame, callee);
+            name = name == null ? finallys.taken() : name;
+            callee = frame.getMethodName();
+            if (finallys.released().isEmpty()) {
+                continue;
+            }
+            String method = frame.getClassName() + '.' + callee + frame.getDescriptor();
+            methods.add(method);
+            released.addAll(finallys.released());
+            for (int i = 0; i < open.size(); i++) {
+                Borrowing earlier = open.get(i);
+                if (earlier.semaphore() == semaphore && earlier.method().equals(method) && finallys.releaseMany(name)) {
+                    open.set(i, new Borrowing(semaphore, name, method, earlier.count() + count));
+                    return true;
+                }
+            }
+            List<String> taken = open.stream()
+                    .filter(earlier -> methods.contains(earlier.method()))
+                    .map(Borrowing::name)
+                    .collect(Collectors.toCollection(ArrayList::new));
+            int before = ReleasingFinallys.pairs(taken, released);
+            taken.add(name);
+            if (ReleasingFinallys.pairs(taken, released) > before) {
+                open.add(new Borrowing(semaphore, name, method, count));
                 return true;
             }
-            callee = frame.getMethodName();
         }
         return false;
+    }
+
+    private static ReleasingFinallys finallysOf(StackFrame frame, @Nullable String callee) {
+        return KNOWN.get(frame.getDeclaringClass())
+                .computeIfAbsent(
+                        new Place(frame.getMethodName(), frame.getDescriptor(), frame.getByteCodeIndex()),
+                        _ -> ReleasingFinallys.after(frame, callee));
     }
 }

@@ -63,7 +63,7 @@ public final class SemaphorePermits {
             return;
         }
         Frame frame = CurrentThreads.frame();
-        if (frame != null && PermitFinallys.willRelease()) {
+        if (frame != null && PermitFinallys.claim(frame, semaphore, count)) {
             permitsOf(frame).add(semaphore);
             BorrowedPermits.of(semaphore).borrow(frame, count);
             return;
@@ -94,6 +94,7 @@ public final class SemaphorePermits {
                 own.add(each);
             }
         }
+        PermitFinallys.released(own, semaphore, count);
         BorrowedPermits permits = BorrowedPermits.of(semaphore);
         boolean inHold = frame != null && frame.isInHold();
         Map<Object, Integer> repaid = permits.release(count, own, inHold);

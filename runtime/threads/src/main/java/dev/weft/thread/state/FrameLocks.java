@@ -1,6 +1,7 @@
 package dev.weft.thread.state;
 
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
@@ -34,6 +35,16 @@ public final class FrameLocks {
     private int plainMonitors;
 
     private @Nullable Set<Semaphore> permits;
+    private List<Borrowing> borrowings = List.of();
+
+    /**
+     * One acquisition that a {@code finally} will release.
+     *
+     * @param name what the code calls the semaphore
+     * @param method the one with that {@code finally}
+     * @param count the permits that the thread has yet to release
+     */
+    public record Borrowing(Semaphore semaphore, String name, String method, int count) {}
 
     private FrameLocks() {}
 
@@ -48,6 +59,15 @@ public final class FrameLocks {
 
     public static void setPermits(Frame frame, @Nullable Set<Semaphore> borrowed) {
         inflate(frame).permits = borrowed;
+    }
+
+    /** Oldest first. Only the call's own thread uses these. */
+    public List<Borrowing> borrowings() {
+        return borrowings;
+    }
+
+    public static void setBorrowings(Frame frame, List<Borrowing> open) {
+        inflate(frame).borrowings = open;
     }
 
     public static void useStamps(Frame frame) {

@@ -31,12 +31,10 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -50,11 +48,14 @@ import org.jspecify.annotations.Nullable;
  * <p>A semaphore is named by the field that it is read from, or else is {@link #ANY}.
  *
  * @param taken the semaphore, if that call is to one
+ * @param released one name for each release. That of a release with a count ends in {@link #MANY}
  */
-public record ReleasingFinallys(String taken, Set<String> released) {
+public record ReleasingFinallys(String taken, List<String> released) {
     private static final String ANY = "";
+    private static final String MANY = "*";
     private static final String SEMAPHORE = "java/util/concurrent/Semaphore";
     private static final int MOST_METHODS = 100;
+    private static final int MOST_RELEASES = 100;
 
     /** For the call that the frame is making. The callee is the name of its method, or null if that is one of a semaphore. */
     public static ReleasingFinallys after(StackFrame frame, @Nullable String callee) {
@@ -64,11 +65,30 @@ public record ReleasingFinallys(String taken, Set<String> released) {
                 .flatMap(owner -> method(owner, frame.getMethodName(), frame.getDescriptor()))
                 .flatMap(MethodModel::code)
                 .map(code -> new Code(code, type.getClassLoader()).finallysAfter(frame.getLineNumber(), callee))
-                .orElse(new ReleasingFinallys(ANY, Set.of()));
+                .orElse(new ReleasingFinallys(ANY, List.of()));
     }
 
-    public boolean release(String semaphore) {
-        return semaphore.equals(ANY) ? !released.isEmpty() : released.contains(semaphore) || released.contains(ANY);
+    /** How many of the acquisitions of those semaphores can each have one of these releases to itself. */
+    public static int pairs(List<String> taken, List<String> released) {
+        List<String> left = new ArrayList<>(released);
+        left.replaceAll(name -> name.replace(MANY, ""));
+        int unnamed = 0;
+        for (String semaphore : taken) {
+            if (semaphore.equals(ANY)) {
+                unnamed++;
+            } else if (!left.remove(semaphore)) {
+                left.remove(ANY);
+            }
+        }
+        return released.size() - Math.max(0, left.size() - unnamed);
+    }
+
+    /** Whether one release may give back what several acquisitions of that semaphore have taken. */
+    public boolean releaseMany(String semaphore) {
+        return pairs(
+                        List.of(semaphore),
+                        released.stream().filter(name -> name.endsWith(MANY)).toList())
+                > 0;
     }
 
     private static Optional<MethodModel> method(ClassModel owner, String name, String descriptor) {
@@ -109,14 +129,17 @@ public record ReleasingFinallys(String taken, Set<String> released) {
 
         ReleasingFinallys finallysAfter(int line, @Nullable String callee) {
             int call = find(line, callee);
-            Set<String> released = new HashSet<>();
+            Map<Label, List<String>> byHandler = new HashMap<>();
             BitSet reached = reachedFrom(call);
             for (ExceptionCatch range : catches) {
                 if (!reached.get(place(range.tryStart()), place(range.tryEnd())).isEmpty()) {
-                    addReleases(range, call, released);
+                    byHandler.merge(
+                            range.handler(), releasesOf(range, call), (one, other) -> one.isEmpty() ? other : one);
                 }
             }
-            return new ReleasingFinallys(callee == null ? receiverOf(call) : ANY, Set.copyOf(released));
+            List<String> released =
+                    byHandler.values().stream().flatMap(List::stream).toList();
+            return new ReleasingFinallys(callee == null ? receiverOf(call) : ANY, released);
         }
 
         /** Weaving keeps the lines, but not the offsets. A lambda's name is not that of the call which runs it. */
@@ -169,24 +192,24 @@ public record ReleasingFinallys(String taken, Set<String> released) {
             return steps.get(at) instanceof ReturnInstruction || steps.get(at) instanceof ThrowInstruction;
         }
 
-        private void addReleases(ExceptionCatch range, int call, Set<String> released) {
+        private List<String> releasesOf(ExceptionCatch range, int call) {
             int start = place(range.handler());
             boolean closesResource = IntStream.range(start, steps.size())
                     .takeWhile(at -> !(steps.get(at) instanceof ThrowInstruction))
                     .anyMatch(at -> isCall(at, "addSuppressed"));
             if (range.catchType().isPresent() && !closesResource) {
-                return;
+                return List.of();
             }
             // A resource that the call has returned stands for the permit, though its class may not be known.
             boolean isCallsResource = place(range.tryStart()) == call + 2;
             // The only condition in a resource's handler is whether there is a resource.
             IntPredicate isSettled = at -> (closesResource && isResource(at, range)) || isSettled(at, call);
-            released.addAll(sureReleases(start, isSettled, at -> {
+            return sureReleases(start, isSettled, at -> {
                 if (isCallsResource && isCall(at, "close")) {
-                    return Set.of(ANY);
+                    return List.of(ANY);
                 }
                 return isCall(at, "uncancellable") ? lambdasReleases(at - 1, isSettled) : releasesOf(at, isSettled);
-            }));
+            });
         }
 
         private boolean isResource(int at, ExceptionCatch range) {
@@ -199,15 +222,21 @@ public record ReleasingFinallys(String taken, Set<String> released) {
          * The semaphores that every path from there releases. A path on which an assertion fails does not count, nor one that a
          * settled condition leads away from the release.
          */
-        private Set<String> sureReleases(int start, IntPredicate isSettled, IntFunction<Set<String>> releasesOf) {
+        private List<String> sureReleases(int start, IntPredicate isSettled, IntFunction<List<String>> releasesOf) {
             Map<String, BitSet> releases = new HashMap<>();
+            List<String> all = new ArrayList<>();
             reachedFrom(start).stream().forEach(at -> {
                 for (String semaphore : releasesOf.apply(at)) {
-                    releases.computeIfAbsent(semaphore, _ -> new BitSet()).set(at);
+                    all.add(semaphore);
+                    releases.computeIfAbsent(semaphore.replace(MANY, ""), _ -> new BitSet())
+                            .set(at);
                 }
             });
             releases.values().removeIf(sites -> canMiss(start, sites, isSettled));
-            return releases.keySet();
+            return all.stream()
+                    .filter(name -> releases.containsKey(name.replace(MANY, "")))
+                    .limit(MOST_RELEASES)
+                    .toList();
         }
 
         private boolean canMiss(int start, BitSet releases, IntPredicate isSettled) {
@@ -264,21 +293,21 @@ public record ReleasingFinallys(String taken, Set<String> released) {
         }
 
         /** For a lambda that is known to run at once. */
-        private Set<String> lambdasReleases(int at, IntPredicate isSettled) {
+        private List<String> lambdasReleases(int at, IntPredicate isSettled) {
             if (!(steps.get(at) instanceof InvokeDynamicInstruction lambda
                     && lambda.bootstrapArgs().size() > 1
                     && lambda.bootstrapArgs().get(1) instanceof DirectMethodHandleDesc target)) {
-                return Set.of();
+                return List.of();
             }
             BitSet settled = settledSlots(at, lambda.typeSymbol().parameterList(), 0, isSettled);
             String owner = target.owner().descriptorString();
             return body(owner.substring(1, owner.length() - 1), target.methodName(), target.lookupDescriptor())
                     .map(body -> body.sureReleases(settled, new HashMap<>()))
-                    .orElse(Set.of());
+                    .orElse(List.of());
         }
 
         /** For a whole method, whose parameters in those slots are settled. It follows helpers, but no further lambda or wrapper. */
-        private Set<String> sureReleases(BitSet settled, Map<String, Set<String>> helpers) {
+        private List<String> sureReleases(BitSet settled, Map<String, List<String>> helpers) {
             IntPredicate isSettled = at -> steps.get(at) instanceof LoadInstruction load
                     && settled.get(load.slot())
                     && lastStore(load.slot(), at) < 0;
@@ -330,12 +359,12 @@ public record ReleasingFinallys(String taken, Set<String> released) {
         }
 
         /** A wrapper has its own name for the semaphore, so a release by one also counts for the semaphore that it was made with. */
-        private Set<String> releasesOf(int at, IntPredicate isSettled) {
-            Set<String> released = new HashSet<>(helpedReleasesOf(at, isSettled, new HashMap<>()));
+        private List<String> releasesOf(int at, IntPredicate isSettled) {
+            List<String> released = new ArrayList<>(helpedReleasesOf(at, isSettled, new HashMap<>()));
             if (!released.isEmpty()
                     && steps.get(at) instanceof InvokeInstruction call
                     && body(call).isPresent()) {
-                wrappedBy(at - 1).ifPresent(released::add);
+                wrappedBy(at - 1).filter(name -> !released.contains(name)).ifPresent(released::add);
             }
             return released;
         }
@@ -412,23 +441,23 @@ public record ReleasingFinallys(String taken, Set<String> released) {
          *
          * @param helpers what is known of the methods met so far. One that is still being read has nothing, so a recursion ends
          */
-        private Set<String> helpedReleasesOf(int at, IntPredicate isSettled, Map<String, Set<String>> helpers) {
+        private List<String> helpedReleasesOf(int at, IntPredicate isSettled, Map<String, List<String>> helpers) {
             if (!(steps.get(at) instanceof InvokeInstruction call)) {
-                return Set.of();
+                return List.of();
             }
             Optional<Code> body = body(call);
             if (body.isEmpty()) {
                 return isCall(at, "release") && isSemaphore(call.owner().asInternalName())
-                        ? Set.of(receiverOf(at))
-                        : Set.of();
+                        ? List.of(receiverOf(at) + (call.typeSymbol().parameterCount() == 0 ? "" : MANY))
+                        : List.of();
             }
             int firstSlot = call.opcode() == Opcode.INVOKESTATIC ? 0 : 1;
             BitSet settled = settledSlots(at, call.typeSymbol().parameterList(), firstSlot, isSettled);
             String key = call.owner().asInternalName() + '.' + call.name() + call.type() + settled;
-            if (helpers.size() < MOST_METHODS && helpers.putIfAbsent(key, Set.of()) == null) {
+            if (helpers.size() < MOST_METHODS && helpers.putIfAbsent(key, List.of()) == null) {
                 helpers.put(key, body.get().sureReleases(settled, helpers));
             }
-            return helpers.getOrDefault(key, Set.of());
+            return helpers.getOrDefault(key, List.of());
         }
 
         private boolean isSemaphore(String owner) {

@@ -6,6 +6,7 @@ import java.lang.reflect.Field;
 import java.net.URI;
 import java.nio.channels.spi.AbstractSelector;
 import java.util.AbstractMap;
+import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.EnumSet;
@@ -24,6 +25,8 @@ import java.util.TreeSet;
 import java.util.Vector;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.CountDownLatch;
@@ -34,6 +37,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.LinkedTransferQueue;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.Semaphore;
@@ -142,6 +146,21 @@ public enum JdkField {
     ARRAY_QUEUE_ITEMS(ArrayBlockingQueue.class, "items", Object[].class),
     ARRAY_QUEUE_TAKE_INDEX(ArrayBlockingQueue.class, "takeIndex", int.class),
     ARRAY_QUEUE_LOCK(ArrayBlockingQueue.class, "lock", ReentrantLock.class),
+    ARRAY_QUEUE_ITERATORS(ArrayBlockingQueue.class, "itrs", Object.class),
+    ARRAY_QUEUE_CYCLES("java.util.concurrent.ArrayBlockingQueue$Itrs", "cycles", int.class),
+    ARRAY_QUEUE_ITERATOR_QUEUE("java.util.concurrent.ArrayBlockingQueue$Itr", "this$0", ArrayBlockingQueue.class),
+    ARRAY_QUEUE_ITERATOR_LAST("java.util.concurrent.ArrayBlockingQueue$Itr", "lastRet", int.class),
+    ARRAY_QUEUE_ITERATOR_LAST_ITEM("java.util.concurrent.ArrayBlockingQueue$Itr", "lastItem", Object.class),
+    ARRAY_QUEUE_ITERATOR_NEXT("java.util.concurrent.ArrayBlockingQueue$Itr", "nextIndex", int.class),
+    ARRAY_QUEUE_ITERATOR_TAKE_INDEX("java.util.concurrent.ArrayBlockingQueue$Itr", "prevTakeIndex", int.class),
+    ARRAY_QUEUE_ITERATOR_CYCLES("java.util.concurrent.ArrayBlockingQueue$Itr", "prevCycles", int.class),
+    ARRAY_DEQUE_ITEMS(ArrayDeque.class, "elements", Object[].class),
+    ARRAY_DEQUE_HEAD(ArrayDeque.class, "head", int.class),
+    ARRAY_DEQUE_TAIL(ArrayDeque.class, "tail", int.class),
+    ARRAY_DEQUE_ITERATOR_DEQUE("java.util.ArrayDeque$DeqIterator", "this$0", ArrayDeque.class),
+    ARRAY_DEQUE_ITERATOR_CURSOR("java.util.ArrayDeque$DeqIterator", "cursor", int.class),
+    ARRAY_DEQUE_ITERATOR_REMAINING("java.util.ArrayDeque$DeqIterator", "remaining", int.class),
+    ARRAY_DEQUE_ITERATOR_LAST("java.util.ArrayDeque$DeqIterator", "lastRet", int.class),
     LINKED_QUEUE_CAPACITY(LinkedBlockingQueue.class, "capacity", int.class),
     LINKED_QUEUE_HEAD(LinkedBlockingQueue.class, "head", Object.class),
     LINKED_QUEUE_NODE_ITEM(JdkClass.LINKED_QUEUE_NODE, "item", Object.class),
@@ -150,6 +169,14 @@ public enum JdkField {
     LINKED_DEQUE_FIRST(LinkedBlockingDeque.class, "first", Object.class),
     LINKED_DEQUE_NODE_ITEM(JdkClass.LINKED_DEQUE_NODE, "item", Object.class),
     LINKED_DEQUE_NODE_NEXT(JdkClass.LINKED_DEQUE_NODE, "next", Object.class),
+    LINKED_DEQUE_NODE_PREVIOUS(JdkClass.LINKED_DEQUE_NODE, "prev", Object.class),
+    CONCURRENT_QUEUE_HEAD(ConcurrentLinkedQueue.class, "head", Object.class),
+    CONCURRENT_QUEUE_NODE_NEXT("java.util.concurrent.ConcurrentLinkedQueue$Node", "next", Object.class),
+    CONCURRENT_DEQUE_HEAD(ConcurrentLinkedDeque.class, "head", Object.class),
+    CONCURRENT_DEQUE_NODE_NEXT("java.util.concurrent.ConcurrentLinkedDeque$Node", "next", Object.class),
+    CONCURRENT_DEQUE_NODE_PREVIOUS("java.util.concurrent.ConcurrentLinkedDeque$Node", "prev", Object.class),
+    TRANSFER_QUEUE_HEAD(LinkedTransferQueue.class, "head", Object.class),
+    TRANSFER_QUEUE_NODE_NEXT("java.util.concurrent.LinkedTransferQueue$DualNode", "next", Object.class),
     CONCURRENT_QUEUE_ITERATOR_LAST("java.util.concurrent.ConcurrentLinkedQueue$Itr", "lastRet", Object.class),
     CONCURRENT_DEQUE_ITERATOR_LAST("java.util.concurrent.ConcurrentLinkedDeque$AbstractItr", "lastRet", Object.class),
     LINKED_QUEUE_ITERATOR_LAST("java.util.concurrent.LinkedBlockingQueue$Itr", "lastRet", Object.class),

@@ -10,6 +10,7 @@ import java.util.function.Predicate;
  *
  * @param fields those below which an object was replaced, dropped or moved away
  * @param renewed those that lead to a collection which stays, but whose entries or iterators may have lost their places
+ * @param withEntries those that lead to a map in which a key that was removed and put back has a new entry, which no comparison shows
  * @param elsewhere those whose types allow that they once led to a replaced object
  * @param toChanged those whose types allow that they once led to any object in a changed field
  * @param unmarked whether a replaced object may be immutable, so that a method can have read it and have no mark
@@ -19,10 +20,11 @@ import java.util.function.Predicate;
 public record Replaced(
         long fields,
         long renewed,
+        long withEntries,
         long elsewhere,
         long toChanged,
         boolean unmarked,
         Predicate<List<Object>> isReachedFrom,
         BooleanSupplier losesHeldLock) {
-    public static final Replaced NOTHING = new Replaced(0, 0, 0, 0, false, _ -> false, () -> false);
+    public static final Replaced NOTHING = new Replaced(0, 0, 0, 0, 0, false, _ -> false, () -> false);
 }

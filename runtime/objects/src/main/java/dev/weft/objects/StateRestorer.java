@@ -25,7 +25,7 @@ final class StateRestorer implements Undoing {
 
     @Override
     public Replaced restore(Object body, byte[] state, long keep) {
-        LostPlaces.undoing(Identity.require(body));
+        LostPlaces.undoing(Identity.require(body), keep);
         Parts.undoing(Identity.require(body));
         Replaced replaced = catalog.filling(body, () -> values.restore(body, state, keep));
         Parts.undone(Identity.require(body));

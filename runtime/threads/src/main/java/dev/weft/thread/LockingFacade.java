@@ -9,6 +9,7 @@ import dev.weft.thread.jvm.ClassInits;
 import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.FrameLocks;
 import dev.weft.thread.state.ResidentLocks;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.wire.Out;
@@ -93,7 +94,7 @@ interface LockingFacade extends Locking, Calling, Facade {
             if (frame.resident.locks().mayHaveOldLocks()) {
                 CallParts.of(frame.segment).fencing().awaitOldLocks(frame);
             }
-            frame.locks().locksPrivately();
+            FrameLocks.locksPrivately(frame);
         }
     }
 

@@ -12,7 +12,6 @@ import dev.weft.Shared;
 import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Faults;
-import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -448,9 +447,9 @@ class BesideAnUndoingTest {
     }
 
     @Test
-    @KnownBug(value = "undone-round-trip", failsWith = "changed \\[")
     void norDoesItInAQueueWithoutNodes() throws Exception {
         assertThat(byATaskAfterARoundTrip(ArrayBlockingQueue.class)).isIn("changed [b]", "refused [a, b]");
+        assertThat(byATaskAfterARoundTrip(ArrayDeque.class)).isIn("changed [b]", "refused [a, b]");
     }
 
     @Shared

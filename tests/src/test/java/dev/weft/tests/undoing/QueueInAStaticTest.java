@@ -9,46 +9,72 @@ import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import org.junit.jupiter.api.Tag;
+import java.util.concurrent.LinkedBlockingDeque;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.LinkedTransferQueue;
 import org.junit.jupiter.api.Test;
 
-@Tag("long")
 @OnCluster(nodes = 1)
 class QueueInAStaticTest {
     private static volatile Queue<String> published;
 
     @Shared
     static class Desk {
-        private final Queue<String> jobs = new ConcurrentLinkedQueue<>(List.of("a", "b"));
+        private final Queue<String> jobs = switch (Weft.keyOf(this)) {
+            case "queue" -> new ConcurrentLinkedQueue<>();
+            case "deque" -> new ConcurrentLinkedDeque<>();
+            case "blocking queue" -> new LinkedBlockingQueue<>(3);
+            case "blocking deque" -> new LinkedBlockingDeque<>(3);
+            case "transfer queue" -> new LinkedTransferQueue<>();
+            default -> new ArrayBlockingQueue<>(3);
+        };
 
         synchronized void publish() {
+            jobs.addAll(List.of("a", "b"));
             published = jobs;
         }
 
         synchronized String take() {
             return jobs.remove();
         }
+
+        synchronized void add(String job) {
+            jobs.add(job);
+        }
     }
 
     @Shared
     static class Gauge {
         String read() {
-            return published.toString();
+            return published.size() + " " + published;
         }
     }
 
-    @Test
-    @KnownBug(value = "queue-in-a-static", failsWith = "the queue in the static.*but was: \"\\[b]")
-    void hasAnUndoneTakeBack() {
-        Desk desk = Weft.get(Desk.class, "desk");
+    private static void undoATake(String kind) {
+        Desk desk = Weft.get(Desk.class, kind);
+        Gauge gauge = Weft.get(Gauge.class, "gauge");
         desk.publish();
         assertThatThrownBy(() -> Weft.atomically(() -> {
                     throw new IllegalStateException(desk.take());
                 }))
                 .hasMessage("a");
-        assertThat(Weft.get(Gauge.class, "gauge").read())
-                .as("the queue in the static")
-                .isEqualTo("[a, b]");
+        desk.add("c");
+        assertThat(gauge.read()).as("the %s in the static", kind).isEqualTo("3 [a, b, c]");
+        assertThat(desk.take() + gauge.read()).as(kind).isEqualTo("a2 [b, c]");
+    }
+
+    @Test
+    void hasAnUndoneTakeBack() {
+        List.of("queue", "deque", "blocking queue", "blocking deque", "transfer queue")
+                .forEach(QueueInAStaticTest::undoATake);
+    }
+
+    @Test
+    @KnownBug(value = "queue-in-a-static", failsWith = "in the static.*but was: \"1 \\[b]")
+    void alsoIfItHasNoNodes() {
+        undoATake("array");
     }
 }

@@ -88,15 +88,26 @@ class RefusedReentryTest {
     }
 
     @Test
-    @KnownBug(
-            value = "refused-read-undoes-a-hold",
-            failsWith = "re-entered a synchronized method whose result was refused")
     void alsoIfTheHolderThenChangesWhatItHasRead() {
         Depot depot = Weft.get(Depot.class, freshKey());
         Driver driver = Weft.get(Driver.class, freshKey());
         synchronized (depot) {
             driver.fetch(depot, false, true);
             depot.load();
+        }
+        assertThat(depot.show()).isEqualTo("2 loads, 0 dispatches");
+    }
+
+    @Test
+    @KnownBug(
+            value = "refused-read-undoes-a-hold",
+            failsWith = "re-entered a synchronized method whose result was refused")
+    void orHasChangedItBefore() {
+        Depot depot = Weft.get(Depot.class, freshKey());
+        Driver driver = Weft.get(Driver.class, freshKey());
+        synchronized (depot) {
+            depot.load();
+            driver.fetch(depot, false, true);
         }
         assertThat(depot.show()).isEqualTo("2 loads, 0 dispatches");
     }

@@ -1,81 +1,109 @@
 package dev.weft.objects.barrier;
 
 import dev.weft.RefusedError;
-import dev.weft.jdk.JdkField;
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Identity;
 import dev.weft.thread.state.Frame;
 import dev.weft.values.jdk.MapNodes;
-import dev.weft.values.reflect.Classes;
-import dev.weft.values.reflect.FieldSlot;
-import dev.weft.values.reflect.Fields;
-import dev.weft.values.undo.QueueNodes;
+import dev.weft.values.undo.QueueIterators;
 import java.lang.ref.WeakReference;
+import java.util.ConcurrentModificationException;
 import java.util.Iterator;
-import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses an iterator's {@code remove} if an undoing has left its element in another node. The collection is still a part, so its
- * own claim would let the call pass, and the element would stay. Also refuses {@code setValue} on an entry that its own call's
- * undone hold may have removed.
+ * Refuses an iterator's {@code remove} if an undoing may have left its element in another node or slot. The queue is still a part, so its
+ * own claim would let the call pass, and the element would stay. Also refuses {@code setValue} on an entry that an undone hold
+ * may have removed.
+ *
+ * <p>An iterator also loses its place to an ordinary change, and then fares as in Java. So only one that is older than its
+ * queue's last undoing is judged. One that woven code has not been seen to make counts as older.
  */
 public final class LostPlaces {
-    private static final Set<String> NAMES = JdkField.namesOf(
-            JdkField.CONCURRENT_QUEUE_ITERATOR_LAST,
-            JdkField.CONCURRENT_DEQUE_ITERATOR_LAST,
-            JdkField.LINKED_QUEUE_ITERATOR_LAST,
-            JdkField.LINKED_DEQUE_ITERATOR_LAST,
-            JdkField.TRANSFER_QUEUE_ITERATOR_LAST);
+    /** A queue's undoings so far, or those that it had had when an iterator was made. */
+    private static final class Undoings extends WeakReference<Object> {
+        volatile long count;
 
-    /** The field in which an iterator has the node that it would remove, if there is one. */
-    private static final ClassValue<List<FieldSlot>> PLACES = new ClassValue<>() {
-        @Override
-        protected List<FieldSlot> computeValue(Class<?> type) {
-            return !Classes.isJdk(type)
-                    ? List.of()
-                    : Fields.references(type).stream()
-                            .filter(slot -> NAMES.contains(slot.field().getName()))
-                            .toList();
+        Undoings(Object subject, long count) {
+            super(subject);
+            this.count = count;
         }
-    };
+    }
 
-    /** The empty nodes that a queue still led to after an undoing. Any other lost node shows by its old claim. */
-    private static final WeakTable<WeakReference<Object>> EMPTIED = new WeakTable<>();
+    private static final WeakTable<Undoings> UNDOINGS = new WeakTable<>();
 
     private static volatile boolean any;
 
+    /** It is not volatile, since each loop over an iterator reads it. A change looks at {@link #any}. */
+    private static boolean anyInAQueue;
+
     private LostPlaces() {}
 
-    /** Comes before the body is put back to a save. */
-    public static void undoing(Identity identity) {
+    /** Comes before the body is put back to a save, but for those fields. */
+    public static void undoing(Identity identity, long keep) {
         if (identity.owner() == null) {
             return;
         }
         any = true;
         for (Object part : Parts.partsNow(identity)) {
-            if (QueueNodes.isEmptyNode(part)) {
-                var _ = EMPTIED.add(part, new WeakReference<>(part));
+            if (part instanceof Queue && (Parts.fieldsOf(part) == 0 || (Parts.fieldsOf(part) & ~keep) != 0)) {
+                anyInAQueue = true;
+                Undoings undoings = UNDOINGS.add(part, new Undoings(part, 0));
+                long before = undoings.count; // only the saver writes
+                undoings.count = before + 1;
             }
+        }
+    }
+
+    public static boolean anyInAQueue() {
+        return anyInAQueue;
+    }
+
+    /** Follows the making of one of the {@link QueueIterators}. */
+    public static void made(Object iterator) {
+        Undoings undoings = ofItsQueue(iterator);
+        if (undoings != null) {
+            var _ = UNDOINGS.add(iterator, new Undoings(iterator, undoings.count));
+        }
+    }
+
+    private static @Nullable Undoings ofItsQueue(Object iterator) {
+        Object queue = PartType.behind(iterator, Queue.class::isInstance);
+        return queue == null ? null : UNDOINGS.get(queue);
+    }
+
+    private static boolean isOlderThanAnUndoing(Object iterator) {
+        Undoings now = ofItsQueue(iterator);
+        Undoings then = now == null ? null : UNDOINGS.get(iterator);
+        return now != null && (then == null || then.count != now.count);
+    }
+
+    /** Comes before the {@code next} of an {@code ArrayDeque}'s iterator, which would give any element that is now in its slot. */
+    public static void advancing(Object iterator) {
+        if (QueueIterators.hasLostASlot(iterator) && isOlderThanAnUndoing(iterator)) {
+            throw new ConcurrentModificationException(
+                    "Writes to this deque have been undone, so its elements have moved.");
         }
     }
 
     /** Comes before a change to the target. */
     static void changing(Object target) {
-        if (!(target instanceof Iterator) || !any) {
+        Object iterator = target instanceof Iterator && any ? PartType.behind(target, QueueIterators::includes) : null;
+        if (iterator == null || !isOlderThanAnUndoing(iterator)) {
             return;
         }
-        var _ = PartType.behind(target, one -> {
-            for (FieldSlot slot : one instanceof Iterator ? PLACES.get(one.getClass()) : List.<FieldSlot>of()) {
-                Object node = slot.get(one);
-                if (node != null && QueueNodes.isOfAQueue(node)) {
-                    require(node);
-                }
-            }
-            return false;
-        });
+        if (QueueIterators.hasLostItsLast(iterator)) {
+            throw new RefusedError("An iterator may not change its "
+                    + iterator.getClass().getNestHost().getName()
+                    + " here: its element has been taken out or moved, and writes to that"
+                    + " queue have been undone since, so the element may be back. Go through the queue again.");
+        }
+        Object node = QueueIterators.lastNode(iterator);
+        if (node != null) {
+            var _ = Parts.changing(node); // one that has left the state shows by its old claim
+        }
     }
 
     /** An entry does not name its map, and one that a hold removed before the parts were claimed has no claim. So only the state's pass. */
@@ -90,18 +118,8 @@ public final class LostPlaces {
                 && !frame.isInDeletedBody()
                 && !Parts.isClaimed(entry)
                 && !Parts.partsNow(Identity.require(frame.body())).contains(entry)) {
-            throw new RefusedError("A map's entry may not be changed here: this call's writes to " + frame.ref()
+            throw new RefusedError("A map's entry may not be changed here: writes to " + frame.ref()
                     + " have been undone, so the entry may belong to no map any more. Use the map's put.");
         }
-    }
-
-    private static void require(Object node) {
-        if (EMPTIED.get(node) != null && QueueNodes.isEmptyNode(node)) {
-            throw new RefusedError("An iterator may not change its "
-                    + node.getClass().getNestHost().getName()
-                    + " here: its element has been taken out, and writes to that"
-                    + " queue have been undone since, so the element may be back. Go through the queue again.");
-        }
-        var _ = Parts.changing(node);
     }
 }

@@ -21,6 +21,7 @@ import dev.weft.values.object.Reachable;
 import dev.weft.values.reflect.Fields;
 import dev.weft.values.reflect.IdentityIndex;
 import dev.weft.values.reflect.JdkValues;
+import dev.weft.values.undo.QueueChains;
 import java.lang.ref.WeakReference;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
@@ -34,6 +35,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.Semaphore;
@@ -577,6 +579,9 @@ public final class Parts {
         void claim(Object part, long mask) {
             if (part.getClass().isArray() && Array.getLength(part) == 0) {
                 return;
+            }
+            if (part instanceof Queue<?> queue) {
+                QueueChains.note(queue, node -> CLAIMS.get(node) == null);
             }
             Claim claim = CLAIMS.get(part);
             if (claim == null) {

@@ -7,6 +7,7 @@ import dev.weft.objects.hooks.ClassHooks;
 import dev.weft.objects.hooks.FieldHooks;
 import dev.weft.objects.hooks.IdentityHooks;
 import dev.weft.objects.hooks.InvocationHooks;
+import dev.weft.objects.hooks.IteratorHooks;
 import dev.weft.objects.hooks.LeaseHooks;
 import dev.weft.objects.hooks.LoaderHooks;
 import dev.weft.objects.hooks.LockHooks;
@@ -67,6 +68,7 @@ public final class Names {
                 MonitorHooks.class,
                 ThreadHooks.class,
                 BarrierHooks.class,
+                IteratorHooks.class,
                 LeaseHooks.class,
                 SignalHooks.class,
                 TaskHooks.class,

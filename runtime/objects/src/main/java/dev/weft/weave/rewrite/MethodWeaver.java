@@ -134,6 +134,7 @@ final class MethodWeaver {
             Label diverted = SupertypeSites.divert(site, i);
             signals.before(i);
             FieldSites.markFill(site, i);
+            IteratorSites.before(site, listing.at(i));
             changes.before(i);
             if (listing.at(i) instanceof InvokeInstruction call) {
                 CallSites.before(site, i, call);
@@ -156,6 +157,7 @@ final class MethodWeaver {
                 site.hook("mayBeLoader");
             }
             changes.after(i);
+            IteratorSites.after(site, listing.at(i));
             if (diverted != null) {
                 code.labelBinding(diverted);
             }

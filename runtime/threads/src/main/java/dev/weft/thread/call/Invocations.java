@@ -135,21 +135,15 @@ public final class Invocations {
         try {
             if (call.thrown == null) {
                 bodies.returning(frame, call.unfinished);
+                if (frame.wasResultRefused() && !call.holds && call.isSynchronized) {
+                    saves.noteRefusedReentry(frame);
+                }
             }
         } finally {
             frames.end(frame);
         }
-        if (call.thrown != null || !frame.wasResultRefused()) {
-            return;
-        }
-        if (call.holds) {
+        if (call.thrown == null && frame.wasResultRefused() && call.holds) {
             saves.undoForRefusedResult(call.segment, frame.resident);
-        } else if (call.isSynchronized) {
-            try (var _ = call.segment.loop().lock()) {
-                if (frame.resident.holder() == call.segment) {
-                    frame.resident.addRefusedResult(frame);
-                }
-            }
         }
     }
 

@@ -39,6 +39,7 @@ public final class Intents {
         saves.restorer.lateChanges.saving(resident);
         holder.await(() -> Snapshots.claim(holder, resident));
         try {
+            saves.restorer.lateChanges.encoding(holder, resident);
             byte[] after = resident.body() == null ? null : saves.tentative(holder, resident, resident.state());
             Snapshots.thaw(resident);
             write(holder, resident, after);

@@ -9,6 +9,7 @@ import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FrameFailure;
 import dev.weft.thread.state.FrameTasks;
 import dev.weft.thread.state.ResidentObject;
+import dev.weft.thread.state.Snapshots;
 import dev.weft.thread.state.StreamWorkers;
 import dev.weft.thread.state.ThreadSegment;
 import java.util.ArrayList;
@@ -173,6 +174,32 @@ public final class LateChanges {
             }
         }
         reads.forEach(read -> changing(read.getKey(), read.getValue())); // this may walk the state, so it has no lock
+    }
+
+    /**
+     * For the saver, before it reads the state. A call may have read a field under a private lock, and store what it worked out from
+     * that after the field was undone. That would bring the undone write back, so it is never saved.
+     */
+    void encoding(ThreadSegment saver, ResidentObject resident) {
+        Object body = resident.body();
+        byte[] last = resident.state();
+        if (!resident.locks().hasMisledLockers() || body == null || last == null) {
+            return;
+        }
+        Snapshots.freeze(saver, resident);
+        long fields;
+        try (var _ = loop.lock()) {
+            fields = resident.locks().touchedByMisledLockers();
+        }
+        if (fields != 0
+                && (ContainerUpdates.anyLocksItsContainer(resident)
+                        || app.encoding().compare(body, last).differing(fields) != 0)) {
+            try (var _ = loop.lock()) {
+                residents.failOver(
+                        resident, "a call changed what it had read under a private lock before that was undone");
+            }
+            saver.checkAlive();
+        }
     }
 
     /** What living threads may have changed since the call failed. A dead thread's hold is undone, so its stores overwrite nothing. */

@@ -1,6 +1,7 @@
 package dev.weft.thread.save;
 
 import dev.weft.RefusedError;
+import dev.weft.model.StateDiff;
 import dev.weft.thread.api.Application;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
@@ -157,16 +158,51 @@ public final class Saves {
         }
     }
 
-    /** The holder may have caught the first error, so the release is refused too, and not undone in silence. */
-    private void requireNoRefusedWrites(ThreadSegment holder, ResidentObject resident) {
+    /**
+     * The result of a synchronized method that the holder has re-entered is refused. The method has left a field alone if that is as it was
+     * saved, unless the hold had used it before: the method may then have taken back a change.
+     */
+    public void noteRefusedReentry(Frame frame) {
+        ThreadSegment holder = frame.segment;
+        ResidentObject resident = frame.resident;
+        long fields = frame.touched() | frame.locks().usedByCallbacks();
+        long usedBefore;
+        try (var _ = local.loop.lock()) {
+            if (resident.holder() != holder || fields == 0) {
+                return;
+            }
+            usedBefore = resident.unreleasedAround(frame);
+        }
+        holder.await(() -> Snapshots.claim(holder, resident));
+        try {
+            StateDiff diff = compareWithLast(holder, resident);
+            fields &= diff == null ? fields : diff.sharing(usedBefore) | diff.differing(fields);
+        } catch (RefusedError | RuntimeException _) {
+            // The state cannot be read just now, so all the marks count.
+        } finally {
+            Snapshots.finish(resident);
+        }
+        try (var _ = local.loop.lock()) {
+            resident.addRefusedResult(fields);
+        }
+    }
+
+    /** For the saver. Null if the object has no saved state. */
+    private @Nullable StateDiff compareWithLast(ThreadSegment saver, ResidentObject resident) {
         byte[] last = resident.state();
-        if (resident.ofRefusedResults() == 0 || last == null) {
-            return;
+        if (last == null) {
+            return null;
         }
         Object body = Objects.requireNonNull(resident.body());
-        Snapshots.freeze(holder, resident);
+        Snapshots.freeze(saver, resident);
         requireNoUpdate(resident, body);
-        if (app.encoding().compare(body, last).differing(resident.ofRefusedResults()) != 0) {
+        return app.encoding().compare(body, last);
+    }
+
+    /** The holder may have caught the first error, so the release is refused too, and not undone in silence. */
+    private void requireNoRefusedWrites(ThreadSegment holder, ResidentObject resident) {
+        StateDiff diff = resident.ofRefusedResults() == 0 ? null : compareWithLast(holder, resident);
+        if (diff != null && diff.differing(resident.ofRefusedResults()) != 0) {
             throw new RefusedError("All that this thread wrote under the monitor of " + resident.ref
                     + " is undone, because it re-entered a synchronized method whose result was refused.");
         }
@@ -302,6 +338,7 @@ public final class Saves {
         }
         boolean written = false;
         try {
+            restorer.lateChanges.encoding(segment, resident);
             byte[] state = encode(segment, resident, kind);
             Intent intent = resident.kept() == null ? null : revisedIntent(segment, resident, kind, state);
             Snapshots.thaw(resident);

@@ -28,12 +28,15 @@ final class StaleFrames {
         return !values.isEmpty() && replaced.isReachedFrom().test(values);
     }
 
-    /** The saver's frames go on whatever they hold. A stale part shows by its claim, but a removed entry may have none. */
+    /**
+     * The saver's frames go on whatever they hold, and so does a frame that keeps its stack beside a map that seems unchanged. A stale
+     * part shows by its claim, but a removed entry may have none.
+     */
     static void markLostEntries(List<Frame> frames, ThreadSegment saver, long undone, Replaced replaced) {
         for (Frame frame : frames) {
-            if (frame.segment == saver
-                    && (frame.walked & undone) != 0
-                    && (frame.valuesInHand() == null || mayHold(frame, replaced))) {
+            boolean isSavers = frame.segment == saver;
+            if ((frame.walked & (isSavers ? undone : replaced.withEntries())) != 0
+                    && (frame.valuesInHand() == null || (isSavers && mayHold(frame, replaced)))) {
                 frame.markMayHaveLostEntry();
             }
         }

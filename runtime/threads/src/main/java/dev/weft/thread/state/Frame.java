@@ -41,8 +41,8 @@ public final class Frame extends FrameStack {
     /** The call's result could not be sent. Own thread only. */
     private boolean resultRefused;
 
-    /** The thread's own writes here have been undone, and the call may have an entry that they removed. Own thread only. */
-    private boolean mayHaveLostEntry;
+    /** Writes here have been undone, and the call may have an entry that they removed. The saver sets this. */
+    private volatile boolean mayHaveLostEntry;
 
     /** How many other objects the thread is the saver of, in operations that this call has asked for; see {@link Snapshots}. */
     int savesElsewhere;

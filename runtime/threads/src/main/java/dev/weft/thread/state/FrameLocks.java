@@ -26,6 +26,9 @@ public final class FrameLocks {
     /** Writes in the object have been undone since the call last asked for a private lock. */
     private volatile boolean mayHaveReadUndone;
 
+    /** The fields that the call may have read, and that were undone while it had a private lock. */
+    private volatile long undoneUnderLock;
+
     /** What the thread's later frames in the object, which have ended, may have read or changed. Under the lock. */
     private long usedByCallbacks;
 
@@ -80,6 +83,7 @@ public final class FrameLocks {
     }
 
     public static void countPlainMonitors(Frame frame, int change) {
+        forgetEndedSection(frame);
         inflate(frame).plainMonitors += change;
     }
 
@@ -123,9 +127,29 @@ public final class FrameLocks {
     }
 
     /** The call is about to take a private lock, and will read under that what it may wait for. */
-    public void locksPrivately() {
-        if (mayHaveReadUndone) {
-            mayHaveReadUndone = false;
+    public static void locksPrivately(Frame frame) {
+        forgetEndedSection(frame);
+        if (frame.locks().mayHaveReadUndone) {
+            frame.locks().mayHaveReadUndone = false;
+        }
+    }
+
+    /** Under the lock: these fields are undone, and the call may have read them under a private lock that it still has. */
+    static void addUndoneUnderLock(Frame frame, long fields) {
+        long earlier = frame.locks().undoneUnderLock;
+        inflate(frame).undoneUnderLock = earlier | fields;
+        ResidentLocks.addMisledLocker(frame);
+    }
+
+    /** Those fields, until the call has left its private locks and saved what it wrote under them. */
+    static long undoneUnderLock(Frame frame) {
+        long fields = frame.locks().undoneUnderLock;
+        return fields != 0 && (mayHoldPrivateLock(frame) || frame.saves().owed() != 0 || frame.isDead()) ? fields : 0;
+    }
+
+    private static void forgetEndedSection(Frame frame) {
+        if (frame.locks().undoneUnderLock != 0 && undoneUnderLock(frame) == 0) {
+            frame.locks().undoneUnderLock = 0;
         }
     }
 
@@ -147,7 +171,7 @@ public final class FrameLocks {
         }
     }
 
-    long usedByCallbacks() {
+    public long usedByCallbacks() {
         return usedByCallbacks;
     }
 

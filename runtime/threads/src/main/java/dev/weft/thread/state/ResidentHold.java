@@ -128,9 +128,18 @@ public abstract sealed class ResidentHold extends Monitor permits ResidentBody {
         heldTouched |= holder == null ? 0 : marks;
     }
 
-    /** The result of a synchronized method that the holder has re-entered is refused. */
-    public final void addRefusedResult(Frame frame) {
-        ofRefusedResults |= frame.touched() | frame.locks().usedByCallbacks();
+    /** The result of a synchronized method that the holder has re-entered is refused, and it may have changed these fields. */
+    public final void addRefusedResult(long fields) {
+        ofRefusedResults |= fields;
+    }
+
+    /** Under the lock: the marks of the hold, but for those of the holder's innermost frame. */
+    public final long unreleasedAround(Frame innermost) {
+        long marks = heldTouched | marksOfSteps();
+        for (Frame frame = innermost.outer; frame != null; frame = frame.outer) {
+            marks |= frame.resident == this ? frame.touched() : 0;
+        }
+        return marks;
     }
 
     /** The fields in which the hold may have a change that must not be saved, and cannot be undone alone. */

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,8 @@ public final class ResidentLocks {
 
     /** Whether an undoing has ever looked for {@linkplain UndoneReads misled} threads. Until then a new frame need not. */
     private boolean hasMisled;
+
+    private volatile List<Frame> misledLockers = List.of();
 
     /** Dead threads that may hold a private lock or monitor which an undoing has replaced with a free one. */
     private volatile List<ThreadSegment> holdersOfOldLocks = List.of();
@@ -84,6 +87,32 @@ public final class ResidentLocks {
             }
         });
         return misled;
+    }
+
+    /** The call has a private lock, under which it may have read what is now undone. */
+    static void addMisledLocker(Frame frame) {
+        ResidentLocks part = inflate(frame.resident);
+        part.misledLockers = Stream.concat(part.misledLockers.stream(), Stream.of(frame))
+                .distinct()
+                .toList();
+    }
+
+    /** Needs no lock. */
+    public boolean hasMisledLockers() {
+        return !misledLockers.isEmpty();
+    }
+
+    /** The fields that those calls may have changed by what they read. One that is done with its lock, or has left, is not asked again. */
+    public long touchedByMisledLockers() {
+        long fields = 0;
+        for (Frame frame : misledLockers) {
+            boolean mayBeUnsaved = frame.isDead() || frame.resident.frames.contains(frame);
+            fields |= mayBeUnsaved ? FrameLocks.undoneUnderLock(frame) & frame.touched() : 0;
+        }
+        misledLockers = misledLockers.stream()
+                .filter(frame -> frame.resident.frames.contains(frame) && FrameLocks.undoneUnderLock(frame) != 0)
+                .toList();
+        return fields;
     }
 
     boolean hasMisled() {

@@ -23,6 +23,10 @@ public final class UndoneReads {
         for (Frame frame : frames) {
             if (frame.segment != saver && (readBy(frame) & fields) != 0) {
                 misled.add(frame.segment);
+                long read = frame.hasReadUnmarked ? fields : marksOf(frame) & fields;
+                if (read != 0 && frame.savesForItself() && FrameLocks.mayHoldPrivateLock(frame)) {
+                    FrameLocks.addUndoneUnderLock(frame, read);
+                }
             }
         }
         return frames.stream()
@@ -32,9 +36,11 @@ public final class UndoneReads {
 
     /** The fields that the frame and the callbacks which it has had may have read. */
     static long readBy(Frame frame) {
-        return frame.hasReadUnmarked || frame.isExposed()
-                ? Frame.ALL_FIELDS
-                : frame.read | frame.readOnly | frame.touched() | frame.locks().usedByCallbacks();
+        return frame.hasReadUnmarked || frame.isExposed() ? Frame.ALL_FIELDS : marksOf(frame);
+    }
+
+    private static long marksOf(Frame frame) {
+        return frame.read | frame.readOnly | frame.touched() | frame.locks().usedByCallbacks();
     }
 
     /** The frame has just been added to its object. */

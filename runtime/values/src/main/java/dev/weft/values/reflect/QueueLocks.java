@@ -12,8 +12,10 @@ import java.util.concurrent.DelayQueue;
 import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.PriorityBlockingQueue;
+import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +55,22 @@ public final class QueueLocks {
     /** Whether the value is a queue that some thread has locked. */
     public static boolean isHeld(Object value) {
         return value instanceof BlockingQueue && of(value).stream().anyMatch(ReentrantLock::isLocked);
+    }
+
+    /** Whether a thread waits for a lock of a queue that is not {@linkplain #isHeld held}, or for an element or room in it. */
+    public static boolean isAwaited(Collection<?> queue) {
+        List<ReentrantLock> locks = of(queue);
+        // Each of the JDK's queues has one lock for all its conditions, or one for each in the same order.
+        List<Condition> conditions = Fields.references(queue.getClass()).stream()
+                .map(slot -> slot.get(queue))
+                .filter(Condition.class::isInstance)
+                .map(Condition.class::cast)
+                .toList();
+        return barging(
+                queue,
+                () -> locks.stream().anyMatch(ReentrantLock::hasQueuedThreads)
+                        || IntStream.range(0, conditions.size())
+                                .anyMatch(i -> locks.get(i % locks.size()).hasWaiters(conditions.get(i))));
     }
 
     /** Runs the action with the locks of a queue that is not {@linkplain #isHeld held}, ahead of any stopped thread that waits for a fair one. */

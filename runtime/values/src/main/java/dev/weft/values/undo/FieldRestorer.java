@@ -20,11 +20,14 @@ import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Hashtable;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Properties;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
@@ -35,8 +38,8 @@ import org.jspecify.annotations.Nullable;
  * A field that has not changed is left alone. One that has is put back in place as far as final fields lead, since
  * those are certainly the same objects. Below that, an object that has not changed stays, and so does a lock that is held. Any other is replaced.
  *
- * <p>A collection is put back by {@link Mending}. Where that cannot be done, a concurrent queue is replaced, since any thread may have
- * a place in it. Any other is filled afresh. Used once.
+ * <p>A collection is put back by {@link Mending}. Where that cannot be done, a concurrent queue gets a new chain of nodes
+ * ({@link QueueChains}) or is replaced, since any thread may have a place in it. Any other is filled afresh. Used once.
  */
 final class FieldRestorer {
     /** The search for unchanged objects writes at most this many for each of the state's. */
@@ -68,6 +71,12 @@ final class FieldRestorer {
 
     /** The live TreeMaps, with the fields that lead to each. */
     private final IdentityHashMap<TreeMap<?, ?>, Long> trees = new IdentityHashMap<>();
+
+    /** The live queues that get a new chain. A call that is under way in one would end on the old chain, so they count as replaced. */
+    private final Set<Object> rechained = Collections.newSetFromMap(new IdentityHashMap<>());
+
+    /** The fields that lead to a map whose entries are its own nodes. */
+    private long withEntries;
 
     /** The live objects that the state was written from, by their numbers in it. Empty if they are not known. */
     private List<Object> originals = List.of();
@@ -124,6 +133,10 @@ final class FieldRestorer {
                 replaced |= losesAPart(versions.getFirst(), versions.getLast()) ? field.bit : 0;
                 for (Object then : versions.getFirst().objects()) {
                     changedClasses.add(then.getClass());
+                    if (rechained.contains(partners.get(then))) {
+                        replaced |= field.bit;
+                        staleClasses.add(then.getClass());
+                    }
                     renewedFields |= renewed.contains(partners.get(then)) ? field.bit : 0;
                 }
             }
@@ -132,6 +145,7 @@ final class FieldRestorer {
         return new Replaced(
                 replaced,
                 renewedFields,
+                withEntries & ~keep,
                 FieldTypes.mayHaveLedTo(staleClasses, all, body),
                 FieldTypes.mayHaveLedTo(changedClasses, all, body),
                 unmarked,
@@ -164,6 +178,9 @@ final class FieldRestorer {
                 pair(then, now, true);
             } else if (!(now instanceof Queue && JdkTypes.isConcurrent(now.getClass()))) {
                 pair(then, now, true);
+            } else if (QueueChains.canRechain(now)) {
+                rechained.add(now);
+                pair(then, now, true);
             }
         });
     }
@@ -184,6 +201,11 @@ final class FieldRestorer {
             return false;
         }
         Object collection = node.value();
+        if (rechained.contains(collection)) {
+            QueueChains.rechain((Queue<?>) collection, node.parts());
+            stale.addShifted(collection);
+            return true;
+        }
         Mending mending = mendings.get(collection);
         Mending.Outcome outcome = mending == null ? Mending.Outcome.FAILED : mending.mend(node.parts());
         // Only these iterators work by key or on a snapshot, and so need no old node.
@@ -353,6 +375,9 @@ final class FieldRestorer {
                 for (Object part : now.objects()) {
                     if (part instanceof TreeMap<?, ?> tree) {
                         trees.merge(tree, field.bit, (some, more) -> some | more);
+                    } else if (part instanceof HashMap
+                            || (part instanceof Hashtable && !(part instanceof Properties))) {
+                        withEntries |= field.bit;
                     }
                 }
                 if (!now.matches(then) || !pairAll(then.objects(), now.objects())) {

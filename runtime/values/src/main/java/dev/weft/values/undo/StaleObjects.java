@@ -131,7 +131,9 @@ final class StaleObjects {
     private static boolean isAtATakenElement(Object value) {
         return isIterator(value)
                 && QueueNodes.isOfAQueue(value)
-                && Stream.of(Reachable.linksOf(value)).anyMatch(link -> link != null && QueueNodes.isEmptyNode(link));
+                && (QueueIterators.hasLostASlot(value)
+                        || Stream.of(Reachable.linksOf(value))
+                                .anyMatch(link -> link != null && QueueNodes.isEmptyNode(link)));
     }
 
     private static boolean anyIsOutside(List<Object> entries, List<Object> maps) {

@@ -1,0 +1,19 @@
+# An undone write came back in another call's `+=` under a private lock
+
+Find `record4/01`, by a model's test. 0.5.0 has it too.
+
+**How it showed.** Transactions added a million to a till under its private lock, and threw. Other calls added one under that lock. The till was saved with millions.
+
+**Cause.** A call read the transaction's sum, and had not yet reported its store when the undoing came. So the undoing spared it, and it then stored the sum plus one.
+
+**Fix.** An undoing notes the calls that have a private lock and may have read an undone field (`UndoneReads`). Until such a call has left its lock and saved, each saver first looks whether it has changed
+that field. If it has, the object fails over (`LateChanges.encoding`).
+
+**Not chosen.** To fail the call at the undoing would fail every reader that has the lock. To fail it at its store needs the write barrier to stay armed across its calls, and its handlers could still store the value.
+
+**Test.** `UndoneReadsTest`, whose first case failed before. The find's script held in two runs.
+
+**Cost.** That failover fails the other threads in the object. It also comes if the call's change does not depend on what it had read.
+In one run of that script, 49 of 1,302 undone transactions caused it, beside 93 failovers for a failed call's late change.
+
+**Left,** by the code: a field that only a permit, a stamp or a `Lock` that is kept between calls guards.

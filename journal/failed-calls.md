@@ -75,7 +75,7 @@ My first patch changed nothing, and said nothing: `andThen` of two `transforming
 
 ## What stays a limit
 
-**A handler around a failed hold (`handler-outside-the-block`).** The usual case has since [been fixed](bugs/handler-outside-the-block.md). A dead thread's exit releases nothing, so a `finally` around the block still writes as the holder, and is undone.
+**A handler around a failed hold (`handler-outside-the-block`).** A fix of the usual case [lost writes, and was taken back](bugs/handler-outside-the-block.md). A dead thread's exit releases nothing, so a `finally` around the block still writes as the holder, and is undone.
 That leaves the last save, as a failover or a crash would. We first took it for a bug, but no way of keeping the write is right:
 
 | way | why not |

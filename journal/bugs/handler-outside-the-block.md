@@ -1,15 +1,12 @@
-# A `finally` around a failed hold was undone, so a flag stayed set
+# A `finally` around a failed hold is undone, so a flag stays set (open)
 
-Find `design/11`, by a model's test.
+Find `design/11`, by a model's test. Its name is `handler-outside-the-block`.
 
-**How it showed.** A method set `busy`, took the monitor, and cleared `busy` in a `finally`. Its client died in the block, and every later call answered "busy".
+**How it shows.** A method sets `busy`, takes the monitor, and clears `busy` in a `finally`. Its client dies in the block, and every later call answers "busy".
 
-**Cause.** A dead thread releases nothing, so the handler wrote as part of the hold.
+**Cause.** A dead thread releases nothing, so the handler writes as part of the hold.
 
-**Fix.** `HandlersWrites` notes the fields that the call had changed before the block, and that are still as saved when it leaves that. The undoer saves the handlers' changes to those before it undoes the rest.
+**A fix that was taken back.** Commit 340b768b kept a handler's write to a field that the call had changed before the block, and that the hold had not. It took that write for the taking back of the first.
+That [lost acknowledged writes](handler-keeps-what-the-hold-took.md), which is worse than a flag that a crash would also leave set.
 
-**Test.** `ObjectFailoverTest.aFinallyAroundAFailedHoldStillCountsDown`.
-
-**Cost.** Eight bytes in each frame. A handler that puts a value of the hold into such a field keeps that value, though the hold is undone.
-
-**Left.** A field that the hold has changed too, since no state has only the handler's step. One that another thread has changed since the failure, since the handler may have overwritten an acknowledged write.
+**Test.** `ObjectFailoverTest.aFinallyAroundAFailedHoldStillCountsDown`, which is marked.

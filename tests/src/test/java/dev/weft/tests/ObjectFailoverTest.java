@@ -367,18 +367,6 @@ class ObjectFailoverTest {
             }
         }
 
-        int countInTheHoldToo(Stop stop) throws Exception {
-            active.incrementAndGet();
-            try {
-                synchronized (this) {
-                    active.addAndGet(10);
-                    return stop.stayAway();
-                }
-            } finally {
-                active.decrementAndGet();
-            }
-        }
-
         long limit(Box gate) throws InterruptedException {
             permits.acquire();
             try {
@@ -680,6 +668,7 @@ class ObjectFailoverTest {
 
     /** The handler takes back what its call did before the hold. What it derives from the hold must go with that. */
     @Test
+    @KnownBug(value = "handler-outside-the-block", failsWith = "the calls that count as running")
     void aFinallyAroundAFailedHoldStillCountsDown() throws Exception {
         Lane lane = fresh(Lane.class);
         Stop stop = new Stop();
@@ -689,19 +678,6 @@ class ObjectFailoverTest {
         lane.set();
         assertThat(lane.jobs()).as("the job is in one list only").containsExactly(3, 0);
         assertThat(lane.active()).as("the calls that count as running").isZero();
-    }
-
-    @Test
-    @KnownBug(value = "handler-outside-the-block", failsWith = "the count that the hold has changed too")
-    void soDoesOneWhoseCounterTheHoldHasChangedToo() throws Exception {
-        Lane lane = fresh(Lane.class);
-        Stop stop = new Stop();
-        Victim victim = stop.start(() -> lane.countInTheHoldToo(stop));
-        victim.kill();
-        victim.awaitFailure();
-        lane.set();
-        assertThat(lane.active()).as("the hold's step is undone").isLessThan(10);
-        assertThat(lane.active()).as("the count that the hold has changed too").isZero();
     }
 
     /** recheck7/01 */

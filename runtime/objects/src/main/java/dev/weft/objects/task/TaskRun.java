@@ -158,7 +158,7 @@ final class TaskRun {
         return around.hasBody() && !around.tasks().isStranger() && Standing.isStrangerToHoldOf(around);
     }
 
-    /** Its future completes when it ends, so its writes cannot wait for the save of the call that happens to run it. */
+    /** Its future completes when it ends, so its writes cannot wait for the save of the call that happens to run it. A dead call saves nothing. */
     private boolean isForAnotherCallThan(Frame around) {
         TaskWaiters own = scope.waiters;
         TaskWaiters others = outer.scope.waiters;
@@ -166,7 +166,7 @@ final class TaskRun {
                 && own.call() != around
                 && (others == null || others.call() != own.call())
                 && own.giver().resident == around.resident
-                && around.savesForItself();
+                && (around.savesForItself() || around.isDead());
     }
 
     void left(Frame visit) {

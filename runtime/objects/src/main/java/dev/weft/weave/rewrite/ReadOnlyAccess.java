@@ -35,8 +35,7 @@ final class ReadOnlyAccess {
     /** In the JDK's collections, these and the look-ups give out no iterator, view or entry. */
     private static final Set<String> UPDATES = Names.words("""
             add addFirst addLast addAll offer offerFirst offerLast push put putIfAbsent putAll set replace clear
-            remove removeFirst removeLast poll pollFirst pollLast pop take peekFirst peekLast element first last
-            incrementAndGet decrementAndGet addAndGet getAndIncrement getAndDecrement getAndAdd compareAndSet""");
+            remove removeFirst removeLast poll pollFirst pollLast pop take peekFirst peekLast element first last""");
 
     private final WovenMethod site;
     private final Set<List<Object>> followed = new HashSet<>();

@@ -106,21 +106,14 @@ public final class SynchronizedBlocks {
             return;
         }
         if (segment.death() != null || segment.callChain().holdsTwice(segment.monitorName(ref))) {
-            boolean hasLeft;
             try (var _ = loop.lock()) {
                 segment.popHold(ref);
-                hasLeft = segment.death() != null && segment.holdingMember(ref) == 0;
-                if (!hasLeft) {
-                    segment.checkAlive();
-                    return;
+                if (segment.death() != null && segment.holdingMember(ref) == 0) {
+                    RemoteHold.end(segment, ref, TaskGroup.State.UNDONE, true);
                 }
-                RemoteHold.end(segment, ref, TaskGroup.State.UNDONE, true);
+                segment.checkAlive();
+                return;
             }
-            if (segment.innermost(ref) != null) {
-                saves.handlers.leftBlock(Objects.requireNonNull(segment.frame()));
-            }
-            segment.checkAlive();
-            return;
         }
         requireHold(segment, ref);
         ResidentObject own = segment.innermost(ref);

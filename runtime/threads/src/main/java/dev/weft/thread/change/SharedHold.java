@@ -26,9 +26,6 @@ public final class SharedHold {
     /** The fields that the holder had marked when its log began, and that count as changed until they are compared. */
     volatile long uncompared;
 
-    /** The fields that the dead holder's handlers have changed outside its block, and that are to stay. */
-    private volatile long byHandlers;
-
     /** By bit number: the last value that a call gave each field, which the holder may since have overwritten. */
     private final Map<Integer, @Nullable Object> values = new HashMap<>();
 
@@ -70,14 +67,6 @@ public final class SharedHold {
 
     public void setUncompared(long fields) {
         uncompared = fields;
-    }
-
-    public void setByHandlers(long fields) {
-        byHandlers = fields;
-    }
-
-    public long byHandlers() {
-        return byHandlers;
     }
 
     /** From now on the holder reports each change. */

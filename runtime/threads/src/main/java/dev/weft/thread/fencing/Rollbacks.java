@@ -71,7 +71,6 @@ public final class Rollbacks {
 
     /** A frame leaves an object in which a call has failed, or may have. */
     public void left(Frame frame) {
-        kept.handlers().leaving(frame);
         restorer.deadWrites.left(frame);
     }
 
@@ -130,12 +129,7 @@ public final class Rollbacks {
             passOn(segment, resident);
         } else if (needsUndoing(resident, hasUnmarkedWork ? Frame.ALL_FIELDS : resident.heldTouched())) {
             ThreadSegment undoer = startUndoer(
-                    resident,
-                    saver -> {
-                        kept.handlers().save(saver, resident);
-                        restorer.rollBack(saver, resident, resident::heldTouched);
-                    },
-                    holder -> {
+                    resident, saver -> restorer.rollBack(saver, resident, resident::heldTouched), holder -> {
                         if (holder.death() == null) { // otherwise it is fenced in its turn
                             passOn(holder, resident);
                         }

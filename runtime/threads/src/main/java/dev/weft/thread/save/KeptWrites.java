@@ -35,10 +35,6 @@ public final class KeptWrites {
         this.restorer = restorer;
     }
 
-    public HandlersWrites handlers() {
-        return saves.handlers;
-    }
-
     /** Comes before the frame's own thread may tell of what it has read. */
     void saveIfSeenBy(Frame reader) {
         ResidentObject resident = reader.resident;

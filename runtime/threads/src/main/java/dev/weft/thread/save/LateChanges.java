@@ -213,16 +213,7 @@ public final class LateChanges {
             if (failure == null || !(dead.savesForItself() || willRelease) || resident.isDiscarded()) {
                 return 0;
             }
-            return changedByOthers(dead);
-        }
-    }
-
-    /** The same, even for a frame that is in a hold. */
-    long changedByOthers(Frame dead) {
-        ResidentObject resident = dead.resident;
-        try (var _ = loop.lock()) {
-            Failure failure = failures.get(dead);
-            if (failure == null || failure.number == FORGOTTEN) {
+            if (failure.number == FORGOTTEN) {
                 return Frame.ALL_FIELDS;
             }
             long fields = Objects.requireNonNull(resident.laterChanges()).since(failure.number);

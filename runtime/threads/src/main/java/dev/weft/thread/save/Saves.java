@@ -56,7 +56,6 @@ public final class Saves {
     private final ShardWriter writer;
     private final Loans loans;
     final Restorer restorer;
-    public final HandlersWrites handlers;
     private final Kind release = new Release();
     private boolean congested;
 
@@ -73,7 +72,6 @@ public final class Saves {
         this.writer = writer;
         this.loans = loans;
         this.restorer = restorer;
-        handlers = new HandlersWrites(local, app, this);
     }
 
     /** The holder leaves the monitor, or waits. */

@@ -30,9 +30,6 @@ public final class FrameFailure {
     /** A handler of the dead thread was skipped or broken off. Own thread only. */
     private boolean cutShort;
 
-    /** What the dead call's handlers may change for good, once it has left its hold; see {@code HandlersWrites}. Own thread only. */
-    private long apartFromHold;
-
     /** What to give {@link LaterChanges#since}. Under the lock. */
     private long number;
 
@@ -108,14 +105,6 @@ public final class FrameFailure {
     public static long leftUnsaved(Frame frame) {
         return (frame.failure().diedClean ? frame.fresh() | frame.saves().owed() : frame.touched())
                 | frame.saves().saving();
-    }
-
-    public static void setApartFromHold(Frame frame, long fields) {
-        inflate(frame).apartFromHold = fields;
-    }
-
-    public long apartFromHold() {
-        return apartFromHold;
     }
 
     public static void markCutShort(Frame frame) {

@@ -41,9 +41,6 @@ public abstract sealed class FrameMarks extends FrameTimes permits FramePath {
     /** Fields reached before the last save. A local variable may still lead into them. */
     private long aliased;
 
-    /** The fields that the call has assigned or plainly updated, and saved. */
-    private long savedEarlier;
-
     /** The fields in which the write barrier has admitted a change to a claimed part. */
     private long admitted;
 
@@ -174,7 +171,6 @@ public abstract sealed class FrameMarks extends FrameTimes permits FramePath {
     /** All that the call has changed so far is saved. */
     public final void markSaved() {
         FrameFailure.noteChanges(frame());
-        savedEarlier |= written | filled | (reached & ~walked);
         aliased |= reached;
         written = 0;
         reached = 0;
@@ -187,10 +183,6 @@ public abstract sealed class FrameMarks extends FrameTimes permits FramePath {
     }
 
     // Reading them
-
-    public final long savedEarlier() {
-        return savedEarlier;
-    }
 
     public final boolean hasSignalled() {
         return signalled;

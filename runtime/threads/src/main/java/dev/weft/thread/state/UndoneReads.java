@@ -24,7 +24,8 @@ public final class UndoneReads {
             if (frame.segment != saver && (readBy(frame) & fields) != 0) {
                 misled.add(frame.segment);
                 long read = frame.hasReadUnmarked ? fields : marksOf(frame) & fields;
-                if (read != 0 && frame.savesForItself() && FrameLocks.mayHoldPrivateLock(frame)) {
+                // One that the undoing has failed for its changes can save no more anyway.
+                if (read != 0 && !frame.isDead() && frame.savesForItself() && FrameLocks.mayHoldPrivateLock(frame)) {
                     FrameLocks.addUndoneUnderLock(frame, read);
                 }
             }

@@ -1,0 +1,51 @@
+package dev.weft.tests.undoing;
+
+import static dev.weft.tests.harness.Promises.retrying;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weft.RefusedError;
+import dev.weft.Shared;
+import dev.weft.Weft;
+import dev.weft.tests.harness.Box;
+import dev.weft.tests.harness.KnownBug;
+import dev.weft.tests.harness.OnCluster;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+/** A call's save is refused before it uses another object, which undoes its writes. Its handlers then run. */
+@OnCluster(nodes = 1)
+class RefusedCallsHandlerTest {
+    @Shared
+    static class Theatre {
+        private final AtomicInteger tickets = new AtomicInteger(3);
+        private final List<Object> notes = new ArrayList<>();
+
+        void sell(Box account) {
+            boolean isPaid = false;
+            tickets.decrementAndGet();
+            try {
+                notes.add(new ThreadLocal<>());
+                isPaid = account.add(1) > 0;
+            } finally {
+                if (!isPaid) {
+                    tickets.incrementAndGet();
+                }
+            }
+        }
+
+        String show() {
+            return tickets + " " + notes;
+        }
+    }
+
+    @Test
+    @KnownBug(value = "refused-call-gives-back-twice", failsWith = "but was: \"4 ")
+    void theyDoNotGiveBackWhatTheUndoingHas() throws Exception {
+        Theatre theatre = Weft.get(Theatre.class, Undone.freshKey());
+        assertThatThrownBy(() -> theatre.sell(Box.fresh())).isInstanceOf(RefusedError.class);
+        assertThat(retrying(theatre::show)).isEqualTo("3 []");
+    }
+}

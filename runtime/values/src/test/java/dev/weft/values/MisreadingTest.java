@@ -604,6 +604,30 @@ class MisreadingTest {
                 .hasToString("KielBonn");
     }
 
+    /** tools4/02. Either class may be the one that gains the name. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aFieldKeepsItsWritesBesideAnAddedOneOfItsName(boolean isSuperclasses) throws Exception {
+        String old =
+                "private String why; int count; public void accept(String text) { why = text; } public String get() { return why; }";
+        String added = "private String why; void note(String text) { why = text; } String noted() { return why; }";
+        String body = "static class Base { %s } static class Truck extends Base { %s } Truck truck = new Truck();"
+                + " public void block(String why) { truck.accept(why); %s } public String toString() { return truck.get() + %s; }";
+        Version first = version(body.formatted(isSuperclasses ? old : "", isSuperclasses ? "" : old, "", "\"\""));
+        Version second = version(body.formatted(
+                isSuperclasses ? old : added, isSuperclasses ? added : old, "truck.note(\"!\");", "truck.noted()"));
+
+        Object truck = second.load(first.fresh());
+        second.type().getMethod("block", String.class).invoke(truck, "customs");
+        truck = first.load(second.codecs().codec.save(truck));
+        assertThat(truck).hasToString("customs");
+
+        first.type().getMethod("block", String.class).invoke(truck, "ice");
+        byte[] state = first.codecs().codec.save(truck);
+        assertThat(first.load(state)).hasToString("ice");
+        assertThat(second.load(state)).hasToString("ice!");
+    }
+
     /** The open bug {@code removed-field-beside-a-transient}. */
     @Test
     void alsoIfThatHasItsType() throws Exception {

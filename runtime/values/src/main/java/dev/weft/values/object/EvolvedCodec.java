@@ -163,7 +163,8 @@ public final class EvolvedCodec extends TypeCodec {
     }
 
     /** The codec that reads this layout into today's class. */
-    public static TypeCodec reading(TypeLayout saved, ObjectCodec today, BooleanSupplier mayDrop) {
+    public static TypeCodec reading(TypeLayout stored, ObjectCodec today, BooleanSupplier mayDrop) {
+        TypeLayout saved = Namesakes.matching(stored, today.slots());
         TypeLayout now = today.layout();
         if (!saved.jdkBase().equals(now.jdkBase())) {
             throw new ValueException(
@@ -187,7 +188,9 @@ public final class EvolvedCodec extends TypeCodec {
         Set<String> unwanted = new HashSet<>();
         for (FieldEntry field : saved.fields()) {
             FieldEntry kept = new FieldEntry(field.name(), field.primitive(), field.typeHash(), true);
-            if (written.putIfAbsent(field.name(), kept) == null && isUnwanted(field, today)) {
+            if (!field.name().equals(Namesakes.OUTDATED)
+                    && written.putIfAbsent(field.name(), kept) == null
+                    && isUnwanted(field, today)) {
                 if (KEEPING.isBound() && !field.carried()) {
                     throw new ValueException(now.name() + " declares " + field.name()
                             + " transient or static, and so would drop its saved value");
@@ -338,6 +341,10 @@ public final class EvolvedCodec extends TypeCodec {
             return new ValueException(layout().name() + " keeps a lazy val in the field " + added + ", which was " + old
                     + ". Scala 3 numbers the lazy vals of one name in a source file, so put those of the file's other"
                     + " classes back as they were, and give new ones other names");
+        }
+        if (added.endsWith("." + old)) {
+            return new ValueException(layout().name() + " now has several fields that are called " + old
+                    + ", and the saved state does not say whose value it has. Give the new one another name");
         }
         return new ValueException(layout().name() + " has lost the field " + old + " and gained " + added
                 + " of the same type, which looks like a rename and would hide the saved value. Use the name " + old

@@ -2,11 +2,14 @@ package dev.weft.console;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonIncludeProperties;
+import dev.weft.values.reflect.Classes;
 import dev.weft.values.reflect.Fields;
 import java.lang.annotation.Annotation;
 import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.Field;
 import java.lang.reflect.Member;
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -63,20 +66,46 @@ final class HidingMarks extends NopAnnotationIntrospector {
                 .orElse(JsonIncludeProperties.Value.all());
     }
 
-    /** {@code @JsonIgnore} hides only its own accessor if the property's field or getter has {@code @JsonProperty}. */
+    /**
+     * {@code @JsonIgnore} hides only its own accessor if the property's field or getter is marked. A marked setter counts only
+     * beside an ignored one, since beside an ignored getter it makes the property write-only.
+     */
     private static boolean isShownByAnother(AnnotatedMember ignored) {
         Class<?> owner = ignored.getDeclaringClass();
         String property = propertyOf(ignored.getMember());
+        int mostParameters = ignored.getMember() instanceof Method method ? method.getParameterCount() : 0;
         return Stream.concat(
                         Fields.of(owner).stream().filter(HidingMarks::shows),
                         Stream.of(owner.getMethods())
-                                .filter(method -> method.getParameterCount() == 0 && shows(method)))
-                .anyMatch(reader -> propertyOf(reader).equals(property));
+                                .filter(method -> method.getParameterCount() <= mostParameters && shows(method)))
+                .anyMatch(other -> propertyOf(other).equals(property));
     }
 
-    private static boolean shows(AnnotatedElement reader) {
-        return find(Stream.of(reader.getAnnotations()), "JsonProperty").isPresent()
-                && !says(find(Stream.of(reader.getAnnotations()), "JsonIgnore"), "value", "true");
+    private static boolean shows(AnnotatedElement accessor) {
+        return naming(accessor).isPresent()
+                && !says(naming(accessor), "access", "WRITE_ONLY")
+                && !says(find(Stream.of(accessor.getAnnotations()), "JsonIgnore"), "value", "true");
+    }
+
+    private static Optional<Annotation> naming(AnnotatedElement accessor) {
+        return Stream.of("JsonProperty", "JsonGetter", "JsonSetter")
+                .flatMap(name -> find(Stream.of(accessor.getAnnotations()), name).stream())
+                .findFirst();
+    }
+
+    static List<Method> gettersOf(Field field, Class<?> type) {
+        try {
+            return Classes.withSupertypes(type)
+                    .filter(level -> !Classes.isJdk(level))
+                    .flatMap(level -> Stream.of(level.getDeclaredMethods()))
+                    .filter(method -> method.getParameterCount() == 0
+                            && method.getReturnType() != void.class
+                            && !Modifier.isStatic(method.getModifiers())
+                            && propertyOf(method).equals(propertyOf(field)))
+                    .toList();
+        } catch (LinkageError _) {
+            return List.of(); // a method names a missing class, so no Jackson could find its getters
+        }
     }
 
     static String propertyOf(Member member) {
@@ -98,9 +127,11 @@ final class HidingMarks extends NopAnnotationIntrospector {
         Set<String> names = new HashSet<>(listed);
         for (JavaType part = type; part != null; part = part.getContentType()) {
             for (Field field : Fields.of(part.getRawClass())) {
-                Optional<Annotation> renaming = find(Stream.of(field.getAnnotations()), "JsonProperty");
+                Stream<AnnotatedElement> accessors =
+                        Stream.concat(Stream.of(field), gettersOf(field, part.getRawClass()).stream());
                 if (letters.contains(letters(field.getName()))
-                        || listed.stream().anyMatch(name -> says(renaming, "value", name))) {
+                        || accessors.anyMatch(
+                                one -> listed.stream().anyMatch(name -> says(naming(one), "value", name)))) {
                     names.add(field.getName());
                 }
             }

@@ -16,11 +16,10 @@ import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.util.Collection;
 import java.util.Date;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.DoubleAccumulator;
 import java.util.concurrent.atomic.DoubleAdder;
@@ -77,9 +76,8 @@ final class JsonWriting extends ValueSerializerModifier {
         boolean byFields = usual instanceof BeanSerializerBase
                 || usual instanceof UnknownSerializer
                 || usual instanceof ToEmptyObjectSerializer;
-        boolean losesData = byFields
-                ? AppJson.hidesItsFields(type) || keepsDataInTransients(type) || repeatsAName(type)
-                : addsFieldsToAContainer(type);
+        boolean losesData =
+                byFields ? AppJson.hidesItsFields(type) || keepsDataInTransients(type) : addsFieldsToAContainer(type);
         if (losesData) {
             return new Refusal();
         }
@@ -89,7 +87,8 @@ final class JsonWriting extends ValueSerializerModifier {
     @Override
     public List<BeanPropertyWriter> changeProperties(
             SerializationConfig config, BeanDescription.Supplier bean, List<BeanPropertyWriter> properties) {
-        properties.replaceAll(usual -> Masks.around(usual, bean.getBeanClass()));
+        properties.replaceAll(
+                usual -> checkingNamesakes(Masks.around(usual, bean.getBeanClass()), bean.getBeanClass()));
         return properties;
     }
 
@@ -98,10 +97,12 @@ final class JsonWriting extends ValueSerializerModifier {
         return Reachable.savesTransients(type) && ownFields(type).anyMatch(JsonWriting::isTransient);
     }
 
-    /** Jackson writes only one field of each name. */
-    private static boolean repeatsAName(Class<?> type) {
-        Set<String> names = new HashSet<>();
-        return ownFields(type).anyMatch(field -> !isTransient(field) && !names.add(field.getName()));
+    /** Jackson writes only one field of each name. Kotlin's {@code override val} makes two, which mostly have one value. */
+    private static BeanPropertyWriter checkingNamesakes(BeanPropertyWriter usual, Class<?> type) {
+        List<Field> namesakes = ownFields(type)
+                .filter(field -> !isTransient(field) && field.getName().equals(usual.getName()))
+                .toList();
+        return namesakes.size() < 2 ? usual : new OneOfSeveral(usual, namesakes);
     }
 
     /** Jackson writes only the elements. */
@@ -164,6 +165,41 @@ final class JsonWriting extends ValueSerializerModifier {
         @Override
         public void serialize(Object value, JsonGenerator out, SerializationContext context) {
             context.reportMappingProblem("%s", AppJson.noJsonFor(value.getClass()));
+        }
+    }
+
+    private static final class OneOfSeveral extends BeanPropertyWriter {
+        private final BeanPropertyWriter usual;
+        private final List<Field> namesakes;
+
+        OneOfSeveral(BeanPropertyWriter usual, List<Field> namesakes) {
+            super(usual);
+            this.usual = usual;
+            this.namesakes = namesakes;
+        }
+
+        /** Jackson gives the serializers only to the writer that it knows. */
+        @Override
+        public void assignSerializer(ValueSerializer<Object> serializer) {
+            super.assignSerializer(serializer);
+            usual.assignSerializer(serializer);
+        }
+
+        @Override
+        public void assignNullSerializer(ValueSerializer<Object> serializer) {
+            super.assignNullSerializer(serializer);
+            usual.assignNullSerializer(serializer);
+        }
+
+        @Override
+        public void serializeAsProperty(Object bean, JsonGenerator out, SerializationContext context) throws Exception {
+            Object first = Fields.read(namesakes.getFirst(), bean);
+            if (!namesakes.stream().allMatch(field -> Objects.equals(first, Fields.read(field, bean)))) {
+                context.reportMappingProblem(
+                        "%s. Its fields that are called %s have different values",
+                        AppJson.noJsonFor(bean.getClass()), getName());
+            }
+            usual.serializeAsProperty(bean, out, context);
         }
     }
 

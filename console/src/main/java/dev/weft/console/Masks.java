@@ -1,12 +1,10 @@
 package dev.weft.console;
 
-import dev.weft.values.reflect.Classes;
 import dev.weft.values.reflect.Fields;
 import java.lang.annotation.Annotation;
 import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
-import java.lang.reflect.Modifier;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -36,7 +34,7 @@ final class Masks {
         if (field.isEmpty()) {
             return usual;
         }
-        List<Method> getters = gettersOf(field.get(), type);
+        List<Method> getters = HidingMarks.gettersOf(field.get(), type);
         Optional<Annotation> serializer = Stream.<AnnotatedElement>concat(field.stream(), getters.stream())
                 .flatMap(Masks::marksOf)
                 .filter(Masks::namesOwnCode)
@@ -51,21 +49,6 @@ final class Masks {
                 .findFirst()
                 .<BeanPropertyWriter>map(getter -> new ByGetter(usual, getter))
                 .orElse(usual);
-    }
-
-    private static List<Method> gettersOf(Field field, Class<?> type) {
-        try {
-            return Classes.withSupertypes(type)
-                    .filter(level -> !Classes.isJdk(level))
-                    .flatMap(level -> Stream.of(level.getDeclaredMethods()))
-                    .filter(method -> method.getParameterCount() == 0
-                            && method.getReturnType() != void.class
-                            && !Modifier.isStatic(method.getModifiers())
-                            && HidingMarks.propertyOf(method).equals(HidingMarks.propertyOf(field)))
-                    .toList();
-        } catch (LinkageError _) {
-            return List.of(); // a method names a missing class, so no Jackson could find its getters
-        }
     }
 
     /** With those in a bundle. */

@@ -150,4 +150,12 @@ class JsonWritingTest {
     void aDateIsWrittenByTheCalendarThatItIsReadBy(String date) {
         assertThat(AppJson.write(Date.from(Instant.parse(date)))).isEqualTo('"' + date + '"');
     }
+
+    /** client4/04. Kotlin's {@code override val} makes such a pair of fields. */
+    @Test
+    void aHiddenFieldWithTheSameValueLosesNothing() {
+        Parcel parcel = new Parcel();
+        ((Item) parcel).id = parcel.id;
+        assertThat(AppJson.write(parcel)).isEqualTo("{\"id\":2}");
+    }
 }

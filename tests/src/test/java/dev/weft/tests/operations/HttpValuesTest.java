@@ -3,6 +3,7 @@ package dev.weft.tests.operations;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.annotation.JacksonAnnotationsInside;
+import com.fasterxml.jackson.annotation.JsonGetter;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonIgnoreType;
@@ -152,6 +153,59 @@ class HttpValuesTest {
         }
     }
 
+    @JsonIncludeProperties({"eta", "etd", "id"})
+    static class Voyage {
+        String eta = "soon";
+
+        @JsonIgnore
+        String etd = "now";
+
+        String key = "v1";
+        String other = "hunter2";
+
+        @JsonIgnore
+        public void setEta(int days) {
+            eta = days + "d";
+        }
+
+        @JsonProperty
+        public void setEta(String text) {
+            eta = text;
+        }
+
+        @JsonGetter("etd")
+        public String etd() {
+            return etd;
+        }
+
+        @JsonProperty("id")
+        public String getKey() {
+            return key;
+        }
+    }
+
+    @JsonIgnoreProperties("pin")
+    static class Door {
+        String name = "north";
+        private String code = "hunter2";
+        private String password = "hunter2";
+
+        @JsonProperty("pin")
+        public String getCode() {
+            return code;
+        }
+
+        @JsonIgnore
+        public String getPassword() {
+            return password;
+        }
+
+        @JsonProperty
+        public void setPassword(String text) {
+            password = text;
+        }
+    }
+
     /** Keeps as many last characters as its mark says. */
     public static class Stars extends ValueSerializer<String> {
         private int kept = 2;
@@ -266,6 +320,11 @@ class HttpValuesTest {
         }
 
         @Exposed
+        public List<Object> marked() {
+            return List.of(new Voyage(), new Door());
+        }
+
+        @Exposed
         public Secret secret() {
             return new Secret("hunter2");
         }
@@ -343,6 +402,13 @@ class HttpValuesTest {
     @Test
     void aPropertyIsSentIfOnlyAnotherAccessorIsIgnored() throws Exception {
         assertThat(run("totals").json().get("result")).hasToString("{\"byField\":3,\"byGetter\":2,\"readOnly\":1}");
+    }
+
+    /** client4/03 */
+    @Test
+    void marksOnGettersAndOverloadedSettersCount() throws Exception {
+        assertThat(run("marked").json().get("result"))
+                .hasToString("[{\"eta\":\"soon\",\"etd\":\"now\",\"key\":\"v1\"},{\"name\":\"north\"}]");
     }
 
     @Test

@@ -38,6 +38,7 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.logging.Logger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -416,6 +417,59 @@ class MakingTest {
                     }
                 }));
         assertThat(opener.join(Promises.FAILURE_LIMIT)).isEqualTo(3);
+    }
+
+    /** As a ramp, with a latch or a future of its own. */
+    @Shared
+    static class Bridge {
+        @PerProcess
+        static final CountDownLatch LATCH = new CountDownLatch(1);
+
+        @PerProcess
+        static final CompletableFuture<Boolean> FUTURE = new CompletableFuture<>();
+
+        private final int width;
+
+        Bridge() throws InterruptedException {
+            gate(this).add(1);
+            if (Weft.keyOf(this).endsWith("latch")) {
+                LATCH.await();
+            } else {
+                FUTURE.join();
+            }
+            width = 3;
+        }
+
+        int width() {
+            return width;
+        }
+    }
+
+    @Test
+    @Tag("long")
+    void itIsRefusedInTheEndAndTheMakerGoesOn() throws Exception {
+        List<LogicalThread<Integer>> makers = new ArrayList<>();
+        List<LogicalThread<Integer>> openers = new ArrayList<>();
+        for (String key : List.of("{bridge}latch", "{bridge}future")) {
+            Bridge bridge = Weft.get(Bridge.class, key);
+            makers.add(Weft.start(bridge::width));
+            gate(bridge).awaitCount(1);
+            openers.add(Weft.start(() -> Weft.get(Box.class, key).call(() -> {
+                assertThatThrownBy(bridge::width)
+                        .isInstanceOf(RefusedError.class)
+                        .hasMessageContaining("has not begun");
+                if (key.endsWith("latch")) {
+                    Bridge.LATCH.countDown();
+                } else {
+                    Bridge.FUTURE.complete(true);
+                }
+                return bridge.width();
+            })));
+        }
+        for (LogicalThread<Integer> thread :
+                Stream.concat(openers.stream(), makers.stream()).toList()) {
+            assertThat(thread.join(Duration.ofSeconds(90))).isEqualTo(3);
+        }
     }
 
     @Test

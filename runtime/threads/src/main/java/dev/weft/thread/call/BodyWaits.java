@@ -1,5 +1,6 @@
 package dev.weft.thread.call;
 
+import dev.weft.RefusedError;
 import dev.weft.loop.Loop;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
@@ -21,6 +22,9 @@ public final class BodyWaits {
     private static final long FIRST_PAUSE_NANOS = 2 * Limits.MILLI;
     private static final long LONGEST_PAUSE_NANOS = 500 * Limits.MILLI;
 
+    /** A maker that is only slow looks the same as one that waits for this waiter, so the limit is long. */
+    private static final long STUCK_SECONDS = 60;
+
     /** One segment's wait for one other. */
     private final class Wait {
         final ThreadSegment segment;
@@ -29,6 +33,12 @@ public final class BodyWaits {
         long pauseNanos = FIRST_PAUSE_NANOS;
         Loop.@Nullable Timer timer;
         boolean closesCycle;
+
+        /** What the awaited segment was waiting for at the last probe, if that has no owner, and since when. */
+        @Nullable
+        Object ownerless;
+
+        long ownerlessSinceNanos;
 
         Wait(ThreadSegment segment, ThreadSegment awaited, boolean isItsTask) {
             this.isItsTask = isItsTask;
@@ -42,8 +52,24 @@ public final class BodyWaits {
             if (isItsTask && waitsInApplication(awaited)) {
                 letIn();
             } else {
+                watchOwnerlessWait();
                 send(0);
             }
+        }
+
+        private void watchOwnerlessWait() {
+            Object now = probes.ownerlessWaitOf(awaited);
+            if (now != ownerless) {
+                ownerless = now;
+                ownerlessSinceNanos = local.loop.nanoTime();
+            } else if (isStuck()) {
+                segment.wake();
+            }
+        }
+
+        boolean isStuck() {
+            return ownerless != null
+                    && local.loop.nanoTime() - ownerlessSinceNanos > STUCK_SECONDS * 1000 * Limits.MILLI;
         }
 
         void send(long expected) {
@@ -82,7 +108,7 @@ public final class BodyWaits {
         return true;
     }
 
-    /** The segment waits for the object's body, until {@link #end}. Returns whether it would wait for ever. */
+    /** The segment waits for the object's body, until {@link #end}. Returns whether it would wait for ever, and throws if it may. */
     boolean closesCycle(ThreadSegment segment, ResidentObject resident) {
         ThreadSegment awaited = Objects.requireNonNull(resident.awaitedForBody());
         Wait wait = waits.get(segment);
@@ -93,6 +119,13 @@ public final class BodyWaits {
             ResidentEntrants.beginBodyWait(resident, segment);
             segment.startWaitClock(local.loop.nanoTime());
             wait.probe();
+        }
+        if (!wait.closesCycle && awaited == resident.maker() && wait.isStuck()) {
+            throw new RefusedError(
+                    "The call to " + resident.ref + " has not begun. Its constructor or its load has waited for a latch"
+                            + " or a future for " + STUCK_SECONDS
+                            + " s, which may be a wait for this thread. Move that wait into a method,"
+                            + " or give it a time limit.");
         }
         return wait.closesCycle;
     }

@@ -11,6 +11,8 @@ import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -29,6 +31,8 @@ public final class WaitProbes {
     private static final int MOST_HOPS = 256;
 
     private static final Set<Class<?>> LOCKS = Set.of(ReentrantLock.class, ReentrantReadWriteLock.class);
+
+    private static final Set<Class<?>> ONE_SHOTS = Set.of(CountDownLatch.class, CompletableFuture.class);
 
     /** Hears of each head that a probe reaches. */
     interface Listener {
@@ -168,6 +172,19 @@ public final class WaitProbes {
         Thread runner = app.invoking().runnerOf(blocker);
         ThreadSegment running = runner == null ? null : ThreadSegments.of(runner);
         return running == null || !running.isOn(local) ? null : running.id;
+    }
+
+    /** The latch or future that the segment awaits with no limit, if no probe can tell who would end that wait. Each stands for one wait. */
+    @Nullable
+    Object ownerlessWaitOf(ThreadSegment segment) {
+        Thread thread = segment.thread();
+        Object blocker =
+                thread == null || thread.getState() != Thread.State.WAITING ? null : LockSupport.getBlocker(thread);
+        return blocker != null
+                        && ONE_SHOTS.contains(blocker.getClass().getNestHost())
+                        && app.invoking().runnerOf(blocker) == null
+                ? blocker
+                : null;
     }
 
     /** If the segment is parked on a lock such as a {@code ReentrantLock}: the one thread in its object that has taken any. */

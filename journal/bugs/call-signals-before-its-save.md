@@ -18,3 +18,6 @@ Find `frames/02`, by a model's test.
 
 **What a tester then found** (`latch/01`, `07`, `08`). A loop that took from a queue saved each element, so waking signals have a bound too. A log line split a private lock's section, and no longer saves there.
 A getter waited 13 s for a signaller in `BigInteger`, so these saves give up after 100 ms. Each widens the gap that is left. `SavesBeforeSignalsTest` has a case for each, which fails without its repair.
+
+**Narrowed.** A call that ran for long, such as a worker's loop, never saved before a signal again once it had used up its 16 or 64. It now does while such saves have taken under a tenth of the time since its first
+(`UnlockedCallsTest.aCallThatHasSignalledOftenSavesAgainOnceItHasTheTime`). So a loop that signals all the time can spend that tenth on saves, and reads the clock at each signal. A burst still has the gap.

@@ -8,3 +8,4 @@ A model's test found it.
 - **Test.** `ScanTest.aJobThatAViewLeavesInAQueueDoesNotChangeTheRealObject` and `aJobThatAViewLeavesInAQueueMayReadTheCopy`.
 - **Cost.** Two encodings of the copy for each late job, and the queue keeps the copy in the heap.
 - **Not chosen.** Dropping the change in silence would lose a listener's writes.
+- **What failed.** We ran every call on such a copy as its lambdas run ([the patch](../attempts/scans-copy-is-never-a-handle.patch)). The bug's test passed. But a copy that a view had handed to other code then answered with the scan's old values for ever, where it shows the real object now (`ScanTest.aCopyThatAViewHandsToOtherCodeShowsTheRealObject`). A call does not show beforehand whether it will read or write.

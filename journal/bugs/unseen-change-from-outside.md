@@ -16,3 +16,13 @@ that has escaped after every step of every thread, and it could then not be refu
 **Tests.** `UnseenChangesTest.aStrangerIsRefused`, which has four new ways, and `aStrangerMayNotSetAFinalFieldByReflection`. The tests that used a proxy to get past the weaver now ask for it by reflection.
 
 **Cost.** A proxy's call boxes its arguments. The first such store into each class goes through all watched states of the process once.
+
+## Native methods
+
+**Our wrong guess.** We took every native call for unseen. A test with a real JNI library showed that the barrier already refuses a stranger's array of primitives, even for a read, unless the method has a name such as `write…` or `copy…`. With such a name the change went through.
+
+**Narrowed.** Such a method now gets a copy of another object's array (`NativeArrays`). If it has changed that, a stranger is refused, and the owner's task has the change stored. Test: `NativeChangesTest`, which needs `cc`.
+
+**Cost.** Two copies and a comparison for each such call. So an array of over 65,536 elements is given as it is: a compressor that goes through a large array in short calls would take quadratic time. Not measured.
+
+**Left.** Those arrays, native stores into fields or through a kept pointer, and the proxy that reflection has made. To weave one more level of reflection would only move the test to the next.

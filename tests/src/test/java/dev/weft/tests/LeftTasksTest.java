@@ -137,6 +137,16 @@ class LeftTasksTest {
             task.join();
         }
 
+        /** The task is there so that the second step follows the first even if the caller dies. */
+        void moveByTask(Box from, Box to, Box gate) throws Exception {
+            Weft.start(() -> {
+                        from.add(-1);
+                        pass(gate);
+                        return to.add(1);
+                    })
+                    .join();
+        }
+
         String node() {
             return Weft.nodeName();
         }
@@ -269,6 +279,25 @@ class LeftTasksTest {
     @KnownBug(value = "failed-calls-task-elsewhere", failsWith = "the write that followed the error")
     void norOneToAnotherObject() throws Exception {
         assertTheRetryStays(fresh(), fresh());
+    }
+
+    /** These are the steps of the test above, in a program that needs the task's write. */
+    @Test
+    void aTaskThatItsFailedCallAwaitedStillFinishesItsWork() throws Exception {
+        Depot depot = fresh();
+        Box from = Box.fresh();
+        Box to = Box.fresh();
+        Box gate = Box.fresh();
+        Victim caller = Victim.start(() -> {
+            depot.moveByTask(from, to, gate);
+            return null;
+        });
+        gate.awaitCount(1);
+        caller.kill();
+        caller.awaitFailure();
+        to.add(10);
+        gate.add(1);
+        assertThat(Weft.start(() -> to.awaitCount(11)).join(EVENTUALLY)).isEqualTo(11);
     }
 
     private static void assertTheRetryStays(Depot depot, Depot target) throws Exception {

@@ -13,6 +13,7 @@ import dev.weft.tests.harness.Faults;
 import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
 import dev.weft.tests.harness.Strangers;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -200,6 +201,16 @@ class UnlockedCallsTest {
             Thread.sleep(600_000);
         }
 
+        /** The last round takes far longer than all before it, with their saves. */
+        void improveEverMoreSlowly(int rounds) throws InterruptedException {
+            long began = System.nanoTime();
+            while (best < rounds - 1) {
+                Local.round = ++best;
+            }
+            Thread.sleep(Duration.ofNanos(System.nanoTime() - began).multipliedBy(11));
+            improve(rounds);
+        }
+
         /** Returns how many of its lines it has queued. Only the first signal has a change to tell of. */
         int feed(int count) {
             List<Integer> own = lines;
@@ -365,6 +376,23 @@ class UnlockedCallsTest {
     void aCallThatOnlyGoesOnSignallingDoesNotSaveEachTime() throws Exception {
         Solver solver = Weft.get(Solver.class, "feeder");
         assertThat(Weft.start(() -> solver.feed(200_000)).join(EVENTUALLY)).isEqualTo(200_000);
+    }
+
+    @Test
+    void aCallThatHasSignalledOftenSavesAgainOnceItHasTheTime() throws Exception {
+        String key = "{slow}solver";
+        Solver solver = Weft.get(Solver.class, key);
+        LogicalThread<?> caller = Weft.start(() -> {
+            solver.improveEverMoreSlowly(70);
+            return null;
+        });
+        while (Weft.get(Solver.class, "{slow}listener").round() != 70) {
+            Thread.sleep(20);
+        }
+        List<Integer> saved = Weft.scan(Solver.class, it -> Weft.keyOf(it).equals(key), it -> it.best)
+                .toList();
+        caller.interrupt();
+        assertThat(saved).containsExactly(70);
     }
 
     @Test

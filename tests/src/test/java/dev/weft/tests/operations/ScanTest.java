@@ -253,6 +253,10 @@ class ScanTest {
             return ++ticks;
         }
 
+        synchronized int count() {
+            return ticks;
+        }
+
         int tickOnTheWorker() {
             Worker.await(() -> ++ticks);
             return Worker.await(() -> tick());
@@ -525,6 +529,17 @@ class ScanTest {
                 .containsExactly(true);
         var _ = catchThrowable(real::runPutOff);
         assertThat(real.tick()).as("the real meter's next tick").isEqualTo(2);
+    }
+
+    @Test
+    void aCopyThatAViewHandsToOtherCodeShowsTheRealObject() {
+        String key = prefix;
+        Meter real = Weft.get(Meter.class, key);
+        real.tick();
+        assertThat(Weft.scan(Meter.class, it -> Weft.keyOf(it).equals(key), it -> Meter.putOff(key, it::count)))
+                .containsExactly(true);
+        real.tick();
+        assertThat(real.runPutOff()).isEqualTo(2);
     }
 
     private static List<Integer> bookOnTheWorker(String key) {

@@ -697,6 +697,16 @@ public final class Parts {
         return any && PartType.behind(value, one -> CLAIMS.get(one) != null) != null;
     }
 
+    /** Whether it is a part of an object that the calling thread is not in. */
+    static boolean isOthers(Object value) {
+        Claim claim = any ? CLAIMS.get(value) : null;
+        if (claim == null || !isCurrent(claim)) {
+            return false;
+        }
+        Identity identity = claim.owner.identity.get();
+        return identity == null || identity.frame() == null;
+    }
+
     /** False if the object is no longer a part. */
     private static boolean admit(Claim claim, Object part) {
         Owner owner = claim.owner;

@@ -3,6 +3,7 @@ package dev.weft.objects.hooks;
 import dev.weft.objects.barrier.ChangeReports;
 import dev.weft.objects.barrier.ClaimedIterators;
 import dev.weft.objects.barrier.KeptCopies;
+import dev.weft.objects.barrier.NativeArrays;
 import dev.weft.objects.barrier.PartType;
 import dev.weft.objects.barrier.Parts;
 import dev.weft.objects.barrier.Stores;
@@ -176,6 +177,19 @@ public final class BarrierHooks {
         if (frame != null) {
             FrameReports.hidingParts(frame);
         }
+    }
+
+    /** Before a native method is given an array of primitives; see {@link NativeArrays}. */
+    public static @Nullable Object lendingToNative(@Nullable Object array) {
+        return Parts.any() ? NativeArrays.lend(array) : array;
+    }
+
+    public static @Nullable Object nativeArgument(@Nullable Object lent) {
+        return NativeArrays.argument(lent);
+    }
+
+    public static void returnedFromNative(@Nullable Object lent) {
+        NativeArrays.takeBack(lent);
     }
 
     /** Before and after a call that may change any array. */

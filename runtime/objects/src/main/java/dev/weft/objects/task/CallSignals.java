@@ -3,6 +3,7 @@ package dev.weft.objects.task;
 import dev.weft.thread.api.Threads;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FrameLocks;
+import dev.weft.thread.state.FrameSaves;
 import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.Exchanger;
 import java.util.concurrent.Future;
@@ -11,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Has the writes of a running call without the monitor saved once it signals. Whoever reads the object afterwards saves for it. A signal
- * outside the state may reach a thread that reads nothing there, so the call also saves before that.
+ * outside the state may reach a thread that reads nothing there, so the call also saves before that. Past the limits below, it does so
+ * only while that takes a small share of its time.
  */
 final class CallSignals {
     /** A loop may count in a static or draw an ID in each round, and each save is a pass over the state. */
@@ -32,7 +34,9 @@ final class CallSignals {
         if (via == null || (call.isExposed() && !TaskSignals.isInState(via))) {
             boolean savesOwn = !isHolders && call.hasNewsForSignal() && maySave(call, via);
             if (savesOwn || call.countRelay(MOST_SAVES_THAT_WAKE_NOBODY)) {
+                long began = System.nanoTime();
                 threads.saveBeforeSignal(savesOwn);
+                FrameSaves.timeSignalSave(call, began);
             }
         }
         if (!isHolders) {
@@ -42,9 +46,10 @@ final class CallSignals {
 
     /** Leaving a private lock saves anyway, so a log line must not split its section. */
     private static boolean maySave(Frame call, @Nullable Object via) {
-        return (via != null && wakes(via))
-                ? call.countSignal(MOST_SAVES)
-                : !FrameLocks.mayHoldPrivateLock(call) && call.countSignal(MOST_SAVES_THAT_WAKE_NOBODY);
+        boolean wakes = via != null && wakes(via);
+        return (wakes || !FrameLocks.mayHoldPrivateLock(call))
+                && (call.countSignal(wakes ? MOST_SAVES : MOST_SAVES_THAT_WAKE_NOBODY)
+                        || call.saves().canAffordSignalSave());
     }
 
     private static boolean wakes(Object via) {

@@ -28,10 +28,12 @@ import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.classfile.instruction.StoreInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
+import java.lang.reflect.AccessFlag;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -80,6 +82,7 @@ final class ChangeSites {
     private boolean changesUnknown;
 
     private final List<Integer> inLocals = new ArrayList<>();
+    private final List<Integer> lentToNative = new ArrayList<>();
 
     /** Whether this is a constructor that may give its object away before it has stored into it for the last time. */
     private final boolean leaksThis;
@@ -173,9 +176,14 @@ final class ChangeSites {
             site.code.aload(local);
             site.hook("changed");
         }
+        for (int local : lentToNative) {
+            site.code.aload(local);
+            site.hook("returnedFromNative");
+        }
         if (changesUnknown) {
             site.hook("changingUnknown");
         }
+        lentToNative.clear();
         changesUnknown = false;
         onStack = false;
         keepsResult = false;
@@ -482,6 +490,9 @@ final class ChangeSites {
         if (mayChangeUnseen(call) && hidesItsOperands(call)) {
             site.hook("hidingParts");
         }
+        if (type.parameterList().stream().anyMatch(ChangeSites::holdsPrimitives) && isNative(call)) {
+            lendArrays(type, operands);
+        }
         if (call.owner().name().equalsString("java/util/stream/Collectors")
                 && type.parameterList().contains(SUPPLIER)) {
             reportSupplied(type);
@@ -539,6 +550,45 @@ final class ChangeSites {
                         || site.owner.hierarchy.isWoven(call.owner().asInternalName())
                         || call.type().stringValue().contains("Ljava/util/function/"));
         return fills ? "readingInto" : operand.hook;
+    }
+
+    private static boolean holdsPrimitives(ClassDesc type) {
+        return type.isArray() && type.componentType().isPrimitive();
+    }
+
+    /** A method in Java may have the name of a native one, and may keep its argument. */
+    private boolean isNative(InvokeInstruction call) {
+        String owner = call.owner().asInternalName();
+        if (!site.owner.purity.isNative(owner, call.name().stringValue())) {
+            return false;
+        }
+        return site.owner.hierarchy.wovenChain(owner).stream()
+                .map(info -> site.owner.hierarchy.wovenModel(info.name()))
+                .filter(Objects::nonNull)
+                .flatMap(model -> model.methods().stream())
+                .filter(method -> method.methodName().equalsString(call.name().stringValue())
+                        && method.methodType().equalsString(call.type().stringValue()))
+                .findFirst()
+                .filter(method -> method.flags().has(AccessFlag.NATIVE))
+                .isPresent();
+    }
+
+    /** For the arrays that the barrier takes for only read. That goes by the method's name, which promises nothing outside the JDK. */
+    private void lendArrays(MethodTypeDesc type, List<Operand> reported) {
+        int[] slots = site.storeArguments(type);
+        for (int i = 0; i < slots.length; i++) {
+            int place = i;
+            if (holdsPrimitives(type.parameterType(i))
+                    && reported.stream().noneMatch(operand -> operand.index == place)) {
+                lentToNative.add(site.newLocal(TypeKind.REFERENCE));
+                site.code.aload(slots[i]);
+                site.hook("lendingToNative");
+                site.code.dup().astore(lentToNative.getLast());
+                site.hook("nativeArgument");
+                site.code.checkcast(type.parameterType(i)).astore(slots[i]);
+            }
+        }
+        site.loadArguments(type, slots);
     }
 
     private void reportSupplied(MethodTypeDesc type) {

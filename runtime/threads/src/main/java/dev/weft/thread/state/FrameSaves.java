@@ -65,6 +65,11 @@ public final class FrameSaves {
     /** Fields whose parts the call may have given to code that reports no change. Its own thread writes this without the lock. */
     private volatile long hidden;
 
+    /** When the call first saved before a signal, and how long all such saves have taken. Only its own thread uses these. */
+    private long firstSignalSave;
+
+    private long nanosInSignalSaves;
+
     private FrameSaves() {}
 
     private static FrameSaves inflate(Frame frame) {
@@ -81,6 +86,20 @@ public final class FrameSaves {
 
     static void hide(Frame frame, long fields) {
         inflate(frame).hidden = frame.saves().hidden() | fields;
+    }
+
+    /** The call has just tried to save before a signal, from that {@link System#nanoTime} on. */
+    public static void timeSignalSave(Frame call, long began) {
+        FrameSaves part = inflate(call);
+        if (part.nanosInSignalSaves == 0) {
+            part.firstSignalSave = began;
+        }
+        part.nanosInSignalSaves += Math.max(1, System.nanoTime() - began);
+    }
+
+    /** Whether such saves have taken under a tenth of the time since the first. */
+    public boolean canAffordSignalSave() {
+        return nanosInSignalSaves == 0 || System.nanoTime() - firstSignalSave > 10 * nanosInSignalSaves;
     }
 
     public long owed() {

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 
 /** A write is saved before its signal, also if that comes from a callback of a collection, or goes by a {@code StringBuffer}. */
 @OnCluster
+@SuppressWarnings("JdkObsolete")
 class SignalsInUpdatesTest {
     private static final Map<String, Wire> WIRES = new ConcurrentHashMap<>();
 
@@ -68,7 +69,7 @@ class SignalsInUpdatesTest {
         @SuppressWarnings("UnusedVariable")
         private Object spoiler;
 
-        private void within(Update update, Wire wire, Runnable callback) {
+        private void within(Update update, Runnable callback) {
             Comparator<Integer> order = (one, other) -> {
                 callback.run();
                 return one - other;
@@ -83,7 +84,7 @@ class SignalsInUpdatesTest {
 
         void pay(Update update) {
             Wire wire = wire(Weft.keyOf(this));
-            within(update, wire, () -> {
+            within(update, () -> {
                 paid = 1;
                 wire.tellAndStay();
             });
@@ -110,7 +111,7 @@ class SignalsInUpdatesTest {
 
         void publishAndStay(Update update) {
             Wire wire = wire(Weft.keyOf(this));
-            within(update, wire, () -> {
+            within(update, () -> {
                 wire.news.complete(1);
                 wire.stay();
             });
@@ -118,7 +119,7 @@ class SignalsInUpdatesTest {
 
         synchronized void publishInVain(Update update) {
             Wire wire = wire(Weft.keyOf(this));
-            within(update, wire, () -> wire.news.complete(1));
+            within(update, () -> wire.news.complete(1));
             wire.stage.join();
             spoiler = new ThreadLocal<>();
         }

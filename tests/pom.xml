@@ -189,7 +189,7 @@
           </execution>
         </executions>
       </plugin>
-      <!-- An application's own logging, coverage and Scala. They stay off the tests' class path, which has the runtime's, or stand-ins. -->
+      <!-- An application's own logging, coverage, launcher and Scala. They stay off the tests' class path, which has the runtime's, or stand-ins. -->
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
         <version>3.8.1</version>
@@ -243,6 +243,18 @@
               </artifactItems>
               <stripVersion>true</stripVersion>
               <outputDirectory>${project.build.directory}/scala</outputDirectory>
+            </configuration>
+          </execution>
+          <execution>
+            <id>older-boot</id>
+            <phase>process-test-resources</phase>
+            <goals>
+              <goal>copy</goal>
+            </goals>
+            <configuration>
+              <artifact>org.springframework.boot:spring-boot-loader:3.1.12</artifact>
+              <stripVersion>true</stripVersion>
+              <outputDirectory>${project.build.directory}/older-boot</outputDirectory>
             </configuration>
           </execution>
           <execution>

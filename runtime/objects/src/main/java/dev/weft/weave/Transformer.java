@@ -46,6 +46,9 @@ public final class Transformer implements ClassFileTransformer {
     /** They write loaded classes again, so they must see them as they are. And the runtime's calls on a mock lead into them. */
     private static final List<String> MOCKING = List.of("org/mockito/", "net/bytebuddy/");
 
+    /** It only loads the application's classes, and is given none of their objects. */
+    private static final String BOOT_LAUNCHER = "org/springframework/boot/loader/";
+
     private final Ancestors ancestors = new Ancestors();
     private final ClassHashes hashes = new ClassHashes();
     private final Map<ClassLoader, Weaver> weavers = new WeakHashMap<>();
@@ -230,7 +233,7 @@ public final class Transformer implements ClassFileTransformer {
         return Stream.of(loaded)
                 .filter(type -> type.getClassLoader() == SYSTEM && !type.isArray() && !type.isHidden())
                 .map(type -> type.getName().replace('.', '/'))
-                .filter(name -> isWoven(name) && !ofAgents.contains(name))
+                .filter(name -> isWoven(name) && !ofAgents.contains(name) && !name.startsWith(BOOT_LAUNCHER))
                 .filter(name -> {
                     byte[] bytes = Hierarchy.classFile(SYSTEM, name);
                     return bytes != null && maybeChanged(SYSTEM, name, bytes) != null;
@@ -284,10 +287,14 @@ public final class Transformer implements ClassFileTransformer {
     private void scan(URLClassLoader loader, Hierarchy hierarchy) {
         ClassPath classPath = ClassPath.ofLoader(loader);
         String name = maybeCachedName(loader);
-        if (cache == null || name == null) {
-            hierarchy.scan(classPath);
-        } else {
-            hierarchy.scanNested(classPath, cache, name);
+        try {
+            if (cache == null || name == null) {
+                hierarchy.scan(classPath);
+            } else {
+                hierarchy.scanNested(classPath, cache, name);
+            }
+        } finally {
+            classPath.close();
         }
         hierarchy.declareRenames(loader);
     }

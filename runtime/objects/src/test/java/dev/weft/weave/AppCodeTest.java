@@ -49,6 +49,13 @@ class AppCodeTest {
     }
 
     @Test
+    void readsAManifestsPathsAsTheJdkDoes() throws IOException {
+        jar("lib[1].jar", 0, "", "lib.B");
+        Path app = jar("app.jar", 0, "lib\\x.jar 100%.jar x.jar?v=1 file://host/x.jar lib[1].jar", "app.A");
+        assertThat(ClassPath.ofLoader(List.of(app)).names()).containsExactly("app/A", "lib/B");
+    }
+
+    @Test
     void prefersTheApplicationsLibrariesButNeverItsCopyOfWeft() throws Exception {
         jar("my lib.jar", 0, "api.jar", "org.slf4j.Logger");
         jar("api.jar", 0, "app.jar", "dev.weft.Weft");

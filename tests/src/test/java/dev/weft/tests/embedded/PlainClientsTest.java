@@ -95,6 +95,25 @@ class PlainClientsTest {
             }
             """;
 
+    private static final String PLUG_INS = """
+            import java.net.*;
+            import java.nio.file.*;
+
+            public class PlugIns {
+                public static void main(String[] args) throws Exception {
+                    Path jar = Path.of(args[0]).toRealPath();
+                    try (var loader = new URLClassLoader(new URL[] {jar.toUri().toURL()})) {
+                        loader.loadClass("Book");
+                    }
+                    try (var files = Files.newDirectoryStream(Path.of("/proc/self/fd"))) {
+                        int open = 0;
+                        for (Path file : files) if (Files.isSameFile(file, jar)) open++;
+                        System.out.println("open: " + open);
+                    }
+                }
+            }
+            """;
+
     @TempDir
     private static Path app;
 
@@ -137,6 +156,48 @@ class PlainClientsTest {
 
     @Test
     void aClientWhoseClassesComeFromAnAotCacheSavesItsWritesOrIsRefused() throws Exception {
+        String classPath = Programs.classPath(bookJar());
+        Path cache = dir.resolve("book.aot");
+        // Beside an agent, the JVM declines a cache that was made without this module.
+        Programs.java(List.of("--add-modules=java.instrument", "-XX:AOTCacheOutput=" + cache, "-cp", classPath), "Book")
+                .awaitSuccess();
+        assertBooksOrIsRefused("cache", List.of(Programs.agent(), "-XX:AOTCache=" + cache, "-cp", classPath, "Book"));
+    }
+
+    @Test
+    void aCacheThatHasOnlySpringBootsLauncherIsUsed() throws Exception {
+        BootJar.pack(compile("Book", BOOK), "Book");
+        String jar = dir.resolve("Book.jar").toString();
+        Path cache = dir.resolve("boot.aot");
+        Programs.java(List.of("--add-modules=java.instrument", "-XX:AOTCacheOutput=" + cache, "-jar", jar))
+                .awaitSuccess();
+        assertBooks("boot", List.of(Programs.agent(), "-XX:AOTCache=" + cache, "-jar", jar));
+    }
+
+    @Test
+    void aJarWithSpringBootsOlderLoaderStartsAndIsScanned() throws Exception {
+        Path classes = Programs.compile(dir.resolve("classes"), "Base", "interface Base { default void book() {} }");
+        Programs.compile(classes, "Dock", DOCK.replace("class Dock", "class Dock implements Base"), classes);
+        Programs.compile(classes, "Book", BOOK.replace("try (", "Base.class.getName(); try ("), classes);
+        BootJar.packAsBefore(classes, "Book");
+        assertBooks(
+                "older",
+                List.of(Programs.agent(), "-jar", dir.resolve("Book.jar").toString()));
+    }
+
+    @Test
+    void aClosedLoadersJarIsClosed() throws Exception {
+        Path host = Programs.compile(dir.resolve("host"), "PlugIns", PLUG_INS);
+        // With no collection, no cleaner closes the file.
+        List<String> launch =
+                List.of(Programs.agent(), "-Xmn256m", "-Xmx400m", "-cp", Programs.classPath(host), "PlugIns");
+        try (Command client = Programs.java(launch, bookJar().toString())) {
+            client.awaitSuccess();
+            assertThat(client.output()).contains("open: 0");
+        }
+    }
+
+    private Path bookJar() throws IOException {
         Path jar = dir.resolve("book.jar");
         ToolProvider.findFirst("jar")
                 .orElseThrow()
@@ -148,12 +209,14 @@ class PlainClientsTest {
                         "-C",
                         compile("Book", BOOK).toString(),
                         ".");
-        String classPath = Programs.classPath(jar);
-        Path cache = dir.resolve("book.aot");
-        // Beside an agent, the JVM declines a cache that was made without this module.
-        Programs.java(List.of("--add-modules=java.instrument", "-XX:AOTCacheOutput=" + cache, "-cp", classPath), "Book")
-                .awaitSuccess();
-        assertBooksOrIsRefused("cache", List.of(Programs.agent(), "-XX:AOTCache=" + cache, "-cp", classPath, "Book"));
+        return jar;
+    }
+
+    private static void assertBooks(String key, List<String> launch) throws InterruptedException {
+        try (Command client = Programs.java(launch, cluster.dir().toString(), key)) {
+            client.awaitSuccess();
+            assertThat(client.output()).as("the released bookings").contains("saved 3");
+        }
     }
 
     @Test

@@ -28,6 +28,7 @@ import java.util.TreeMap;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
 import java.util.jar.Manifest;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.ZipFile;
@@ -36,9 +37,11 @@ import org.jspecify.annotations.Nullable;
 /** The class files of some jars and folders, and of those that their manifests name. The first of a name wins. */
 public final class ClassPath {
     private static final String SUFFIX = ".class";
+    private static final Pattern NOT_IN_URIS = Pattern.compile("[\\\\\\[\\]{}|^\"<>`]");
 
     private final Map<Path, Root> roots = new LinkedHashMap<>();
     private final Map<String, Root> classes = new TreeMap<>();
+    private final List<JarFile> opened = new ArrayList<>();
 
     /** True for what a JVM's own loader reads, which passes over what cannot be opened. */
     private final boolean isLenient;
@@ -109,7 +112,7 @@ public final class ClassPath {
         for (URL url : loader.getURLs()) {
             try {
                 classPath.add(url);
-            } catch (IOException | IllegalArgumentException _) {
+            } catch (IOException | RuntimeException _) {
                 // A shared class that no scan has seen is still checked when it loads.
             }
         }
@@ -125,7 +128,26 @@ public final class ClassPath {
             JarFile jar = connection.getJarFile();
             index(
                     new Root(Path.of(jar.getName()), url, jar, null),
-                    jar.versionedStream().map(JarEntry::getName));
+                    entriesOf(jar).map(JarEntry::getName));
+        }
+    }
+
+    private static Stream<JarEntry> entriesOf(JarFile nested) {
+        try {
+            return nested.versionedStream();
+        } catch (IllegalStateException _) {
+            return nested.stream(); // Spring Boot's older loader has closed the JDK's part of its jars
+        }
+    }
+
+    /** Closes the jars that it has opened. A nested one is its loader's, and stays open. */
+    public void close() {
+        for (JarFile jar : opened) {
+            try {
+                jar.close();
+            } catch (IOException _) {
+                // It has only been read.
+            }
         }
     }
 
@@ -189,6 +211,7 @@ public final class ClassPath {
 
     private void addJar(Path path) throws IOException {
         JarFile jar = new JarFile(path.toFile(), false, ZipFile.OPEN_READ, Runtime.version());
+        opened.add(jar);
         Manifest manifest = jar.getManifest();
         index(
                 new Root(path, path.toUri().toURL(), jar, manifest),
@@ -201,14 +224,28 @@ public final class ClassPath {
                 for (Path base : Files.isSymbolicLink(path)
                         ? List.of(path.toRealPath(), path)
                         : List.of(path, path.toRealPath())) {
-                    URI uri = base.toUri().resolve(entry);
+                    Path named = maybeNamed(base, entry);
                     // As in the JDK, a manifest may name jars that are not there.
-                    if ("file".equals(uri.getScheme()) && Files.exists(Path.of(uri))) {
-                        add(Path.of(uri).normalize());
+                    if (named != null && Files.exists(named)) {
+                        add(named.normalize());
                         break;
                     }
                 }
             }
+        }
+    }
+
+    /** Null if a manifest's entry names no file. The JDK reads it as a URL, which may have characters that a URI may not. */
+    private static @Nullable Path maybeNamed(Path base, String entry) {
+        try {
+            URI uri = base.toUri()
+                    .resolve(NOT_IN_URIS
+                            .matcher(entry)
+                            .replaceAll(
+                                    odd -> "%%%02X".formatted((int) odd.group().charAt(0))));
+            return "file".equals(uri.getScheme()) ? Path.of(uri) : null;
+        } catch (IllegalArgumentException _) {
+            return null;
         }
     }
 

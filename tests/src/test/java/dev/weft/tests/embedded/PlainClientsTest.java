@@ -107,7 +107,7 @@ class PlainClientsTest {
                     }
                     try (var files = Files.newDirectoryStream(Path.of("/proc/self/fd"))) {
                         int open = 0;
-                        for (Path file : files) if (Files.isSameFile(file, jar)) open++;
+                        for (Path file : files) if (file.toFile().getCanonicalFile().equals(jar.toFile())) open++;
                         System.out.println("open: " + open);
                     }
                 }

@@ -22,3 +22,5 @@ Failing only those that had read an undone field does not work: a method with a 
 even once takers wrote to other objects under the gate's monitor. The scenario `permit_comes_back` aims at that, and catches `no-wake-after-undo` in its first seed.
 
 **Since then.** [Records travel with the thread](../keep.md), so no release is undone. The repair and its test are gone.
+So is the mutant `no-wake-after-undo`, which 5,000 seeds missed on 0.5.0 and since. I tried to catch it with a refused call's write that a waiter had seen, but the `wait` saves that write.
+The line that it took out stays, and no test is known to need it.

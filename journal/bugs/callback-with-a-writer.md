@@ -7,7 +7,7 @@
 **Cause.** A helper that [might get a part](inherited-helper-changes-a-copy.md) had the callback sent to its object.
 
 **Fix.** If only a helper gives that reason, the prologue first tries to copy the arguments. If they cannot be, the callback runs where it is called, as in 0.5.0. A helper that does change a part
-is then [refused](part-through-a-function.md). The same goes for a copied lambda of an extension function.
+is then [refused](part-through-a-function.md). The same goes for a copied lambda of an extension function (`client4/11`, and `KotlinCallbacks.writerInAnExtension`).
 
 **Tests.** `CallbackHelpers.aWriterBesideAnAbstractMethod`, `aWriterBesideAHelperThatReads`, `aWriterBesideAnInnerObjectsHelper` and `KotlinCallbacks.helperReadsBesideAThread`. `aWriterBesideAHelperThatChanges` shows the refusal.
 

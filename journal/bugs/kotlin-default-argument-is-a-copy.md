@@ -13,4 +13,4 @@ Nodes of 0.5.0 have no such operation, so stubs are sent only at the second leve
 
 **Tests.** `KotlinCallbacks.defaultFromAGetter` and the four after it. All but `defaultThatIsALambda` failed before.
 
-**Cost.** Such a call is one request in place of two or more. It keeps its stack while it waits, and its result is copied after the release, as that of an overload without `synchronized` is.
+**Cost.** Such a call is one request in place of two or more. It keeps its stack while it waits. The fix had [three bugs of its own](kotlin-defaults-run-on-the-node.md).

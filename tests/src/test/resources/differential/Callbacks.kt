@@ -12,7 +12,13 @@ import kotlin.coroutines.resume
 import kotlin.coroutines.startCoroutine
 import kotlin.coroutines.suspendCoroutine
 
-class Booking(var note: String = "new")
+class Booking(var note: String = "new") {
+    val label by lazy { "L$note" }
+}
+
+object User {
+    val name: ThreadLocal<String> = ThreadLocal.withInitial { "anonymous" }
+}
 
 fun interface Inspector {
     fun see(booking: Booking)
@@ -47,6 +53,15 @@ class Dock : Supplier<String>, Gate {
 
     @Synchronized fun markAfterAHop(by: Carrier, which: Booking = first()) {
         which.note = by.get()
+    }
+
+    @Synchronized fun markBy(which: Booking = current, by: String = User.name.get(), old: String = which.note) {
+        which.note = "$by $old"
+    }
+
+    @Synchronized fun markAndStream(which: Booking = current): Any {
+        which.note = "not undone"
+        return log.stream()
     }
 
     @Synchronized fun perform(action: () -> Unit = { booking.note = "done" }) = action()
@@ -84,6 +99,8 @@ fun Carrier.rememberByAClass(dock: Dock) =
             seen.add(booking.note)
         }
     })
+
+fun Carrier.countBeside(dock: Dock) = dock.withThread { check(it.isAlive && parts().size == 1) }
 
 interface Clerk {
     fun file(carrier: Carrier, note: String)
@@ -205,6 +222,12 @@ class Carrier : Recording, BiFunction<Dock, String, Unit>, Supplier<String> {
             "suspendingFunctionThatReturns" ->
                 suspend { dock.byWayOf(dev.weft.Weft.get(Dock::class.java, "another")) }
                     .startCoroutine(Continuation(EmptyCoroutineContext) { check(it.getOrThrow() == 5) })
+            "lazyValueOfACollectedPart" -> {
+                val collected = mutableListOf<Booking>()
+                dock.each { collected.add(it) }
+                name = collected.first().label
+            }
+            "writerInAnExtension" -> countBeside(dock)
             else -> error(way)
         }
     }
@@ -217,5 +240,33 @@ class Caller : java.util.function.Function<Dock, Int> {
         val end = System.nanoTime() + 3_000_000_000
         while (box[0] == 0 && System.nanoTime() < end) Thread.sleep(10)
         return box[0]
+    }
+}
+
+@Shared
+class Ledger {
+    private val booking = Booking()
+
+    @dev.weft.Atomic @Synchronized fun mark(which: Booking = booking): String {
+        which.note = "marked"
+        return booking.note
+    }
+}
+
+class Defaulter : BiFunction<Dock, String, String> {
+    override fun apply(dock: Dock, way: String): String {
+        when (way) {
+            "atomic" ->
+                return runCatching { dev.weft.Weft.get(Ledger::class.java, dev.weft.Weft.keyOf(dock)).mark() }
+                    .getOrDefault("refused")
+            "refused" -> runCatching { dock.markAndStream() }
+            "threadLocal" -> {
+                User.name.set("alice")
+                dock.markBy()
+                dock.markBy(old = dock.get() + "!")
+                User.name.remove()
+            }
+        }
+        return dock.get()
     }
 }

@@ -7,7 +7,10 @@ import scala.collection.mutable.ArrayBuffer
 import scala.concurrent.duration.Duration
 import scala.concurrent.{Await, ExecutionContext, Future}
 
-class Booking(var note: String = "new")
+class Booking(var note: String = "new") {
+  lazy val label = "L" + note
+  lazy val remarks = ArrayBuffer[String]()
+}
 
 @Shared class Dock extends Supplier[String] {
   private val booking = new Booking
@@ -100,6 +103,10 @@ object Notes {
       case "anothersPropertyIsRead" =>
         dock.log.foreach(seen += _)
         count = dock.log.size + (dock.log.clone() += "own").size
+      case "lazyValOfACollectedPart" | "changeToALazyVal" =>
+        val collected = ArrayBuffer[Booking]()
+        dock.each(collected += _)
+        if (way == "changeToALazyVal") collected.head.remarks += "lost" else seen += collected.head.label
       case "innerData" =>
         val leg = dev.weft.Weft.get(classOf[Carrier], "another").leg()
         leg.miles += 1

@@ -3,6 +3,7 @@ package dev.weft.objects.barrier;
 import dev.weft.RefusedError;
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Identity;
+import dev.weft.objects.shared.Immutables;
 import dev.weft.thread.state.Frame;
 import dev.weft.values.reflect.Classes;
 import dev.weft.values.reflect.Fields;
@@ -99,9 +100,32 @@ public final class CollectedCopies {
 
     /** Comes before a change to the target, which may be a view of a copy. */
     static void changing(Object target) {
+        refuse(target, true);
+    }
+
+    /** Comes before the value is stored in the target. A lazy value that can change would take changes unguarded. */
+    static void attaching(Object target, Object value) {
+        if (any
+                && maybeMark(target) != null
+                && !Immutables.isImmutable(value)
+                && !value.getClass().getPackageName().equals("scala.collection.immutable")) {
+            refuse(target, false);
+        }
+    }
+
+    /** Whether the store is the one with which Scala 2 or Kotlin keeps a lazy value, which the original can work out again. */
+    private static boolean isInLazyValue() {
+        return CallbackCode.STACK.walk(
+                frames -> frames.dropWhile(frame -> frame.getClassName().startsWith("dev.weft.objects."))
+                        .limit(1)
+                        .anyMatch(frame -> frame.getMethodName().endsWith("$lzycompute")
+                                || frame.getClassName().matches("kotlin\\.\\w+LazyImpl")));
+    }
+
+    private static void refuse(Object target, boolean mayBeLazy) {
         Object copy = any ? PartType.behind(target, one -> maybeMark(one) != null) : null;
         Mark mark = copy == null ? null : maybeMark(copy);
-        if (copy == null || mark == null || Parts.isInCodec()) {
+        if (copy == null || mark == null || (mayBeLazy && isInLazyValue()) || Parts.isInCodec()) {
             return;
         }
         if (mark.borrower == null) {

@@ -40,6 +40,9 @@ public final class Stores {
 
     /** Comes before the value is stored in the target. */
     public static void attaching(@Nullable Object target, @Nullable Object value) {
+        if (target != null && value != null) {
+            CollectedCopies.attaching(target, value);
+        }
         if (Parts.any() && target != null && value != null && !PartType.isIgnored(target)) {
             Parts.attaching(value, target, -1);
         }

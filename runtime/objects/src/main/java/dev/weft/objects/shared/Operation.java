@@ -99,8 +99,11 @@ public final class Operation {
         this.mask = writes ? bit : 0;
         this.looksAt = writes ? 0 : bit;
         this.reaches = mayHoldParts() ? mask : 0;
-        this.isSynchronized = member instanceof Method declared && declared.isAnnotationPresent(WasSynchronized.class);
-        this.isAtomic = member instanceof Method declared && declared.isAnnotationPresent(Atomic.class);
+        Method called = member instanceof Method declared
+                ? isStub(declared) ? DefaultsStubs.maybeTarget(shared, declared) : declared
+                : null;
+        this.isSynchronized = called != null && called.isAnnotationPresent(WasSynchronized.class);
+        this.isAtomic = called != null && called.isAnnotationPresent(Atomic.class);
         Class<?>[] parameters = member instanceof Method declared ? declared.getParameterTypes() : new Class<?>[0];
         this.blankArguments = new Object[parameters.length];
         for (int i = 0; i < parameters.length; i++) {

@@ -67,11 +67,10 @@ public final class PartsOfSelf {
         return parts.viaLocal(-1, slot) || parts.viaOuterObject();
     }
 
-    /** For a method that has its object in its first slot, and ends with that call on it, whose result does not count. */
-    public static boolean mayGetOneBefore(Hierarchy hierarchy, Listing listing, Operands operands, int call) {
+    /** For those instructions of a method that has its object in its first slot. */
+    public static boolean mayGetOneBetween(Hierarchy hierarchy, Listing listing, Operands operands, int from, int to) {
         PartsOfSelf parts = new PartsOfSelf(hierarchy, listing, operands, false, true, new HashSet<>());
-        parts.followed.set(operands.producer(call, 0));
-        return parts.viaLocal(-1, 0);
+        return listing.loadsAfter(-1, 0).stream().anyMatch(load -> from <= load && load < to && parts.viaValueOf(load));
     }
 
     private boolean viaOuterObject() {

@@ -88,6 +88,8 @@ final class MethodWeaver {
         site.begin();
         Label initialiser = beginInitialiser();
         Prologues.write(site);
+        DefaultsSites defaults = new DefaultsSites(site);
+        defaults.begin();
         PathSites paths = new PathSites(site);
         paths.begin();
         TaskSites.begin(site);
@@ -130,6 +132,7 @@ final class MethodWeaver {
             if (ClassDefining.mayBegin(owner.hierarchy, listing.at(i))) {
                 site.hook("definingClasses");
             }
+            defaults.before(i);
             TypeTestSites.before(site, listing.at(i));
             Label diverted = SupertypeSites.divert(site, i);
             signals.before(i);

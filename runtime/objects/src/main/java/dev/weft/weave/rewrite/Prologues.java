@@ -1,7 +1,6 @@
 package dev.weft.weave.rewrite;
 
 import dev.weft.objects.StaticLambdas;
-import dev.weft.objects.shared.DefaultsStubs;
 import dev.weft.objects.shared.Operation;
 import dev.weft.values.naming.Captures;
 import dev.weft.weave.analysis.CallsToSelf;
@@ -36,9 +35,6 @@ final class Prologues {
     static void write(WovenMethod site) {
         if (StaticLambdas.isBody(site.method)) {
             staticLambda(site);
-        }
-        if (isDefaultsStub(site)) {
-            defaultsStub(site);
         }
         if (site.is(ClassFile.ACC_STATIC)
                 || onlyForwards(site)
@@ -86,38 +82,7 @@ final class Prologues {
         return site.frameSlot < 0
                 && !site.is(ClassFile.ACC_BRIDGE)
                 && !(site.owner.shareable && site.isNamed(Names.CONSTRUCTOR))
-                && !isDefaultsStub(site);
-    }
-
-    private static boolean isDefaultsStub(WovenMethod site) {
-        return DefaultsStubs.isStub(
-                site.method.methodName().stringValue(), site.method.flags().flagsMask());
-    }
-
-    /** If a default may be a part of the object: {@code if (sendsDefaults(self)) return call(self, key, arguments);} */
-    private static void defaultsStub(WovenMethod site) {
-        String served = DefaultsStubs.typeServedBy(site.owner.info.name());
-        if (site.method.methodTypeSymbol().parameterList().indexOf(ClassDesc.ofInternalName(served)) != 0
-                || !site.owner.hierarchy.isShareable(served)) {
-            return;
-        }
-        String target = DefaultsStubs.targetOf(site.method.methodName().stringValue());
-        int last = -1;
-        for (int i = 0; i < site.listing.size(); i++) {
-            if (site.listing.at(i) instanceof InvokeInstruction call
-                    && call.opcode() != Opcode.INVOKESTATIC
-                    && call.name().equalsString(target)) {
-                last = i;
-            }
-        }
-        if (last >= 0 && PartsOfSelf.mayGetOneBefore(site.owner.hierarchy, site.listing, site.operands, last)) {
-            Label here = site.code.newLabel();
-            site.code.aload(0);
-            site.hook("sendsDefaults");
-            site.code.ifeq(here).aload(0);
-            site.code.loadConstant(Operation.methodKey(site.owner.info.name(), Polls.signature(site.method)));
-            finish(site, "call", here);
-        }
+                && !DefaultsSites.isStub(site);
     }
 
     private static boolean isTask(WovenMethod site) {
@@ -332,7 +297,7 @@ final class Prologues {
                 site.method.methodTypeSymbol());
     }
 
-    private static void finish(WovenMethod site, String hook, Label here) {
+    static void finish(WovenMethod site, String hook, Label here) {
         Boxing.arguments(site.code, site.method.methodTypeSymbol());
         leave(site, hook, here);
     }

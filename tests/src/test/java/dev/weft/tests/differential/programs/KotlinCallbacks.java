@@ -207,4 +207,34 @@ public final class KotlinCallbacks {
     public static Object suspendingFunctionThatReturns(Run run) throws ClassNotFoundException {
         return show(run, "suspendingFunctionThatReturns");
     }
+
+    public static Object lazyValueOfACollectedPart(Run run) throws ClassNotFoundException {
+        return show(run, "lazyValueOfACollectedPart");
+    }
+
+    public static Object writerInAnExtension(Run run) throws ClassNotFoundException {
+        return show(run, "writerInAnExtension");
+    }
+
+    @SuppressWarnings("unchecked")
+    private static Object omit(Run run, String way) throws ReflectiveOperationException {
+        Object caller = Class.forName("callbacks.Defaulter").getConstructor().newInstance();
+        return ((BiFunction<Object, String, ?>) caller).apply(run.fresh(Class.forName("callbacks.Dock"), 0), way);
+    }
+
+    public static Object defaultFromAThreadLocal(Run run) throws ReflectiveOperationException {
+        return omit(run, "threadLocal");
+    }
+
+    /** One JVM without the agent has no transactions. */
+    @Differs("marked")
+    public static Object defaultOfAnAtomicMethod(Run run) throws ReflectiveOperationException {
+        return omit(run, "atomic");
+    }
+
+    /** The booking is as it was, since the refusal of the result undoes the hold. */
+    @Differs("new")
+    public static Object defaultBeforeARefusedResult(Run run) throws ReflectiveOperationException {
+        return omit(run, "refused");
+    }
 }

@@ -105,4 +105,13 @@ public final class ScalaCallbacks {
     public static Object anothersPropertyIsRead(Run run) throws ClassNotFoundException {
         return show(run, "anothersPropertyIsRead");
     }
+
+    public static Object lazyValOfACollectedPart(Run run) throws ClassNotFoundException {
+        return show(run, "lazyValOfACollectedPart");
+    }
+
+    @Differs({"RefusedError", "only a copy"})
+    public static Object changeToALazyVal(Run run) throws ClassNotFoundException {
+        return show(run, "changeToALazyVal");
+    }
 }

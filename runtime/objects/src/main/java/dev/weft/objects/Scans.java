@@ -99,7 +99,13 @@ final class Scans {
             try (ScratchCopy scratch = ScratchCopy.blank(type, ref, Purpose.SCAN)) {
                 DrawnFields drawn = load(scratch, state);
                 byte[] result = show(scratch, look);
-                if (!drawn.isEmpty() && !givesTheSameWithoutThem(type, ref, state, look, result)) {
+                // Two results differ also if the code reads the clock itself.
+                if (!drawn.isEmpty()
+                        && !givesTheSameWithoutThem(type, ref, state, look, result)
+                        && (type.callbacks.hasOnLoad()
+                                || type.hasTransients()
+                                || !drawn.areUnreadBy(filter, scratch.body())
+                                || !drawn.areUnreadBy(view, scratch.body()))) {
                     UnmadeFields.requireAllSet(scratch.body());
                     throw new RefusedError(
                             "The scan of " + ref + " uses " + String.join(" or ", drawn.names())

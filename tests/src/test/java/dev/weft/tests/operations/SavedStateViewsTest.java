@@ -43,10 +43,20 @@ class SavedStateViewsTest {
 
                 synchronized String code() { return code; }
 
+                java.time.Duration age() { return java.time.Duration.between(java.time.Instant.EPOCH, java.time.Instant.now()); }
+
+                public String toString() { return code; }
+
+                record Age(String key, java.time.Duration age) {}
+
                 public static void main(String[] args) {
                     if (args[0].equals("scan")) Weft.scan(Order.class, _ -> true, Order::code).forEach(System.out::println);
                     else if (args[0].equals("count")) Weft.scan(Order.class, _ -> true, order -> "pallets " + order.pallets).forEach(System.out::println);
                     else if (args[0].equals("clock")) Weft.scan(Order.class, _ -> true, _ -> "at " + System.nanoTime()).forEach(System.out::println);
+                    else if (args[0].equals("age")) Weft.scan(Order.class, order -> order.pallets > 0, order -> new Age(Weft.keyOf(order), order.age())).forEach(System.out::println);
+                    else if (args[0].equals("stamped")) Weft.scan(Order.class, _ -> true, order -> System.nanoTime() + order.code()).forEach(System.out::println);
+                    else if (args[0].equals("text")) Weft.scan(Order.class, _ -> true, order -> System.nanoTime() + " " + order).forEach(System.out::println);
+                    else if (args[0].equals("list")) Weft.scan(Order.class, _ -> true, _ -> java.util.List.of("at " + System.nanoTime())).forEach(System.out::println);
                     else System.out.println(Weft.get(Order.class, "o").code());
                 }
             }
@@ -185,9 +195,12 @@ class SavedStateViewsTest {
                                 + " long day = java.time.LocalDate.now().toEpochDay(); String label = code + pallets; int docks = 4;"));
         assertThat(weft("export", "Order").awaitSuccess()).contains("{\"pallets\":3,\"docks\":4}");
         assertThat(order("count").awaitSuccess()).contains("pallets 3");
+        assertThat(order("clock").awaitSuccess()).contains("at ");
+        assertThat(order("age").awaitSuccess()).contains("Age[key=o, age=PT");
 
         List<String> shown = new ArrayList<>();
-        for (Command look : List.of(weft("export", "Order"), weft("get", "Order[o]"), order("scan"))) {
+        for (Command look : List.of(
+                weft("export", "Order"), weft("get", "Order[o]"), order("scan"), order("stamped"), order("text"))) {
             look.awaitExit();
             Pattern.compile("code-[-0-9a-f]{36}")
                     .matcher(look.output())
@@ -203,13 +216,13 @@ class SavedStateViewsTest {
     @Test
     @Tag("long")
     @KnownBug(value = "scan-with-a-clock-is-refused", failsWith = "which is new and has no saved value yet")
-    void aScanThatReadsTheClockIgnoresAnAddedRandomField() throws Exception {
+    void aScanThatReadsTheClockAndMakesAListIgnoresAnAddedRandomField() throws Exception {
         String code = "static final String code = \"\";";
         try (TestCluster own =
                 TestCluster.start("SavedStateViewsTest-clock", ClusterSpec.of(1, version("plain", code)))) {
             Command.start(own.local().client("call", "Order", "call")).awaitSuccess();
             own.restart(version("traced", code + " java.util.UUID trace = java.util.UUID.randomUUID();"));
-            assertThat(Command.start(own.local().client("clock", "Order", "clock"))
+            assertThat(Command.start(own.local().client("list", "Order", "list"))
                             .awaitSuccess())
                     .contains("at ");
         }

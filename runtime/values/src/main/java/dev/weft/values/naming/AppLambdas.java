@@ -210,7 +210,7 @@ public final class AppLambdas {
         return describe(type).getImplMethodName();
     }
 
-    static SerializedLambda describe(Class<?> type) {
+    public static SerializedLambda describe(Class<?> type) {
         try {
             MethodHandle replace =
                     JdkAccess.LOOKUP.findVirtual(type, "writeReplace", MethodType.methodType(Object.class));

@@ -1,5 +1,7 @@
 package dev.weft.values.object;
 
+import dev.weft.values.bytecode.ClosedCode;
+import dev.weft.values.naming.AppLambdas;
 import dev.weft.values.reflect.FieldSlot;
 import dev.weft.values.reflect.Fields;
 import java.lang.reflect.Field;
@@ -7,6 +9,7 @@ import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +58,18 @@ public final class DrawnFields {
                 .distinct()
                 .sorted()
                 .toList();
+    }
+
+    /** Whether all are the body's own, and the function is a lambda whose code shows that it reads none. A part's could be returned unread. */
+    public boolean areUnreadBy(Object function, Object body) {
+        List<FieldSlot> own = slots.get(body);
+        return own != null
+                && slots.size() == 1
+                && AppLambdas.maybeHost(function.getClass()) != null
+                && ClosedCode.readsNone(
+                        AppLambdas.describe(function.getClass()),
+                        body.getClass(),
+                        own.stream().map(slot -> slot.field().getName()).collect(Collectors.toSet()));
     }
 
     /** Gives each another value: null, zero, or one in place of zero. */

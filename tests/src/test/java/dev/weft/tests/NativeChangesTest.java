@@ -2,11 +2,13 @@ package dev.weft.tests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.weft.RefusedError;
 import dev.weft.Shared;
 import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
+import dev.weft.tests.harness.Command;
 import dev.weft.tests.harness.OnCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +18,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 /** Native methods that are given an array of an object's state. It needs a C compiler, {@code cc}. */
@@ -34,6 +37,11 @@ class NativeChangesTest {
                 return first;
             }
             """;
+
+    @BeforeAll
+    static void requireACompiler() {
+        assumeTrue(Command.onPath("cc").isPresent(), "install a C compiler to test native changes");
+    }
 
     static final class Library {
         private static boolean isLoaded;

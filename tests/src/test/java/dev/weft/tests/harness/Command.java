@@ -5,6 +5,8 @@ import dev.weft.local.Lifetime;
 import dev.weft.local.Role;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -102,5 +104,12 @@ public final class Command implements AutoCloseable {
     public void close() {
         process.toHandle().destroyForcibly();
         process.onExit().join();
+    }
+
+    public static Optional<Path> onPath(String program) {
+        return Stream.of(System.getenv("PATH").split(":"))
+                .map(dir -> Path.of(dir, program))
+                .filter(Files::isExecutable)
+                .findFirst();
     }
 }

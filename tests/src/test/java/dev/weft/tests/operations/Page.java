@@ -2,12 +2,11 @@ package dev.weft.tests.operations;
 
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import java.nio.file.Files;
+import dev.weft.tests.harness.Command;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.WebElement;
@@ -118,8 +117,8 @@ record Page(ChromeDriver browser) implements AutoCloseable {
     }
 
     private static ChromeDriver openBrowser() {
-        Optional<Path> chromium = onPath("chromium");
-        Optional<Path> driver = onPath("chromedriver");
+        Optional<Path> chromium = Command.onPath("chromium");
+        Optional<Path> driver = Command.onPath("chromedriver");
         assumeTrue(chromium.isPresent() && driver.isPresent(), "install chromium and chromedriver to test the page");
         ChromeOptions options = new ChromeOptions()
                 .setBinary(chromium.orElseThrow().toFile())
@@ -134,12 +133,5 @@ record Page(ChromeDriver browser) implements AutoCloseable {
                         .usingDriverExecutable(driver.orElseThrow().toFile())
                         .build(),
                 options);
-    }
-
-    private static Optional<Path> onPath(String program) {
-        return Stream.of(System.getenv("PATH").split(":"))
-                .map(dir -> Path.of(dir, program))
-                .filter(Files::isExecutable)
-                .findFirst();
     }
 }

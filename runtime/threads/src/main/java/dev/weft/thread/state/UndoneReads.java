@@ -23,16 +23,25 @@ public final class UndoneReads {
         for (Frame frame : frames) {
             if (frame.segment != saver && (readBy(frame) & fields) != 0) {
                 misled.add(frame.segment);
-                long read = frame.hasReadUnmarked ? fields : marksOf(frame) & fields;
-                // One that the undoing has failed for its changes can save no more anyway.
-                if (read != 0 && !frame.isDead() && frame.savesForItself() && FrameLocks.mayHoldPrivateLock(frame)) {
-                    FrameLocks.addUndoneUnderLock(frame, read);
+                if (resident.kept() != null && resident.holder == saver) {
+                    noteIfUnderLock(frame, fields);
                 }
             }
         }
         return frames.stream()
                 .filter(frame -> misled.contains(frame.segment) && FrameLocks.mislead(frame))
                 .toList();
+    }
+
+    /**
+     * Nothing may save a transaction's writes, whereas a call that builds on any other hold's may save those. A call that the undoing has
+     * failed for its changes can save no more anyway.
+     */
+    private static void noteIfUnderLock(Frame frame, long undone) {
+        long read = frame.hasReadUnmarked ? undone : marksOf(frame) & undone;
+        if (read != 0 && !frame.isDead() && frame.savesForItself() && FrameLocks.mayHoldPrivateLock(frame)) {
+            FrameLocks.addUndoneUnderLock(frame, read);
+        }
     }
 
     /** The fields that the frame and the callbacks which it has had may have read. */

@@ -10,6 +10,6 @@
 
 **Left.** A Java getter that fills a field is still a change, unless the field has `@LazyInit`. Its shape is that of `if (id == null) id = next()`.
 
-**Tests.** `ScalaCallbacks.lazyValOfACollectedPart` and `KotlinCallbacks.lazyValueOfACollectedPart`. `changeToALazyVal` keeps the refusal.
+**Tests.** `ScalaCallbacks.lazyValOfACollectedPart` and `KotlinCallbacks.lazyValueOfACollectedPart`. `lazyValOfAProperty` is the same for `again4/03`. `changeToALazyVal` keeps the refusal.
 
 **Cost.** Such a store walks the top of the stack.

@@ -11,6 +11,10 @@ Any other such default is lent, so a change comes back to the guarded copy and i
 
 **Not chosen.** To call every getter again would repeat its effects. To keep the first result in the owner would need a lifetime for it, across undoings and moves.
 
+**Bugs of this fix,** found by a model's tests. In `again4/01`, a later default changed the field before the getter ran again, and the method got the new value. Now no later getter may have an effect, and the original must be written as its copy is.
+In `again4/02`, hashing a `BigDecimal` counted as a change, so Scala's numbers are no longer guarded. Reading a `lazy val` of a lent default still counts. That is `scala-default-is-refused`, and `lazyValOfADefault` is marked.
+The tests are `defaultBeforeAnEffect`, `defaultBeforeAnArgumentsEffect` and `defaultThatIsANumber`.
+
 **Left.** A method that stores a default of the second kind stores a copy, as it does with any argument.
 
 **Tests.** `ScalaCallbacks.defaultArgument`, `namedDefault` and `defaultThatIsWorkedOut`. `defaultsThatChangeNoPart` shows that a getter with an effect runs once.

@@ -9,6 +9,7 @@ import scala.concurrent.{Await, ExecutionContext, Future}
 
 class Booking(var note: String = "new") {
   lazy val label = "L" + note
+  def check(): Unit = require(label.nonEmpty)
   lazy val remarks = ArrayBuffer[String]()
 }
 
@@ -34,6 +35,21 @@ class Booking(var note: String = "new") {
   def fill(into: ArrayBuffer[String] = ArrayBuffer()): Int = (into += "filled").size
 
   def link(to: Booking = booking, note: String): Unit = synchronized { if (to eq booking) to.note = note }
+
+  private var current = new Booking("a")
+  private val prices = ArrayBuffer(BigDecimal("1.5"))
+
+  def advance(): Booking = { current = new Booking("b"); current }
+
+  def leg(from: Booking = current, to: Booking = advance()): String = from.note + ">" + to.note
+
+  def curriedLeg(from: Booking = current)(to: Booking): String = from.note + ">" + to.note
+
+  def hashOf(price: BigDecimal = prices.head): Int = price.hashCode
+
+  def labelOf(which: Booking = spares.head): String = which.label
+
+  def spare: Booking = booking
 
   def withThread(action: Thread => Unit): Unit = action(Thread.currentThread)
 
@@ -107,6 +123,11 @@ object Notes {
         val collected = ArrayBuffer[Booking]()
         dock.each(collected += _)
         if (way == "changeToALazyVal") collected.head.remarks += "lost" else seen += collected.head.label
+      case "defaultBeforeAnEffect" => seen += dock.leg()
+      case "defaultBeforeAnArgumentsEffect" => seen += dock.curriedLeg()(dock.advance())
+      case "defaultThatIsANumber" => count = dock.hashOf()
+      case "lazyValOfADefault" => seen += dock.labelOf()
+      case "lazyValOfAProperty" => dock.spare.check()
       case "innerData" =>
         val leg = dev.weft.Weft.get(classOf[Carrier], "another").leg()
         leg.miles += 1

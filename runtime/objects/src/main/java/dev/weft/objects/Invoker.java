@@ -165,7 +165,7 @@ final class Invoker implements Invoking {
                     frame,
                     identity,
                     operation,
-                    ScalaDefaults.arguments(frame, identity, operation, borrowed),
+                    ScalaDefaults.arguments(messages, frame, identity, operation, borrowed),
                     borrowed);
         } finally {
             endOfLoan.run();

@@ -6,14 +6,17 @@ import dev.weft.objects.shared.Operation;
 import dev.weft.thread.state.Frame;
 import dev.weft.values.lending.BorrowedValues;
 import dev.weft.values.reflect.WeakIdentityMap;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Scala's caller gets each default argument from a getter of the object, and then passes it. If that has parts of the object, the
  * method must not work on their copies.
  *
- * <p>The owner calls the getter again if that has no effect. Any other such default is lent, so that a change comes back to the
+ * <p>The owner calls the getter again if neither it nor a later one has an effect. Any other such default is lent, so that a change comes back to the
  * caller's {@linkplain GuardedResults guarded} copy and is refused.
  */
 final class ScalaDefaults {
@@ -44,7 +47,8 @@ final class ScalaDefaults {
     }
 
     /** On the owner: the arguments, with the originals of those defaults that can be had again. */
-    static @Nullable Object[] arguments(Frame frame, Identity identity, Operation operation, BorrowedValues borrowed)
+    static @Nullable Object[] arguments(
+            Messages messages, Frame frame, Identity identity, Operation operation, BorrowedValues borrowed)
             throws Throwable {
         BitSet places = borrowed.notes().defaults();
         @Nullable
@@ -52,11 +56,25 @@ final class ScalaDefaults {
                 places.isEmpty() ? borrowed.values() : borrowed.values().clone();
         for (int place = places.nextSetBit(0); place >= 0; place = places.nextSetBit(place + 1)) {
             Operation getter = identity.type.maybeDefaultOf(operation, place);
-            Reads reads = getter == null ? null : Reads.maybeOf(identity.type.type, getter);
-            if (getter != null && reads != null && reads.only()) {
-                arguments[place] = getter.run(frame, Messages.NO_ARGUMENTS);
+            if (getter != null && onlyRead(identity, operation, place, arguments.length)) {
+                Object original = getter.run(frame, Messages.NO_ARGUMENTS);
+                // A later argument, or another thread, may have changed what the getter gives.
+                if (Arrays.equals(
+                        messages.returned(original, getter.resultName),
+                        messages.returned(arguments[place], getter.resultName))) {
+                    arguments[place] = original;
+                }
             }
         }
         return arguments;
+    }
+
+    /** Whether the getters for those places have no effect. A later one runs between this one and the call. */
+    private static boolean onlyRead(Identity identity, Operation operation, int from, int to) {
+        return IntStream.range(from, to)
+                .mapToObj(place -> identity.type.maybeDefaultOf(operation, place))
+                .filter(Objects::nonNull)
+                .map(getter -> Reads.maybeOf(identity.type.type, getter))
+                .allMatch(reads -> reads != null && reads.only());
     }
 }

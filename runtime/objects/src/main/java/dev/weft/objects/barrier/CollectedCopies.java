@@ -86,8 +86,10 @@ public final class CollectedCopies {
 
     /** Those that are parts of the calling thread's object, or collected copies in their turn. */
     static List<Object> withOriginalsAmong(List<Object> objects) {
-        List<Object> changeable =
-                objects.stream().filter(KeptCopies::needsGuarding).toList();
+        List<Object> changeable = objects.stream()
+                .filter(KeptCopies::needsGuarding)
+                .filter(one -> !one.getClass().getPackageName().equals("scala.math")) // its numbers only fill caches
+                .toList();
         if (changeable.isEmpty()) {
             return changeable;
         }

@@ -2,6 +2,7 @@ package dev.weft.tests.differential.programs;
 
 import dev.weft.tests.differential.Differs;
 import dev.weft.tests.differential.Run;
+import dev.weft.tests.harness.KnownBug;
 
 /** Callbacks from Scala 2's own compiler. Their classes are in {@code Callbacks.scala}, which is compiled as the suite starts. */
 public final class ScalaCallbacks {
@@ -113,5 +114,26 @@ public final class ScalaCallbacks {
     @Differs({"RefusedError", "only a copy"})
     public static Object changeToALazyVal(Run run) throws ClassNotFoundException {
         return show(run, "changeToALazyVal");
+    }
+
+    public static Object defaultBeforeAnEffect(Run run) throws ClassNotFoundException {
+        return show(run, "defaultBeforeAnEffect");
+    }
+
+    public static Object defaultBeforeAnArgumentsEffect(Run run) throws ClassNotFoundException {
+        return show(run, "defaultBeforeAnArgumentsEffect");
+    }
+
+    public static Object defaultThatIsANumber(Run run) throws ClassNotFoundException {
+        return show(run, "defaultThatIsANumber");
+    }
+
+    public static Object lazyValOfAProperty(Run run) throws ClassNotFoundException {
+        return show(run, "lazyValOfAProperty");
+    }
+
+    @KnownBug(value = "scala-default-is-refused", failsWith = "changed the field scalacallbacks.Booking.bitmap")
+    public static Object lazyValOfADefault(Run run) throws ClassNotFoundException {
+        return show(run, "lazyValOfADefault");
     }
 }

@@ -293,7 +293,10 @@ class DisturbedLoadsTest {
     static class Shed implements Sized {
         private int capacity;
         private final List<String> goods = new ArrayList<>();
+
+        @SuppressWarnings("UnnecessaryLambda")
         private final IntSupplier lambda = () -> capacity;
+
         private final Sized inner = new Sized() {
             @Override
             public int size() {

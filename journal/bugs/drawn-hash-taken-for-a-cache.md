@@ -16,3 +16,6 @@ Find `objects/19`, by a model's test.
 `MisreadingTest.aHashCodeThatAnotherObjectHasDrawnIsKept` fails in five ways without that, and `oneThatIsWorkedOutIsNot` has five ordinary caches.
 
 **Left.** A draw behind an interface in a field, or a method with parameters, by the code. To count every unknown call as a draw would refuse readers of ordinary values, and keep hashes that a load must clear.
+
+**What the fix broke.** A model's test (find `again4/06`) had a cached `FUNCTION.newHasher().put(id).hash()` taken for a draw, and refused. A static's answer that is then fed with the asker's fields no longer counts.
+`MisreadingTest.oneThatIsWorkedOutIsNot` has that case.

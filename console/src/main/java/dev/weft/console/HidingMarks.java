@@ -101,17 +101,43 @@ final class HidingMarks extends NopAnnotationIntrospector {
                     .filter(method -> method.getParameterCount() == 0
                             && method.getReturnType() != void.class
                             && !Modifier.isStatic(method.getModifiers())
-                            && propertyOf(method).equals(propertyOf(field)))
+                            && standsFor(method, field, type))
                     .toList();
         } catch (LinkageError _) {
             return List.of(); // a method names a missing class, so no Jackson could find its getters
         }
     }
 
+    /** A getter of a like name can be another property's. Its own mark, its type or a closer field then shows that. */
+    private static boolean standsFor(Method getter, Field field, Class<?> type) {
+        return propertyOf(getter).equals(propertyOf(field))
+                && (!getter.getName().matches("is\\p{Lu}.*")
+                        || field.getType() == boolean.class
+                        || field.getType() == Boolean.class)
+                && (isSpeltAs(getter, field) || Fields.of(type).stream().noneMatch(other -> isSpeltAs(getter, other)))
+                && Stream.of(field, getter)
+                                .flatMap(one -> givenName(one).stream())
+                                .distinct()
+                                .count()
+                        < 2;
+    }
+
+    private static boolean isSpeltAs(Method getter, Field field) {
+        return propertyOf(getter).equals(propertyOf(field))
+                && stemOf(getter).endsWith(field.getName().substring(1));
+    }
+
+    private static Optional<Object> givenName(AnnotatedElement accessor) {
+        return naming(accessor).flatMap(mark -> element(mark, "value")).filter(name -> !name.equals(""));
+    }
+
     static String propertyOf(Member member) {
+        return stemOf(member).toLowerCase(Locale.ROOT);
+    }
+
+    private static String stemOf(Member member) {
         String name = member.getName();
-        return (member instanceof Field ? name : name.replaceFirst("^(get|set|is)(?=\\p{Lu})", ""))
-                .toLowerCase(Locale.ROOT);
+        return member instanceof Field ? name : name.replaceFirst("^(get|set|is)(?=\\p{Lu})", "");
     }
 
     private static JsonIncludeProperties.Value only(Set<String> names) {

@@ -642,13 +642,24 @@ class MisreadingTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"SUPPLIER.getAsInt()", "BOXES.get()", "COUNTER.next()", "IDS.next()", "own.next()"})
+    @ValueSource(
+            strings = {
+                "SUPPLIER.getAsInt()",
+                "BOXES.get()",
+                "COUNTER.next()",
+                "IDS.next()",
+                "own.next()",
+                "TAGS.next().number()"
+            })
     void aHashCodeThatAnotherObjectHasDrawnIsKept(String draw) throws Exception {
         Version version = version("""
                 interface Ids { int next(); }
                 static class Counter implements Ids { int last; public int next() { return ++last; } }
                 static final Counter COUNTER = new Counter();
                 static final Ids IDS = COUNTER;
+                record Tag(int number) {}
+                interface Tags { Tag next(); }
+                static final Tags TAGS = () -> new Tag(COUNTER.next());
                 static final IntSupplier SUPPLIER = COUNTER::next;
                 static final Supplier<Integer> BOXES = COUNTER::next;
                 static class Ticket {
@@ -666,7 +677,14 @@ class MisreadingTest {
 
     @ParameterizedTest
     @ValueSource(
-            strings = {"name.size()", "name.kept()", "Far.SEA.ordinal()", "Far.SEA.hashCode() | 1", "Name.NONE.size()"})
+            strings = {
+                "name.size()",
+                "name.kept()",
+                "Far.SEA.ordinal()",
+                "Far.SEA.hashCode() | 1",
+                "Name.NONE.size()",
+                "FUNCTION.newHasher().put(name).sum"
+            })
     void oneThatIsWorkedOutIsNot(String sum) throws Exception {
         Version version = version("""
                 static class Name {
@@ -675,6 +693,9 @@ class MisreadingTest {
                     int size() { return 3; }
                     int kept() { if (kept == 0) kept = size(); return kept; }
                 }
+                static class Hasher { int sum; Hasher put(Name name) { sum += name.size(); return this; } }
+                interface HashFunction { Hasher newHasher(); }
+                static final HashFunction FUNCTION = Hasher::new;
                 static class Key {
                     final Name name = new Name();
                     private int hash;

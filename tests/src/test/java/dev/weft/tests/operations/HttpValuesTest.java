@@ -265,6 +265,37 @@ class HttpValuesTest {
         }
     }
 
+    /** Each field has a marked getter of a like name that is another property's. */
+    static class Report {
+        private String error = "boom";
+
+        @JsonProperty("weight")
+        double weight = 10;
+
+        private String userName = "Ann";
+        private String username = "ann1";
+
+        @JsonProperty("failed")
+        public boolean isError() {
+            return !error.isEmpty();
+        }
+
+        @JsonProperty("weightLbs")
+        public double weight() {
+            return 2.2 * weight;
+        }
+
+        @JsonProperty
+        public String getUserName() {
+            return userName;
+        }
+
+        @JsonProperty
+        public String getUsername() {
+            return username;
+        }
+    }
+
     record Secret(String text) {
         @JsonValue
         String masked() {
@@ -322,6 +353,11 @@ class HttpValuesTest {
         @Exposed
         public List<Object> marked() {
             return List.of(new Voyage(), new Door());
+        }
+
+        @Exposed
+        public Report report() {
+            return new Report();
         }
 
         @Exposed
@@ -416,6 +452,12 @@ class HttpValuesTest {
         assertThat(run("customer").json().get("result"))
                 .hasToString("{\"card\":\"***er2\",\"codes\":[\"***r2\"],\"fax\":null,\"iban\":\"***r2\",\"id\":7,"
                         + "\"login\":{\"token\":\"***r2\"},\"phone\":\"***2\",\"since\":\"1970-01-01\"}");
+    }
+
+    @Test
+    void aFieldDoesNotGetTheValueOfAnotherPropertysGetter() throws Exception {
+        assertThat(run("report").json().get("result"))
+                .hasToString("{\"error\":\"boom\",\"userName\":\"Ann\",\"username\":\"ann1\",\"weight\":10.0}");
     }
 
     @Test

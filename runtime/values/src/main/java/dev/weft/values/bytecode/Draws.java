@@ -8,6 +8,7 @@ import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.BranchInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.OperatorInstruction;
+import java.lang.constant.ClassDesc;
 import java.util.List;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -44,10 +45,12 @@ public final class Draws {
     private static boolean anyIn(MethodModel method, Function<String, @Nullable ClassModel> classes, int depth) {
         ClassModel own = method.parent().orElseThrow();
         boolean afterStatic = false;
-        for (CodeElement element : ClassFiles.code(method)) {
-            if (element instanceof Instruction step) {
+        List<CodeElement> code = ClassFiles.code(method);
+        for (int i = 0; i < code.size(); i++) {
+            if (code.get(i) instanceof Instruction step) {
                 if (step instanceof InvokeInstruction call
-                        ? asksASupplier(call, afterStatic) || draws(call, own, classes, depth)
+                        ? (asksASupplier(call, afterStatic) && !givesAHasher(call, code.subList(i + 1, code.size())))
+                                || draws(call, own, classes, depth)
                         : step.opcode() == Opcode.PUTSTATIC) {
                     return true;
                 }
@@ -65,6 +68,22 @@ public final class Draws {
                 && (owner.matches("java/util/function/(Int|Long|Double)Supplier")
                         || (afterStatic
                                 && (owner.equals("java/util/function/Supplier") || !owner.startsWith("java/"))));
+    }
+
+    /** Whether the answer is an object that is fed with the asker's fields, as Guava's {@code newHasher()} gives. */
+    private static boolean givesAHasher(InvokeInstruction call, List<CodeElement> after) {
+        ClassDesc answer = call.typeSymbol().returnType();
+        boolean hasReadAField = false;
+        for (CodeElement element : after) {
+            hasReadAField |= element instanceof Instruction step && step.opcode() == Opcode.GETFIELD;
+            if (element instanceof InvokeInstruction next
+                    && next.owner().asSymbol().equals(answer)) {
+                return hasReadAField
+                        && next.typeSymbol().parameterCount() > 0
+                        && !next.owner().asInternalName().startsWith("java/");
+            }
+        }
+        return false;
     }
 
     private static boolean isQuestion(InvokeInstruction call) {

@@ -18,6 +18,7 @@ import dev.weft.Weft;
 import dev.weft.tests.ObjectFailoverTest.Library;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Faults;
+import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
 import dev.weft.tests.harness.Promises;
 import java.time.Duration;
@@ -139,6 +140,30 @@ class PrivateLockFencingTest {
     void aPlainMonitorStaysWithAStuckHolderWhoseClientDies() throws Exception {
         Faults.spawn("holder", PrivateLockFencingTest.class, "holdAPlainMonitor");
         Yard.of("client", Guard.PLAIN_MONITOR).assertOneHolderAfter(() -> Faults.killClient("holder"));
+    }
+
+    @Test
+    @Tag("long")
+    @KnownBug(value = "unlock-hides-the-failure", failsWith = "IllegalMonitorStateException")
+    void anUnlockInAFinallyDoesNotHideThatItsThreadHasFailed() {
+        List<Box> boxes = Box.apart(2);
+        Dock dock = dockBeside(boxes.getFirst());
+        Box truck = boxes.getLast();
+        String node = truck.node();
+        assertThatThrownBy(() -> {
+                    dock.lock();
+                    try {
+                        Weft.start(() -> {
+                            truck.awaitCount(1);
+                            Faults.kill(node);
+                            return null;
+                        });
+                        truck.call(() -> truck.awaitCount(truck.add(1) + 1));
+                    } finally {
+                        dock.unlock();
+                    }
+                })
+                .isInstanceOf(ThreadFailedError.class);
     }
 
     private static Dock dockBeside(Box box) {

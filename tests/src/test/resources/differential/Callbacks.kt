@@ -270,3 +270,71 @@ class Defaulter : BiFunction<Dock, String, String> {
         return dock.get()
     }
 }
+
+@Shared
+class Desk : Supplier<String> {
+    private val log = mutableListOf<String>()
+    private var taken = 0
+
+    fun lanesOf(user: String) = listOf("$user's")
+
+    fun logOf(user: String) = log
+
+    fun take() = listOf(++taken)
+
+    fun taken() = taken
+
+    @Synchronized fun book(
+        into: MutableList<String> = log,
+        by: String = User.name.get(),
+        place: Long = into.size.toLong(),
+    ) {
+        into += "$by at $place"
+    }
+
+    @Synchronized fun bookLanes(lanes: List<String> = lanesOf(User.name.get())) {
+        log += lanes
+    }
+
+    @Synchronized fun bookInto(into: MutableList<String> = logOf(User.name.get())) {
+        into += "lost"
+    }
+
+    @Synchronized fun peek(at: List<String> = logOf(User.name.get())) {
+        log += "saw ${at.size}"
+    }
+
+    @Synchronized fun count(first: List<Int> = take(), then: Int = taken()) {
+        log += "$first $then"
+    }
+
+    @Synchronized fun countBy(first: List<Int> = take(), then: String = User.name.get() + taken()) {
+        log += "$first $then"
+    }
+
+    @Synchronized override fun get() = "$log"
+}
+
+/** Leaves arguments out, from a client. */
+class Customer : BiFunction<Desk, String, String> {
+    override fun apply(desk: Desk, way: String): String {
+        User.name.set("alice")
+        when (way) {
+            "callersDefault" -> {
+                desk.book()
+                desk.book()
+                desk.book(mutableListOf())
+                desk.bookLanes()
+                desk.peek()
+            }
+            "defaultsInOrder" -> {
+                desk.count()
+                desk.countBy()
+            }
+            "partThatTheCallerChooses" -> desk.bookInto()
+            else -> error(way)
+        }
+        User.name.remove()
+        return desk.get()
+    }
+}

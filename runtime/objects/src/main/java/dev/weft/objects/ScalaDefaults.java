@@ -2,6 +2,7 @@ package dev.weft.objects;
 
 import dev.weft.model.Ref;
 import dev.weft.objects.shared.Identity;
+import dev.weft.objects.shared.Immutables;
 import dev.weft.objects.shared.Operation;
 import dev.weft.thread.state.Frame;
 import dev.weft.values.lending.BorrowedValues;
@@ -10,6 +11,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,10 +19,11 @@ import org.jspecify.annotations.Nullable;
  * method must not work on their copies.
  *
  * <p>The owner calls the getter again if neither it nor a later one has an effect. Any other such default is lent, so that a change comes back to the
- * caller's {@linkplain GuardedResults guarded} copy and is refused.
+ * caller's {@linkplain GuardedResults guarded} copy and is refused. So is a default that Kotlin must work out in the caller.
  */
-final class ScalaDefaults {
-    private record Source(Ref object, Operation getter) {}
+public final class ScalaDefaults {
+    /** The test says of a method and a place among its arguments whether the copy is their default. */
+    private record Source(Ref object, BiPredicate<Operation, Integer> isDefaultOf) {}
 
     /** The results of those getters that had parts in them. */
     private static final WeakIdentityMap<Source> SOURCES = new WeakIdentityMap<>();
@@ -29,7 +32,14 @@ final class ScalaDefaults {
 
     /** The object's getter has given the caller this copy, which has parts in it. */
     static void gotten(Object copy, Ref object, Operation getter) {
-        SOURCES.put(copy, new Source(object, getter));
+        SOURCES.put(copy, new Source(object, getter::isDefaultOf));
+    }
+
+    /** Kotlin's stub for the method of this name has worked this default out in the caller. */
+    public static void gottenByKotlin(@Nullable Object copy, Ref object, String method) {
+        if (copy != null && !Immutables.isAtom(copy)) {
+            SOURCES.put(copy, new Source(object, (operation, _) -> operation.name.endsWith("." + method)));
+        }
     }
 
     /** The places of such copies among the call's arguments, or null for none. */
@@ -38,7 +48,7 @@ final class ScalaDefaults {
         for (int place = 0; !SOURCES.isEmpty() && place < arguments.length; place++) {
             Object argument = arguments[place];
             Source source = argument == null ? null : SOURCES.get(argument);
-            if (source != null && source.object.equals(target) && source.getter.isDefaultOf(operation, place)) {
+            if (source != null && source.object.equals(target) && source.isDefaultOf.test(operation, place)) {
                 places = places == null ? new BitSet() : places;
                 places.set(place);
             }

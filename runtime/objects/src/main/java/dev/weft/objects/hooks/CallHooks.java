@@ -4,6 +4,7 @@ import dev.weft.objects.GuardedResults;
 import dev.weft.objects.InnerMethods;
 import dev.weft.objects.ObjectSpace;
 import dev.weft.objects.OwnCall;
+import dev.weft.objects.ScalaDefaults;
 import dev.weft.objects.StaticLambdas;
 import dev.weft.objects.shared.FieldMarks;
 import dev.weft.objects.shared.Identity;
@@ -63,7 +64,7 @@ public final class CallHooks {
         }
     }
 
-    /** Before Kotlin or Scala reads a property of this object, to change it. */
+    /** Before Kotlin or Scala reads a property of this object, to change it or to pass it back as a default. */
     public static void changingProperty(@Nullable Object target) {
         Identity identity = Identity.of(target);
         if (identity != null && identity.frame() == null && ObjectSpace.canSendStubs()) {
@@ -95,6 +96,13 @@ public final class CallHooks {
     public static boolean sendsDefaults(@Nullable Object self) {
         Identity identity = Identity.of(self);
         return identity != null && identity.frame() == null && ObjectSpace.canSendStubs();
+    }
+
+    /** Kotlin's stub has worked this default out for that method, and it may have parts of the object in it. */
+    public static void gottenDefault(@Nullable Object value, @Nullable Object self, String method) {
+        if (self != null && sendsDefaults(self)) {
+            ScalaDefaults.gottenByKotlin(value, Identity.require(self).ref, method);
+        }
     }
 
     /** Runs a method of an inner object on the owner of its outer one. */

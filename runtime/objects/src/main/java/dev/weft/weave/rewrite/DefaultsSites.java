@@ -2,60 +2,40 @@ package dev.weft.weave.rewrite;
 
 import dev.weft.objects.shared.DefaultsStubs;
 import dev.weft.objects.shared.Operation;
-import dev.weft.values.bytecode.Listing;
-import dev.weft.weave.analysis.PartsOfSelf;
+import dev.weft.weave.analysis.KotlinDefaults;
+import dev.weft.weave.analysis.KotlinDefaults.Default;
+import dev.weft.weave.analysis.KotlinDefaults.Kind;
 import dev.weft.weave.analysis.Polls;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Label;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
-import java.lang.classfile.instruction.BranchInstruction;
-import java.lang.classfile.instruction.ConstantInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LoadInstruction;
-import java.lang.classfile.instruction.StoreInstruction;
 import java.lang.constant.ClassDesc;
-import java.util.BitSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
+import java.util.function.Predicate;
 
 /**
- * Weaves Kotlin's stub for default arguments. A default that may be a part of the object is <em>put off</em>, and so is one that uses
- * such a parameter. The caller works out the others, which may read its thread-locals and statics. If any that it needs was put
- * off, it then sends the stub to the object, with a mask that has only those.
+ * Kotlin's stub for default arguments, if one may be a part of its object. The caller works out all that it must, and sends the stub
+ * to the object for the rest. A part that the caller itself gets is a guarded copy.
  */
 final class DefaultsSites {
-    /** One of the stub's parameters in which a bit says that an argument was left out. */
-    private static final class Mask {
-        int parts;
-        int putOff;
-
-        /** The local that has the bits which this call puts off. */
-        int local;
-    }
-
     private final WovenMethod site;
-    private final Listing listing;
+    private final CodeBuilder code;
+    private final List<Default> defaults;
 
-    /** By their slots. Empty unless a default may be a part. */
-    private final Map<Integer, Mask> masks = new LinkedHashMap<>();
-
-    /** Where the stub calls its method. */
-    private int call = -1;
+    /** For each mask's slot, the local that has the bits of the defaults which are left to the object. */
+    private final Map<Integer, Integer> left = new LinkedHashMap<>();
 
     DefaultsSites(WovenMethod site) {
         this.site = site;
-        this.listing = site.listing;
-        String served = DefaultsStubs.typeServedBy(site.owner.info.name());
-        if (isStub(site)
-                && site.method.methodTypeSymbol().parameterList().indexOf(ClassDesc.ofInternalName(served)) == 0
-                && site.owner.hierarchy.isShareable(served)) {
-            findDefaults(DefaultsStubs.targetOf(site.method.methodName().stringValue()));
-        }
-        if (call < 0 || masks.values().stream().allMatch(mask -> mask.parts == 0)) {
-            masks.clear();
-        }
+        this.code = site.code;
+        this.defaults = isForAMethodOfAShareable(site)
+                ? KotlinDefaults.of(site.owner.hierarchy, site.listing, site.operands)
+                : List.of();
     }
 
     static boolean isStub(WovenMethod site) {
@@ -63,76 +43,87 @@ final class DefaultsSites {
                 site.method.methodName().stringValue(), site.method.flags().flagsMask());
     }
 
-    /** Each default has the form {@code if ((mask & bit) != 0) parameter = ...;} */
-    private void findDefaults(String target) {
-        BitSet lateParameters = new BitSet();
-        for (int i = 0; i < listing.size(); i++) {
-            int and = listing.next(listing.next(i));
-            if (listing.at(i) instanceof LoadInstruction load
-                    && listing.at(listing.next(i)) instanceof ConstantInstruction constant
-                    && constant.constantValue() instanceof Integer bit
-                    && listing.is(and, Opcode.IAND)
-                    && listing.at(listing.next(and)) instanceof BranchInstruction skip) {
-                int end = listing.position(skip.target());
-                Mask mask = masks.computeIfAbsent(load.slot(), _ -> new Mask());
-                boolean isPart = PartsOfSelf.mayGetOneBetween(site.owner.hierarchy, listing, site.operands, i, end);
-                mask.parts |= isPart ? bit : 0;
-                if (isPart
-                        || IntStream.range(i, end)
-                                .anyMatch(at -> listing.at(at) instanceof LoadInstruction use
-                                        && lateParameters.get(use.slot()))) {
-                    mask.putOff |= bit;
-                    if (listing.at(listing.previous(end)) instanceof StoreInstruction store) {
-                        lateParameters.set(store.slot());
-                    }
-                }
-                i = Math.max(i, end);
-            } else if (listing.at(i) instanceof InvokeInstruction invoke
-                    && invoke.opcode() != Opcode.INVOKESTATIC
-                    && invoke.name().equalsString(target)) {
-                call = i;
-            }
-        }
+    /** The stub of an inline function has the body, and no call. */
+    private static boolean isForAMethodOfAShareable(WovenMethod site) {
+        String served = DefaultsStubs.typeServedBy(site.owner.info.name());
+        return isStub(site)
+                && site.method.methodTypeSymbol().parameterList().indexOf(ClassDesc.ofInternalName(served)) == 0
+                && site.owner.hierarchy.isShareable(served)
+                && site.listing.elements.stream()
+                        .anyMatch(element -> element instanceof InvokeInstruction call
+                                && call.opcode() != Opcode.INVOKESTATIC
+                                && call.name().equalsString(target(site)));
     }
 
-    /** {@code if ((mask & parts) != 0 && sendsDefaults(self)) { late = mask & putOff; mask ^= late; }} */
+    private static String target(WovenMethod site) {
+        return DefaultsStubs.targetOf(site.method.methodName().stringValue());
+    }
+
+    /** {@code if ((mask & PARTS) != 0 && sendsDefaults(self)) { left = mask & MOVABLE; mask ^= left; }} */
     void begin() {
-        if (masks.isEmpty()) {
+        if (defaults.stream().noneMatch(one -> one.kind() == Kind.MOVABLE && one.mayGetAPart())) {
             return;
         }
-        CodeBuilder code = site.code;
+        defaults.forEach(one -> left.computeIfAbsent(one.mask(), _ -> site.newLocal(TypeKind.INT)));
+        left.values().forEach(slot -> code.iconst_0().istore(slot));
         Label here = code.newLabel();
         code.iconst_0();
-        masks.forEach((slot, mask) -> {
-            mask.local = site.newLocal(TypeKind.INT);
-            code.iconst_0()
-                    .istore(mask.local)
-                    .iload(slot)
-                    .loadConstant(mask.parts)
-                    .iand()
-                    .ior();
-        });
+        left.keySet().forEach(mask -> loadMovable(mask, Default::mayGetAPart).ior());
         code.ifeq(here).aload(0);
         site.hook("sendsDefaults");
         code.ifeq(here);
-        masks.forEach((slot, mask) -> {
-            code.iload(slot).loadConstant(mask.putOff).iand().istore(mask.local);
-            code.iload(slot).iload(mask.local).ixor().istore(slot);
-        });
+        left.forEach((mask, slot) -> loadMovable(mask, _ -> true)
+                .dup()
+                .istore(slot)
+                .iload(mask)
+                .ixor()
+                .istore(mask));
         code.labelBinding(here);
     }
 
-    /** {@code if (late != 0) { mask = late; return call(self, key, arguments); }} */
+    private CodeBuilder loadMovable(int mask, Predicate<Default> counts) {
+        int bits = defaults.stream()
+                .filter(one -> one.mask() == mask && one.kind() == Kind.MOVABLE && counts.test(one))
+                .mapToInt(Default::bit)
+                .sum();
+        return code.iload(mask).loadConstant(bits).iand();
+    }
+
     void before(int index) {
-        if (index != call || masks.isEmpty()) {
-            return;
+        boolean mayHaveACopy = false;
+        for (Default one : defaults) {
+            mayHaveACopy |= one.kind() == Kind.PINNED && one.mayGetAPart();
+            if (mayHaveACopy && one.kind() == Kind.PINNED && index > one.from() && index < one.to()) {
+                guard(one, index);
+            }
         }
-        CodeBuilder code = site.code;
+        if (!left.isEmpty() && index == site.listing.next(defaults.getLast().to())) {
+            send();
+        }
+    }
+
+    private void guard(Default pinned, int index) {
+        if (site.listing.at(index) instanceof InvokeInstruction call
+                && site.owner.hierarchy.isShareable(
+                        DefaultsStubs.typeServedBy(call.owner().asInternalName()))
+                && !site.operands.inputs(index).isEmpty()
+                && site.listing.at(site.operands.producer(index, 0)) instanceof LoadInstruction load
+                && load.slot() == 0) {
+            code.aload(0);
+            site.hook("changingProperty");
+        } else if (index == site.listing.previous(pinned.to()) && pinned.store().typeKind() == TypeKind.REFERENCE) {
+            code.dup().aload(0).loadConstant(target(site));
+            site.hook("gottenDefault");
+        }
+    }
+
+    /** {@code if (left != 0) { mask = left; return call(self, key, arguments); }} */
+    private void send() {
         Label here = code.newLabel();
         code.iconst_0();
-        masks.values().forEach(mask -> code.iload(mask.local).ior());
+        left.values().forEach(slot -> code.iload(slot).ior());
         code.ifeq(here);
-        masks.forEach((slot, mask) -> code.iload(mask.local).istore(slot));
+        left.forEach((mask, slot) -> code.iload(slot).istore(mask));
         code.aload(0).loadConstant(Operation.methodKey(site.owner.info.name(), Polls.signature(site.method)));
         Prologues.finish(site, "call", here);
     }

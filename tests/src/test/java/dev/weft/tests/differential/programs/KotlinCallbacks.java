@@ -117,6 +117,25 @@ public final class KotlinCallbacks {
         return show(run, "defaultThatIsALambda");
     }
 
+    @SuppressWarnings("unchecked")
+    private static Object atADesk(Run run, String way) throws ReflectiveOperationException {
+        Object customer = Class.forName("callbacks.Customer").getConstructor().newInstance();
+        return ((BiFunction<Object, String, ?>) customer).apply(run.fresh(Class.forName("callbacks.Desk"), 0), way);
+    }
+
+    public static Object callersDefault(Run run) throws ReflectiveOperationException {
+        return atADesk(run, "callersDefault");
+    }
+
+    public static Object defaultsInOrder(Run run) throws ReflectiveOperationException {
+        return atADesk(run, "defaultsInOrder");
+    }
+
+    @Differs("only a copy")
+    public static Object partThatTheCallerChooses(Run run) throws ReflectiveOperationException {
+        return atADesk(run, "partThatTheCallerChooses");
+    }
+
     public static Object lambdaInAnInterface(Run run) throws ClassNotFoundException {
         return show(run, "lambdaInAnInterface");
     }

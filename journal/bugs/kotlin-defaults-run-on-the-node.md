@@ -7,8 +7,13 @@ and a refused result did not undo a `@Synchronized` one.
 
 **Cause.** [The whole stub was sent](kotlin-default-argument-is-a-copy.md), whatever its mask said, and as a call with none of its method's properties.
 
-**Fix.** The caller runs the stub, and puts off only the defaults that may be parts and those that use them (`DefaultsSites`). It sends the stub only if it has put one off. That call is atomic or `synchronized` if its method is.
+**Fix.** The caller runs the stub, and puts off only the defaults that need a shared object and nothing of the caller's (`KotlinDefaults`, `DefaultsSites`). It sends the stub only if one of those is left out and may be a part. That call is atomic or `synchronized` if its method is.
 
-**Tests.** `KotlinCallbacks.defaultFromAThreadLocal`, `defaultOfAnAtomicMethod` and `defaultBeforeARefusedResult`.
+A default that needs both stays in the caller, and so do those before it. The parts that it gets are guarded copies, and are lent to the method, [as Scala's are](scala-default-is-a-copy.md).
 
-**Cost.** A default that is put off is worked out after the others, and under the monitor. One that both calls its object and reads a thread-local still reads the node's.
+**What failed.** The first fix put off just the defaults that may be parts, and those that use their parameters. `lanesOf(user.get())` still read the node's thread-local, and `first = take(), then = taken()` ran in the wrong order.
+
+**Tests.** `KotlinCallbacks.defaultFromAThreadLocal`, `defaultOfAnAtomicMethod`, `defaultBeforeARefusedResult`, `callersDefault`, `defaultsInOrder` and `partThatTheCallerChooses`.
+
+**Cost.** A default that is put off is worked out after those that need no shared object, and under the monitor. A change to a part in a default that stays in the caller is an error; 0.5.0 lost it.
+A method of a part or of an argument, which a default that is put off calls, still reads the node's statics.

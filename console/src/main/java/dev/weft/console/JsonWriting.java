@@ -8,6 +8,7 @@ import dev.weft.values.reflect.Classes;
 import dev.weft.values.reflect.Fields;
 import java.io.File;
 import java.lang.reflect.Field;
+import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.nio.file.Path;
 import java.time.Month;
@@ -97,12 +98,34 @@ final class JsonWriting extends ValueSerializerModifier {
         return Reachable.savesTransients(type) && ownFields(type).anyMatch(JsonWriting::isTransient);
     }
 
-    /** Jackson writes only one field of each name. Kotlin's {@code override val} makes two, which mostly have one value. */
+    /** Jackson writes only one field of each name. */
     private static BeanPropertyWriter checkingNamesakes(BeanPropertyWriter usual, Class<?> type) {
         List<Field> namesakes = ownFields(type)
                 .filter(field -> !isTransient(field) && field.getName().equals(usual.getName()))
                 .toList();
-        return namesakes.size() < 2 ? usual : new OneOfSeveral(usual, namesakes);
+        if (namesakes.size() < 2) {
+            return usual;
+        }
+        return new OneOfSeveral(
+                usual,
+                namesakes.stream()
+                        .filter(field -> !isOverridden(field, namesakes, type))
+                        .toList());
+    }
+
+    /** Kotlin's {@code override val} is one property, with a private field and a getter in each class. */
+    private static boolean isOverridden(Field field, List<Field> namesakes, Class<?> type) {
+        List<Class<?>> withGetters = HidingMarks.gettersOf(field, type).stream()
+                .filter(getter -> !Modifier.isPrivate(getter.getModifiers()))
+                .<Class<?>>map(Method::getDeclaringClass)
+                .toList();
+        Class<?> owner = field.getDeclaringClass();
+        return Modifier.isPrivate(field.getModifiers())
+                && withGetters.contains(owner)
+                && namesakes.stream()
+                        .map(Field::getDeclaringClass)
+                        .anyMatch(below ->
+                                below != owner && owner.isAssignableFrom(below) && withGetters.contains(below));
     }
 
     /** Jackson writes only the elements. */

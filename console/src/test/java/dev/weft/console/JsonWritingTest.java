@@ -35,6 +35,24 @@ class JsonWritingTest {
         int id = 2;
     }
 
+    /** As Kotlin compiles {@code open val id = ""}. */
+    static class Event {
+        private String id = "";
+
+        public String getId() {
+            return id;
+        }
+    }
+
+    static class Booked extends Event {
+        private String id = "B-1";
+
+        @Override
+        public String getId() {
+            return id;
+        }
+    }
+
     /** Its total is no part of its elements, though a getter and its text show it. */
     static class Found extends AbstractList<String> {
         private final List<String> items = List.of("S-1");
@@ -127,6 +145,11 @@ class JsonWritingTest {
     void anObjectThatHidesAFieldIsRefused() {
         assertThat(returned(new Parcel())).contains("resultError");
         assertThat(AppJson.write(new Item())).isEqualTo("{\"id\":1}");
+    }
+
+    @Test
+    void anOverriddenPropertyHasOnlyItsSubclasssValue() {
+        assertThat(AppJson.write(new Booked())).isEqualTo("{\"id\":\"B-1\"}");
     }
 
     @Test

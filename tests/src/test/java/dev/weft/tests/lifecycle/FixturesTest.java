@@ -26,8 +26,8 @@ class FixturesTest {
     private static final Path FIXTURES = TestCluster.APP.resolve("fixtures");
     private static final Path APP = TestApps.of(FixturesTest.class);
 
-    /** This release's states need no migration. */
-    private static final String WITH_TODAYS_STATES = "0.5.0";
+    /** These releases' states need no migration. */
+    private static final List<String> WITH_TODAYS_STATES = List.of("0.5.0", "0.6.0");
 
     @TempDir
     Path dir;
@@ -41,7 +41,8 @@ class FixturesTest {
         "cluster-0.3.0,true",
         "cluster-0.4.0,true",
         "cluster-0.4.0-final,true",
-        "cluster-0.5.0,true"
+        "cluster-0.5.0,true",
+        "cluster-0.6.0,true"
     })
     void opensTheFolderOfACluster(String name, boolean hasTimers) throws Exception {
         unpack(name);
@@ -63,7 +64,8 @@ class FixturesTest {
         "backup-0.3.0,true",
         "backup-0.4.0,true",
         "backup-0.4.0-final,true",
-        "backup-0.5.0,true"
+        "backup-0.5.0,true",
+        "backup-0.6.0,true"
     })
     void restoresABackup(String name, boolean hasTimers) throws Exception {
         try (LocalCluster _ = up(1)) {
@@ -132,7 +134,7 @@ class FixturesTest {
 
     /** No value is read before the migration has saved it anew. */
     private void checkEveryValue(String name, boolean hasTimers) throws InterruptedException {
-        if (!name.endsWith(WITH_TODAYS_STATES)) {
+        if (WITH_TODAYS_STATES.stream().noneMatch(name::endsWith)) {
             assertThat(Command.weft("migrate", "--dir", dir).awaitSuccess())
                     .contains("Migrated")
                     .doesNotContain("has left");

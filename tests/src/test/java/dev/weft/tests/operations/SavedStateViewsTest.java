@@ -192,7 +192,10 @@ class SavedStateViewsTest {
                 version(
                         "new",
                         "private final String code = \"code-\" + java.util.UUID.randomUUID();"
-                                + " long day = java.time.LocalDate.now().toEpochDay(); String label = code + pallets; int docks = 4;"));
+                                + " long day = java.time.LocalDate.now().toEpochDay(); String label = code + pallets; int docks = 4;"
+                                + " int year = new java.util.GregorianCalendar().get(java.util.Calendar.YEAR);"
+                                + " static final java.util.function.LongSupplier CLOCK = Clocks.MILLIS; long seen = CLOCK.getAsLong();"
+                                + " static class Clocks { static final java.util.function.LongSupplier MILLIS = System::currentTimeMillis; }"));
         assertThat(weft("export", "Order").awaitSuccess()).contains("{\"pallets\":3,\"docks\":4}");
         assertThat(order("count").awaitSuccess()).contains("pallets 3");
         assertThat(order("clock").awaitSuccess()).contains("at ");

@@ -39,6 +39,8 @@ public final class Draws {
         String method = call.owner().asInternalName() + "." + call.name().stringValue();
         return SOURCES.matcher(method).matches()
                 || method.equals("java/util/Calendar.getInstance")
+                || (method.equals("java/util/GregorianCalendar.<init>")
+                        && call.typeSymbol().parameterCount() < 3)
                 || (method.equals("java/util/Date.<init>") && call.typeSymbol().parameterCount() == 0);
     }
 

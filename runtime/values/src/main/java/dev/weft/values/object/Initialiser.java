@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Gives one field the value of an expression, which takes the object. */
 final class Initialiser implements Step {
+    private static final long LONGEST_TICK_NANOS = 20_000_000;
+
     private final Kind kind;
     private final FieldSlot slot;
     private final MethodHandle expression;
@@ -22,8 +24,10 @@ final class Initialiser implements Step {
     private final Set<String> reads;
     private final Supplier<List<Initialiser>> inputs;
 
-    /** Whether its code shows that the expression draws its value. */
-    private final boolean draws;
+    /** Whether its code shows that the expression draws its value, or a run after a tick of the clock has. */
+    private volatile boolean draws;
+
+    private volatile boolean hasRunAfterATick;
 
     /** {@code inputs} are those of the object's saved fields that the expression reads, as far as they can run again. */
     Initialiser(
@@ -81,9 +85,28 @@ final class Initialiser implements Step {
 
     /** This finds a source that lies behind an interface. Only plain values can be compared, and some of them only by their text. */
     private boolean changesWhenRunAgain(@Nullable Object value, GraphNode node) throws Throwable {
-        return value != null
-                && JdkValues.contains(value.getClass().getName())
-                && !value.toString().equals(String.valueOf((Object) expression.invoke(node.self())));
+        if (value == null || !JdkValues.contains(value.getClass().getName())) {
+            return false;
+        }
+        return differs(value, node) || (!hasRunAfterATick && differsAfterATick(value, node));
+    }
+
+    private boolean differs(Object value, GraphNode node) throws Throwable {
+        return !value.toString().equals(String.valueOf((Object) expression.invoke(node.self())));
+    }
+
+    /** It takes up to a millisecond, so its answer stands for all objects. */
+    private boolean differsAfterATick(Object value, GraphNode node) throws Throwable {
+        long start = System.currentTimeMillis();
+        long deadline = System.nanoTime() + LONGEST_TICK_NANOS;
+        while (System.currentTimeMillis() == start && System.nanoTime() - deadline < 0) {
+            Thread.onSpinWait();
+        }
+        if (differs(value, node)) {
+            draws = true;
+        }
+        hasRunAfterATick = true;
+        return draws;
     }
 
     /**

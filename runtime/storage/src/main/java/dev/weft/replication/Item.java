@@ -11,7 +11,7 @@ import dev.weft.wire.Out;
 enum Item {
     /** The receiver is to sync its log now, and then send its acknowledgements. It belongs to no shard or session. */
     SYNC,
-    /** Number: by how many bytes the states on the sender may still grow. It belongs to no shard or session either. */
+    /** Number: by how many bytes the states on the sender may still grow, or -1 if not even by a load. It belongs to no shard or session either. */
     ROOM,
     /** Asks a shard's primary where a past term ended, for {@link OldVersions}. Number: the term. It has no session. */
     ASK_CUT,

@@ -16,6 +16,11 @@ public interface Room {
         public @Nullable String nodeWithout(int shard, long bytes) {
             return null;
         }
+
+        @Override
+        public @Nullable String nodeWithoutRoomToLoad(int shard, long bytes) {
+            return null;
+        }
     };
 
     /** This node's. */
@@ -24,4 +29,8 @@ public interface Room {
     /** The name of a node that has no room for the shard to grow by that much, or null. Needs no lock. */
     @Nullable
     String nodeWithout(int shard, long bytes);
+
+    /** The same, by {@link MemoryBudget#roomForLoads}. */
+    @Nullable
+    String nodeWithoutRoomToLoad(int shard, long bytes);
 }

@@ -1,10 +1,13 @@
 package dev.weft.replication;
 
+import dev.weft.membership.Levels;
 import dev.weft.placement.Layout;
 import dev.weft.placement.Node;
 import dev.weft.store.memory.MemoryBudget;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +23,9 @@ final class RoomReports implements Room {
 
     /** Below this, all nodes are told, since any may write to an object on loan. Above it, only the primaries of the copies here are. */
     private static final long SCARCE_BYTES = 8 << 20;
+
+    /** What a node reports once it has no room for loads either. */
+    private static final long NONE_FOR_LOADS = -1;
 
     private static final long LEAST_BYTES_PER_LOOK = 64 << 10;
     private static final long LOOK_NANOS = 200_000_000;
@@ -56,6 +62,15 @@ final class RoomReports implements Room {
 
     @Override
     public @Nullable String nodeWithout(int shard, long bytes) {
+        return nodeWithout(shard, bytes, budget::roomForWrites, reported -> bytes > reported);
+    }
+
+    @Override
+    public @Nullable String nodeWithoutRoomToLoad(int shard, long bytes) {
+        return nodeWithout(shard, bytes, budget::roomForLoads, reported -> reported == NONE_FOR_LOADS);
+    }
+
+    private @Nullable String nodeWithout(int shard, long bytes, LongSupplier roomHere, LongPredicate isTooLittle) {
         if (bytes <= least) {
             return null;
         }
@@ -64,7 +79,7 @@ final class RoomReports implements Room {
                 return null;
             }
             for (int id : layout.entry(shard).voters()) {
-                if (bytes > (id == self ? budget.roomForWrites() : heard.get(layout.incarnation(id)))) {
+                if (id == self ? bytes > roomHere.getAsLong() : isTooLittle.test(heard.get(layout.incarnation(id)))) {
                     return layout.node(id).name();
                 }
             }
@@ -113,6 +128,9 @@ final class RoomReports implements Room {
     private void look() {
         budget.measure(site.loop.nanoTime());
         long room = Math.min(AMPLE_BYTES, budget.roomForWrites());
+        if (room == 0 && budget.roomForLoads() == 0 && site.level() >= Levels.SECOND) {
+            room = NONE_FOR_LOADS;
+        }
         bytesUntilLook = Math.max(LEAST_BYTES_PER_LOOK, room / 16);
         if (Math.abs(room - own) > Math.min(room, own) / 8) {
             own = room;

@@ -57,6 +57,21 @@ class RoomTest {
     }
 
     @Test
+    void aFullBackupStopsLoadsLaterThanWrites() {
+        FakeNode small = cluster.nodes.getLast();
+        small.store.limitMemory(ALL_BYTES, ALL_BYTES);
+        Room room = cluster.nodes.getFirst().shards.room();
+        setAll(VALUE_BYTES);
+        assertThat(room.nodeWithout(0, VALUE_BYTES)).isEqualTo(small.name);
+        assertThat(room.nodeWithoutRoomToLoad(0, VALUE_BYTES)).isNull();
+        small.store.limitMemory(ALL_BYTES, ALL_BYTES / 10 * 9);
+        setAll(VALUE_BYTES);
+        assertThat(room.nodeWithoutRoomToLoad(0, 1)).isEqualTo(small.name);
+        setAll(1);
+        assertThat(room.nodeWithoutRoomToLoad(0, VALUE_BYTES)).isNull();
+    }
+
+    @Test
     void aFullNodeCatchesUpOnAllItsShards() {
         setAll(VALUE_BYTES);
         cluster.time.run(20_000 * MILLI); // until its disk has every value

@@ -19,6 +19,7 @@ public final class MemoryBudget {
     public static final int WARNING_PERCENT = 70;
 
     public static final int WRITES_PERCENT = 90;
+    private static final int LOADS_PERCENT = 93;
     public static final int COPIES_PERCENT = 95;
 
     /** With this much used outside the heap, small values go in the heap too. A large one that shrinks is never refused. */
@@ -137,6 +138,16 @@ public final class MemoryBudget {
     /** By how many bytes the states here may still grow, with {@link #FOR_SLIGHT_GROWTH}. */
     public long roomForWrites() {
         return Math.max(0, roomBelow(WRITES_PERCENT).least() + FOR_SLIGHT_GROWTH);
+    }
+
+    /** The same for the defaults that loads add. They have more, so that a full node can still be read after most upgrades. */
+    public long roomForLoads() {
+        return Math.max(0, roomBelow(LOADS_PERCENT).least() + FOR_SLIGHT_GROWTH);
+    }
+
+    /** A thirty-second of the heap. Work under way may take this much however full the budget is. */
+    public long allowance() {
+        return limit.heap / 24;
     }
 
     private Amount used() {

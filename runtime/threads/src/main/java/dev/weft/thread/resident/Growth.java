@@ -22,12 +22,19 @@ public final class Growth {
 
     /**
      * Throws {@link RefusedError} unless the state may replace the object's last one. It must follow the encoding at once, before any
-     * call's changes are marked as saved. What a load adds is never refused, since the object could not be read without it.
+     * call's changes are marked as saved. What a load adds is refused last, since the object cannot be read without it.
      */
     public static void requireRoom(LocalMember local, ResidentObject resident, byte[] state) {
         byte[] last = resident.state();
         long more = last == null ? state.length : state.length - last.length;
-        if (more > 0 && resident.making() != Making.LOADING) {
+        if (more > 0 && resident.making() == Making.LOADING) {
+            String node = local.shards().room().nodeWithoutRoomToLoad(resident.shard, more);
+            if (node != null) {
+                throw refusal(
+                        resident.ref + " cannot be loaded with the " + more + " bytes that its added fields take",
+                        node);
+            }
+        } else if (more > 0) {
             String node =
                     local.shards().room().nodeWithout(resident.shard, more + toLeave(resident.ref, last == null, more));
             if (node != null) {

@@ -15,6 +15,7 @@ import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.TestApps;
 import dev.weft.tests.harness.TestCluster;
 import java.nio.file.Files;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -39,6 +40,24 @@ class UncountedMemoryTest {
 
         synchronized byte[] read() {
             return text;
+        }
+
+        synchronized int readAt(Gate gate, int parties) throws InterruptedException {
+            gate.meet(parties);
+            return text.length;
+        }
+    }
+
+    @Shared
+    static class Gate {
+        private int arrived;
+
+        synchronized void meet(int parties) throws InterruptedException {
+            arrived++;
+            notifyAll();
+            while (arrived < parties) {
+                wait();
+            }
         }
     }
 
@@ -73,9 +92,30 @@ class UncountedMemoryTest {
     }
 
     @Test
-    @KnownBug(value = BUG, failsWith = OUT_OF_MEMORY, racy = true)
     void aHundredReadsOfLargeObjectsAtOnce() throws Exception {
         assertEndsNoNode(Readers.class, 3, "-Xmx256m");
+    }
+
+    static class Meeters {
+        public static void main(String[] args) throws Exception {
+            int pages = rewrite(0, Integer.parseInt(args[0]), 1, 1_000_000);
+            Gate gate = Weft.get(Gate.class, "gate");
+            AtomicInteger next = new AtomicInteger();
+            assertThat(joinAll(
+                            startMany(pages, () -> page(next.getAndIncrement()).readAt(gate, pages))))
+                    .containsOnly(1_000_000);
+        }
+    }
+
+    @Test
+    void callsInLargeObjectsMayWaitForOneThatHasNoRoomYet() throws Exception {
+        assertEndsNoNode(Meeters.class, 1, "-Xmx256m", "40");
+    }
+
+    @Test
+    @KnownBug(value = BUG, failsWith = OUT_OF_MEMORY)
+    void aHundredCallsThatStayInLargeObjects() throws Exception {
+        assertEndsNoNode(Meeters.class, 1, "-Xmx256m", "100");
     }
 
     static class Transactions {
@@ -96,7 +136,6 @@ class UncountedMemoryTest {
     }
 
     @Test
-    @KnownBug(value = BUG, failsWith = OUT_OF_MEMORY, racy = true)
     void sixLargeTransactions() throws Exception {
         assertEndsNoNode(Transactions.class, 3, "-Xmx512m");
     }
@@ -116,18 +155,19 @@ class UncountedMemoryTest {
     }
 
     @Test
-    @KnownBug(value = BUG, failsWith = OUT_OF_MEMORY, racy = true)
     void largeRecordsThatManyOtherLogsKeep() throws Exception {
         assertEndsNoNode(Editors.class, 1, "-Xmx160m");
     }
 
-    private static void assertEndsNoNode(Class<?> load, int nodes, String heap) throws Exception {
+    private static void assertEndsNoNode(Class<?> load, int nodes, String heap, String... args) throws Exception {
         ClusterSpec spec = ClusterSpec.of(nodes, List.of(TestApps.of(UncountedMemoryTest.class)))
                 .withJvmOptions(List.of(heap));
         try (TestCluster cluster = TestCluster.start("uncounted-" + load.getSimpleName(), spec)) {
             // This client has a heap of its own size.
-            Command client = Command.weft(
-                    "run", "--dir", cluster.dir(), "--app", spec.app().getFirst(), load.getName());
+            List<Object> words = new ArrayList<>(
+                    List.of("run", "--dir", cluster.dir(), "--app", spec.app().getFirst(), load.getName()));
+            words.addAll(List.of(args));
+            Command client = Command.weft(words.toArray());
             client.awaitExit();
             for (LocalProcess process : cluster.local().processes()) {
                 assertThat(Files.readString(process.log())).as(OUT_OF_MEMORY).doesNotContain("OutOfMemoryError");

@@ -26,6 +26,7 @@ import dev.weft.thread.call.Invocations;
 import dev.weft.thread.call.LargeTransfers;
 import dev.weft.thread.call.MemberOps;
 import dev.weft.thread.call.MonitorOps;
+import dev.weft.thread.call.OpeningRoom;
 import dev.weft.thread.call.Operations;
 import dev.weft.thread.call.Owners;
 import dev.weft.thread.call.ScanOps;
@@ -82,6 +83,7 @@ import dev.weft.thread.state.Upcalls;
 import dev.weft.thread.tools.ThreadQueries;
 import dev.weft.thread.transaction.Decisions;
 import dev.weft.thread.transaction.KeptMonitors;
+import dev.weft.thread.transaction.KeptRoom;
 import dev.weft.thread.transaction.PrivateLocks;
 import dev.weft.thread.transaction.Settlements;
 import dev.weft.thread.transaction.Sweeper;
@@ -176,7 +178,8 @@ final class Wiring implements Upcalls {
         interrupts = new Interrupts(local, sets, segments, deadlines, meters::interrupted);
 
         Intents intents = new Intents(local, saves);
-        KeptMonitors keptMonitors = new KeptMonitors(loop, monitors, intents, loans, new PrivateLocks(app, residents));
+        KeptMonitors keptMonitors = new KeptMonitors(
+                loop, monitors, intents, loans, new PrivateLocks(app, residents), new KeptRoom(local, residents));
         Decisions decisions = new Decisions(local, writer, sets, this::perform, this::storesForTransaction);
         settlements =
                 new Settlements(local, segments, residents, monitors, intents, restorer, loans, origin, decisions);
@@ -201,7 +204,8 @@ final class Wiring implements Upcalls {
         operations = new Operations(local, saveTracker, invocations, frames, keptMonitors);
         HeadMoves heads = new HeadMoves(local, causality, heartbeats, interrupts, fencing);
         Owners owners = new Owners(local, residents, loans, fencing::isLockedByStuck);
-        IncomingCalls incoming = new IncomingCalls(app, segments, owners, heads, transfers, operations, joins);
+        IncomingCalls incoming = new IncomingCalls(
+                app, segments, owners, heads, transfers, operations, joins, new OpeningRoom(local, residents));
         visits = new Visits(segments, incoming, invocations, loader);
         Arrivals arrivals = new Arrivals(local, segments, heads, transfers, operations, incoming);
         calls = new Calls(local, app, owners, heads, transfers, frames, operations, incoming, fencing);

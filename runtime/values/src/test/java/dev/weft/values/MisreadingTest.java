@@ -628,6 +628,28 @@ class MisreadingTest {
         assertThat(second.load(state)).hasToString("ice!");
     }
 
+    /** The open bug {@code clone-drops-a-carried-value}. */
+    @Test
+    void aCloneHasItsOriginalsCarriedValues() throws Exception {
+        String truck = """
+                static class Truck implements Cloneable {
+                    %s
+                    Truck copy() { try { return (Truck) clone(); } catch (CloneNotSupportedException e) { throw new Error(e); } }
+                }
+                Truck truck = new Truck();
+                """;
+        Version first = version(truck.formatted("String log;")
+                + " { truck.log = \"Kiel\"; } public String toString() { return \"\" + truck.log; }");
+        Version second =
+                version(truck.formatted("") + " public String toString() { truck = truck.copy(); return \"copied\"; }");
+        Object body = second.load(first.fresh());
+        assertThat(first.load(second.codecs().codec.save(body))).hasToString("Kiel");
+        assertThat(body).hasToString("copied");
+        Object back = first.load(second.codecs().codec.save(body));
+        assertThat(back.toString()).as("the bug is gone: require Kiel").isNotEqualTo("Kiel");
+        Assumptions.abort("open bug clone-drops-a-carried-value");
+    }
+
     /** The open bug {@code removed-field-beside-a-transient}. */
     @Test
     void alsoIfThatHasItsType() throws Exception {

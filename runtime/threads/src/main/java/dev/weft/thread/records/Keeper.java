@@ -63,6 +63,7 @@ final class Keeper {
     private final SetWalk walk;
     private final KeepRequests requests;
     private final RecordCounts counts;
+    private final GuestRoom guestRoom;
 
     private final byte[] buffer = new byte[RecordSets.LARGE_BOUND];
     private List<Save> saves = new ArrayList<>();
@@ -77,11 +78,12 @@ final class Keeper {
         this.walk = walk;
         this.requests = requests;
         this.counts = counts;
+        guestRoom = new GuestRoom(local);
     }
 
     /** See {@link RecordSets#follow}. */
     boolean append(TermLog log, RecordSet set, int bound) {
-        if (!walk.collect(set, log, bound)) {
+        if (!walk.collect(set, log, bound) || (bound != SetWalk.UNBOUNDED && !guestRoom.takes(walk.bytes()))) {
             return false;
         }
         appendCollected(log);

@@ -46,7 +46,8 @@ public interface RecordSets {
 
     /**
      * Comes before a write to a shard that is served here, and appends the records that its log lacks. False, with nothing
-     * appended, if those take more than the bound. The set must then be {@linkplain #save saved} first.
+     * appended, if those take more than the bound, or than there is {@linkplain GuestRoom room} for. The set must then be
+     * {@linkplain #save saved} first. With {@link Integer#MAX_VALUE} it is never false.
      */
     boolean follow(int shard, RecordSet set, int bound);
 

@@ -59,6 +59,21 @@ public final class KeptHold {
                 && (resident.state() == null || resident.isDeletedInHold());
     }
 
+    /** What a transaction keeps in the heap for the object, if any does. The body is taken to be as large as its state. */
+    public static long heapBytes(ResidentObject resident) {
+        KeptHold hold = resident.kept;
+        if (hold == null) {
+            return 0;
+        }
+        long before = length(resident.state());
+        long after = hold.intent == null ? 0 : length(hold.intent.after());
+        return before + after + Math.max(before, after) + length(hold.stored);
+    }
+
+    private static long length(byte @Nullable [] bytes) {
+        return bytes == null ? 0 : bytes.length;
+    }
+
     /** Null while the object's key holds a plain state. */
     public @Nullable Intent intent() {
         return intent;

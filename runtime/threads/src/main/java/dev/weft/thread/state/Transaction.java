@@ -187,6 +187,11 @@ public final class Transaction {
         bytes += more;
     }
 
+    /** The size of its states: those that it has changed, or all if each were like this one. */
+    public long likelyBytes(byte @Nullable [] state) {
+        return Math.max(bytes, state == null ? 0 : (long) objects * state.length);
+    }
+
     /** The object gets its first intent. */
     public void addChanged(ResidentObject resident) {
         decisionShard = decisionShard == NO_SHARD ? resident.shard : decisionShard;
@@ -225,7 +230,8 @@ public final class Transaction {
                 "A transaction cannot begin inside a call on a shared object or under its monitor, since that could not be undone with it. Put Weft.atomically around the outermost call, or give that method @Atomic.");
     }
 
-    private RefusedError refuse(String why) {
+    /** Dooms it, and returns the error to throw. */
+    public RefusedError refuse(String why) {
         doom(why);
         return new RefusedError(why);
     }

@@ -21,13 +21,15 @@ public final class KeptMonitors {
     private final Intents intents;
     private final Loans loans;
     private final PrivateLocks locks;
+    private final KeptRoom room;
 
-    public KeptMonitors(Loop loop, Monitors monitors, Intents intents, Loans loans, PrivateLocks locks) {
+    public KeptMonitors(Loop loop, Monitors monitors, Intents intents, Loans loans, PrivateLocks locks, KeptRoom room) {
         this.loop = loop;
         this.monitors = monitors;
         this.intents = intents;
         this.loans = loans;
         this.locks = locks;
+        this.room = room;
     }
 
     /** Whether the segment's transaction keeps the object's monitor. */
@@ -63,6 +65,7 @@ public final class KeptMonitors {
     private void take(ThreadSegment segment, ResidentObject resident, Transaction transaction) {
         if (!TransactionKeys.isId(resident.ref)) {
             transaction.countObject(resident.ref);
+            room.require(transaction, resident);
         }
         while (true) {
             awaitMaker(segment, resident); // it may need the monitor
@@ -118,6 +121,7 @@ public final class KeptMonitors {
         }
         try (var _ = loop.lock()) {
             hold.countOperations(prepares ? 0 : -1);
+            room.used(resident);
             Causality.exchangeDepsOnExit(segment, resident);
         }
         loans.awaitStamp(segment, resident);

@@ -59,16 +59,24 @@ class RoomTest {
     @Test
     void aFullBackupStopsLoadsLaterThanWrites() {
         FakeNode small = cluster.nodes.getLast();
-        small.store.limitMemory(ALL_BYTES, ALL_BYTES);
         Room room = cluster.nodes.getFirst().shards.room();
         setAll(VALUE_BYTES);
+        limitHeap(small, ALL_BYTES / 98 * 100);
         assertThat(room.nodeWithout(0, VALUE_BYTES)).isEqualTo(small.name);
         assertThat(room.nodeWithoutRoomToLoad(0, VALUE_BYTES)).isNull();
-        small.store.limitMemory(ALL_BYTES, ALL_BYTES / 10 * 9);
-        setAll(VALUE_BYTES);
+        limitHeap(small, ALL_BYTES / 10 * 9);
         assertThat(room.nodeWithoutRoomToLoad(0, 1)).isEqualTo(small.name);
-        setAll(1);
+        limitHeap(small, 2 * ALL_BYTES);
         assertThat(room.nodeWithoutRoomToLoad(0, VALUE_BYTES)).isNull();
+    }
+
+    /** A node looks at its room once it has applied a record. */
+    private void limitHeap(FakeNode node, long bytes) {
+        node.store.limitMemory(ALL_BYTES, bytes);
+        FakeNode primary = cluster.primary(0);
+        byte[] value = {(byte) random.nextInt()};
+        primary.run(() -> cluster.ledgers.getFirst().write(primary, Ref.of("T", "small"), value));
+        cluster.time.run(1_000 * MILLI);
     }
 
     @Test

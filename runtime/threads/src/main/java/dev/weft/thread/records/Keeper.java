@@ -102,7 +102,8 @@ final class Keeper {
     /** Starts to save a set that nobody waits for yet, if that is cheap. Only speed and memory depend on it. */
     void hurry(RecordSet set) {
         TermLog log = set.isEmpty() || local.expelled() != null ? null : readyLog(walk.nearestLog(set));
-        if (log != null && append(log, set, RecordSets.LARGE_BOUND)) {
+        if (log != null && walk.collect(set, log, RecordSets.LARGE_BOUND)) {
+            appendCollected(log);
             flush(log, set, saved -> {
                 if (saved) {
                     walk.markSaved(set);

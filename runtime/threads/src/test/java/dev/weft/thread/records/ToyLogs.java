@@ -3,6 +3,7 @@ package dev.weft.thread.records;
 import dev.weft.model.Records;
 import dev.weft.model.Stamp;
 import dev.weft.placement.ShardMap;
+import dev.weft.replication.Room;
 import dev.weft.replication.Shards;
 import dev.weft.wire.Bytes;
 import dev.weft.wire.Out;
@@ -54,6 +55,8 @@ final class ToyLogs {
                         keep(of((int) with[0]), Arrays.copyOf((byte[]) with[1], (int) with[2]), (long) with[3]);
                     case "lastRecord" -> lastRecord((long) with[0], (long) with[1]);
                     case "lastRest" -> lastRest();
+                    case "guestBytes" -> 0L;
+                    case "room" -> Room.UNLIMITED;
                     default -> throw new UnsupportedOperationException(method.getName());
                 });
     }

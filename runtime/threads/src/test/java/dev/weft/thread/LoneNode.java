@@ -252,6 +252,7 @@ final class LoneNode implements AutoCloseable {
     private Shards shards() {
         return fake(Shards.class, (name, arguments) -> switch (name) {
             case "room" -> room;
+            case "guestBytes" -> 0L;
             case "serves", "isRead" -> primary == SELF;
             case "term" -> 1;
             case "read" -> stored;

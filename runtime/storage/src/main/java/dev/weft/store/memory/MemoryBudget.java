@@ -147,7 +147,7 @@ public final class MemoryBudget {
 
     /** A thirty-second of the heap. Work under way may take this much however full the budget is. */
     public long allowance() {
-        return limit.heap / 24;
+        return Math.max(1, limit.heap / 24);
     }
 
     private Amount used() {

@@ -233,6 +233,7 @@ class HttpValuesTest {
 
     record Login(@JsonSerialize(using = Stars.class) String token) {}
 
+    @SuppressWarnings("UnusedVariable") // only Jackson reads some fields
     static class Customer {
         @JsonIgnore
         private String card = "hunter2";

@@ -29,12 +29,6 @@ public interface Consensus {
      */
     List<RaftInstance> newestVoters();
 
-    /**
-     * The newest voters in the log of the last instance that this process started and has since stopped. Empty if there was none, or if
-     * they were being changed. Ask once the next instance has opened.
-     */
-    List<RaftInstance> lastVoters();
-
     /** On the leader: appends to the log. May do nothing; ask again. */
     void propose(byte[] entry);
 

@@ -10,15 +10,12 @@ import dev.weft.controller.quorum.PeerMessage.Post;
 import dev.weft.controller.state.Applied;
 import dev.weft.controller.state.ClusterState;
 import dev.weft.controller.state.LogEntry;
-import dev.weft.membership.Levels;
 import dev.weft.membership.protocol.Encodings;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,10 +38,6 @@ import org.slf4j.LoggerFactory;
  *
  * <p>An operator may let a majority stand for all. No earlier group can then commit, and the newest of that majority's logs has
  * every committed entry unless one of their disks is old.
- *
- * <p>A controller that has kept running may also <em>vouch</em> for its group, if that could commit nothing without it. Its log then has
- * every committed entry, so it starts an era with the group's other voters, and takes nothing from their disks. All of them must take
- * part, so that none is left to vouch for the old group. The leader of three takes a dead one out of the voters, so that this applies.
  */
 public final class InstanceLifecycle {
     private static final Logger log = LoggerFactory.getLogger(InstanceLifecycle.class);
@@ -107,25 +100,12 @@ public final class InstanceLifecycle {
     private Saved saved = Saved.NONE;
     private Standing standing = Standing.NONE;
 
-    /** The last instance that has entered a group, or pledged to. */
-    private RaftInstance started = NO_INSTANCE;
-
-    /** The epoch of the last state that this process has given up. */
-    private long appliedEpoch;
-
-    /** While it is FREE: the voters of that group if it can vouch for it, and otherwise none. */
-    private List<RaftInstance> vouchedFor = List.of();
-
     /** From the pledge until the log has the first state. */
     private @Nullable Found founding;
 
     private @Nullable ClusterState state;
     private int ticksInStage;
     private int leaderlessTicks;
-
-    /** Ticks with no leader, though a majority is in touch. */
-    private int majorityTicks;
-
     private int unhearingTicks;
 
     /** Ticks spent behind a leader with no entry applied. */
@@ -168,10 +148,8 @@ public final class InstanceLifecycle {
     }
 
     public Post post() {
-        List<RaftInstance> known = stage == Stage.FREE
-                ? vouchedFor
-                : Stream.concat(standing.voters().stream(), standing.formerVoters().stream())
-                        .toList();
+        List<RaftInstance> known = Stream.concat(standing.voters().stream(), standing.formerVoters().stream())
+                .toList();
         return new Post(stage, instance, group, saved.position(), state() != null, leads(), known);
     }
 
@@ -194,9 +172,8 @@ public final class InstanceLifecycle {
     public void tick() {
         ticksInStage++;
         waiverTicks = Math.max(0, waiverTicks - 1);
-        boolean leaderless = !leads() && peers.leader() == null;
-        leaderlessTicks = leaderless && enoughInTouch() ? leaderlessTicks + 1 : 0;
-        majorityTicks = leaderless && peers.majorityInTouch() ? majorityTicks + 1 : 0;
+        boolean leaderless = !leads() && peers.leader() == null && enoughInTouch();
+        leaderlessTicks = leaderless ? leaderlessTicks + 1 : 0;
         stalledTicks = isBehind(peers.leader()) ? stalledTicks + 1 : 0;
         unhearingTicks = leads() && peers.fresh().size() + 1 < peers.majority() ? unhearingTicks + 1 : 0;
         if (unhearingTicks > UNHEARING_TICKS) {
@@ -215,13 +192,8 @@ public final class InstanceLifecycle {
                 && leaderlessTicks > DOOMED_TICKS
                 && (leaderlessTicks > HOPELESS_TICKS || !canElect())) {
             reopen("its group can no longer elect a leader");
-        } else if (stage == Stage.VOTING && majorityTicks > DOOMED_TICKS && canVouch() && !canElect()) {
-            reopen("its group can no longer elect a leader, and it has all that was committed");
-        } else if (stage.compareTo(Stage.JOINING) >= 0 && leaderless && anotherVouches()) {
-            reopen("a controller that its group needs has left it");
         } else if (leads()) {
             replaceInstances();
-            dropDeadVoter();
         } else if (ticksInStage % REOPEN_TICKS == 0) {
             proposeStart();
         }
@@ -235,8 +207,6 @@ public final class InstanceLifecycle {
             join(leader.post());
         } else if (stage == Stage.FREE && enoughInTouch()) {
             foundIfNewest();
-        } else if (stage == Stage.FREE && !vouchedFor.isEmpty() && hearsAll(vouchedFor) && peers.majorityInTouch()) {
-            foundUnlessOvertaken();
         } else if (stage == Stage.PLEDGED && founding != null && allPledged(founding)) {
             consensus.start(group, founding.instances());
             enter(Stage.VOTING);
@@ -248,7 +218,6 @@ public final class InstanceLifecycle {
     public void pledge(Found found) {
         if (stage == Stage.FREE && found.instances().contains(instance)) {
             founding = found;
-            started = instance;
             group = found.group();
             enter(Stage.PLEDGED);
         }
@@ -256,34 +225,19 @@ public final class InstanceLifecycle {
 
     private void join(Post leader) {
         group = leader.group();
-        started = instance;
         consensus.start(group, List.of());
         enter(Stage.JOINING);
     }
 
     private void foundIfNewest() {
+        List<RaftInstance> instances = new ArrayList<>(List.of(instance));
         for (Beat beat : peers.fresh()) {
             int order = beat.post().saved().compareTo(saved.position());
             if (beat.post().stage() != Stage.FREE || order > 0 || (order == 0 && beat.index() < peers.self())) {
                 return;
             }
+            instances.add(beat.post().instance());
         }
-        found();
-    }
-
-    /** Only an operator can have let a later era begin without this controller. */
-    private void foundUnlessOvertaken() {
-        if (peers.fresh().stream()
-                .map(Beat::post)
-                .allMatch(post -> post.stage() == Stage.FREE
-                        && post.saved().era() <= saved.position().era())) {
-            found();
-        }
-    }
-
-    private void found() {
-        List<RaftInstance> instances = new ArrayList<>(List.of(instance));
-        peers.fresh().forEach(beat -> instances.add(beat.post().instance()));
         long era = saved.position().era() + (instances.size() == peers.size() ? 1 : ERA_MARGIN);
         for (int index = 0; index < peers.size(); index++) {
             if (index != peers.self() && !peers.hears(index)) {
@@ -355,67 +309,12 @@ public final class InstanceLifecycle {
             if (post.stage().compareTo(Stage.JOINING) >= 0
                     && !standing.voters().contains(post.instance())
                     && standing.formerVoters().isEmpty()) {
-                List<RaftInstance> voters = votersBut(post.instance().index());
-                voters.add(post.instance());
-                voters.sort(Comparator.comparingInt(RaftInstance::index));
-                consensus.setVoters(voters);
+                consensus.setVoters(standing.voters().stream()
+                        .map(voter -> voter.index() == post.instance().index() ? post.instance() : voter)
+                        .toList());
                 return;
             }
         }
-    }
-
-    /** Only if a majority of those left is all of them. The first level's controllers could not put it back. */
-    private void dropDeadVoter() {
-        ClusterState own = state();
-        if (own == null
-                || own.level() < Levels.SECOND
-                || !standing.formerVoters().isEmpty()) {
-            return;
-        }
-        for (RaftInstance voter : standing.voters()) {
-            if (voter.index() != peers.self() && voter.id() != ABSENT && peers.seemsDown(voter.index())) {
-                List<RaftInstance> left = votersBut(voter.index());
-                if (left.size() == 2
-                        && peers.majority() == 2
-                        && inGroup().stream().anyMatch(post -> left.contains(post.instance()))) {
-                    consensus.setVoters(left);
-                }
-            }
-        }
-    }
-
-    private List<RaftInstance> votersBut(int index) {
-        return standing.voters().stream()
-                .filter(voter -> voter.index() != index)
-                .collect(Collectors.toCollection(ArrayList::new));
-    }
-
-    private boolean canVouch() {
-        return standing.formerVoters().isEmpty() && isNeededBy(standing.voters()) && hearsAll(standing.voters());
-    }
-
-    private boolean hearsAll(List<RaftInstance> voters) {
-        return voters.stream()
-                .allMatch(voter -> voter.id() == ABSENT || voter.index() == peers.self() || peers.hears(voter.index()));
-    }
-
-    /** The disk may have been damaged beneath this process. */
-    private boolean hasAllThatWasApplied() {
-        return replay(saved).view().epoch() >= appliedEpoch;
-    }
-
-    /** Whether those voters have no majority without the instance that this controller has started last. */
-    private boolean isNeededBy(List<RaftInstance> voters) {
-        return voters.contains(started)
-                && voters.stream().filter(voter -> voter.id() != ABSENT).count() == peers.majority();
-    }
-
-    private boolean anotherVouches() {
-        return peers.fresh().stream()
-                .map(Beat::post)
-                .anyMatch(post -> post.stage() == Stage.FREE
-                        && !post.knownInstances().isEmpty()
-                        && post.saved().era() >= group.era());
     }
 
     private void proposeStart() {
@@ -435,7 +334,6 @@ public final class InstanceLifecycle {
         group = NO_GROUP;
         standing = Standing.NONE;
         founding = null;
-        appliedEpoch = state == null ? appliedEpoch : state.view().epoch();
         state = null;
         enter(Stage.OPENING);
     }
@@ -444,7 +342,6 @@ public final class InstanceLifecycle {
         stage = next;
         ticksInStage = 0;
         leaderlessTicks = 0;
-        majorityTicks = 0;
         stalledTicks = 0;
         if (next == Stage.VOTING) {
             listener.seated();
@@ -465,8 +362,6 @@ public final class InstanceLifecycle {
         public void opened(RaftInstance opened, Saved found) {
             instance = opened;
             saved = found;
-            List<RaftInstance> last = consensus.lastVoters();
-            vouchedFor = isNeededBy(last) && hasAllThatWasApplied() ? last : List.of();
             enter(Stage.FREE);
             advance();
         }
@@ -518,7 +413,6 @@ public final class InstanceLifecycle {
         public void failed(String reason) {
             log.warn("This controller's log has failed, so it will start a new one: {}", reason);
             failed = true;
-            started = NO_INSTANCE; // its log may be damaged
             leaveInstance();
         }
     }

@@ -68,7 +68,7 @@ public sealed interface PeerMessage extends Writable {
      * Where a controller stands in {@link InstanceLifecycle}. The Raft instance and the group are zeros until it has them.
      *
      * @param caughtUp it votes and has the state, so it grants leases
-     * @param knownInstances those that its log names as voters. While it is free, those of the group that it can vouch for, if any
+     * @param knownInstances those that its log names as voters
      */
     record Post(
             InstanceLifecycle.Stage stage,

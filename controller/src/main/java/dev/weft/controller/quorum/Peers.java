@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 /** The other controllers: a connection to each, for sending only, and the last beat that each has sent on its own. */
 public final class Peers {
     private static final int FRESH_TICKS = Ticks.ofMillis(600);
-    private static final int CLOSED_TICKS = Ticks.ofMillis(300);
     private static final int RETRY_TICKS = Ticks.ofMillis(100);
     private static final int UNHEARD_TICKS = Ticks.ofMillis(1_250);
     private static final int HANDSHAKE_TICKS = Ticks.ofMillis(3_000);
@@ -50,12 +49,6 @@ public final class Peers {
 
     public boolean hears(int index) {
         return lines.get(index).beatAge <= FRESH_TICKS;
-    }
-
-    /** Whether that other controller is not heard, and nothing listens at its address. Only time is lost if it runs all the same. */
-    boolean seemsDown(int index) {
-        Line line = lines.get(index);
-        return line.wasRefused && line.beatAge > FRESH_TICKS + CLOSED_TICKS;
     }
 
     /** The last beat of each other controller that is being heard, by rising index. */
@@ -153,9 +146,6 @@ public final class Peers {
         long beatAge = FRESH_TICKS + 1L;
         long arrival;
 
-        /** The last attempt to connect found nothing listening. */
-        boolean wasRefused;
-
         Line(Address address) {
             this.address = address;
         }
@@ -180,7 +170,6 @@ public final class Peers {
         @Override
         public void opened() {
             opened = true;
-            wasRefused = false;
             idleTicks = 0;
         }
 
@@ -191,7 +180,6 @@ public final class Peers {
         public void closed(String reason) {
             connection = null;
             opened = false;
-            wasRefused = reason.equals(Network.REFUSED);
             idleTicks = 0;
         }
     }

@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -31,7 +30,6 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
             Thread.ofPlatform().name("weft-raft-poller").daemon().factory());
 
     private volatile @Nullable RatisInstance instance;
-    private volatile List<RaftInstance> lastVoters = List.of();
 
     /**
      * The folder is named for the cluster and the index, so that nobody else's state is ever read or deleted.
@@ -81,11 +79,6 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
     }
 
     @Override
-    public List<RaftInstance> lastVoters() {
-        return lastVoters;
-    }
-
-    @Override
     public void propose(byte[] entry) {
         withInstance(Runnable::run, RatisInstance::expectCommit);
         withInstance(worker, open -> open.propose(entry));
@@ -111,12 +104,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
 
     private void giveUpInstance() {
         withInstance(Runnable::run, RatisInstance::abandon);
-        withInstance(worker, open -> {
-            List<RaftInstance> before = lastVoters;
-            lastVoters = List.of(); // an instance that fails to close may still vote
-            open.close();
-            lastVoters = Objects.requireNonNullElse(open.settledVoters(), before);
-        });
+        withInstance(worker, RatisInstance::close);
     }
 
     private void withInstance(Executor where, Action action) {

@@ -167,17 +167,6 @@ final class RatisInstance {
         return member == null ? List.of() : instances(member.getRaftConf().getCurrentPeers());
     }
 
-    /** Empty during a change of voters. Null if it has entered no group. */
-    @Nullable
-    List<RaftInstance> settledVoters() {
-        RaftServer.Division member = division;
-        if (member == null) {
-            return null;
-        }
-        RaftConfiguration configuration = member.getRaftConf();
-        return configuration.getPreviousPeers().isEmpty() ? instances(configuration.getCurrentPeers()) : List.of();
-    }
-
     void applied(byte[] entry) {
         uncommittedLooks.set(0);
         tell(to -> to.applied(entry));

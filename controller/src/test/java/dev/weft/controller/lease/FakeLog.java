@@ -47,13 +47,11 @@ final class FakeLog {
     Consensus on(World.Host host, int index) {
         return new Consensus() {
             private Replica replica;
-            private List<RaftInstance> lastVoters = List.of();
 
             @Override
             public void open(Listener listener) {
                 if (replica != null) {
                     replica.closed = true;
-                    lastVoters = replica.log == null ? lastVoters : replica.log.voters;
                 }
                 Replica fresh = new Replica(host, new RaftInstance(index, world.random.nextLong(), ++ports), listener);
                 replica = fresh;
@@ -91,11 +89,6 @@ final class FakeLog {
                             .findFirst()
                             .orElse(replica);
                 }
-            }
-
-            @Override
-            public List<RaftInstance> lastVoters() {
-                return lastVoters;
             }
 
             @Override

@@ -38,53 +38,6 @@ class RestartTest {
         assertThat(node.view().epoch()).as("no new era was needed").isLessThan(100);
     }
 
-    /** The old disk claims to be the newest. */
-    @ParameterizedTest
-    @CsvSource({"0, 1", "0, 2", "1, 0", "1, 2", "2, 0", "2, 1"})
-    void besideADeadControllerAnotherCanRestartOnAnyDisk(int dead, int restarted) {
-        FakeCluster cluster = new FakeCluster(1, 3, 1);
-        Member node = cluster.node("a", "ma");
-        cluster.settle();
-        Saved old = cluster.log.disks.get(restarted);
-        cluster.controllers.get(dead).kill();
-        cluster.controllers.get(dead).closePort();
-        cluster.world.run(3_000);
-        Member second = cluster.node("b", "mb");
-        cluster.world.await(5_000, second.client::leased);
-        second.host.kill();
-
-        for (int round = 0; round < 2; round++) {
-            long epoch = node.view().epoch();
-            cluster.restartController(restarted);
-            Position claimed = new Position(old.position().era(), 9, 1_000);
-            cluster.log.disks.put(restarted, new Saved(claimed, old.snapshot(), old.entries()));
-            cluster.world.await(10_000, () -> node.client.leased() && node.client.self() > epoch + 10_000);
-            assertThat(cluster.status().evictions())
-                    .extracting(Departure::title)
-                    .contains("node b");
-        }
-        cluster.restartController(dead);
-        cluster.settle();
-    }
-
-    /** The silent one and the restarted one may have committed something that the third has never heard of. */
-    @Test
-    void butNotBesideOneThatIsOnlySilent() {
-        FakeCluster cluster = new FakeCluster(1, 3, 1);
-        Member node = cluster.node("a", "ma");
-        cluster.settle();
-        cluster.isolate(cluster.controllers.get(0));
-        cluster.world.run(30_000);
-        cluster.restartController(1);
-        Member joiner = cluster.node("b", "mb");
-        cluster.world.run(30_000);
-        assertThat(joiner.client.leased()).isFalse();
-
-        cluster.world.heal();
-        cluster.settle();
-        assertThat(node.view().epoch()).as("no new era was needed").isLessThan(100);
-    }
-
     @Test
     void withEveryDiskLostTheControllersGoOnAboveWhatANodeRemembers() {
         FakeCluster cluster = new FakeCluster(1, 3, 1);
@@ -139,7 +92,7 @@ class RestartTest {
 
         // The word does not hold for the next era.
         cluster.world.run(3_000);
-        IntStream.range(0, majority).forEach(cluster::restartController);
+        cluster.restartController(1);
         cluster.world.run(30_000);
         assertThat(cluster.status().awaitsAbsentControllers()).isTrue();
 

@@ -16,8 +16,6 @@ final class FakeRaft implements Consensus {
     @Nullable
     FakeRaftInstance instance;
 
-    private List<RaftInstance> lastVoters = List.of();
-
     FakeRaft(Cluster cluster, ControllerHost host, SimProcess process) {
         this.cluster = cluster;
         this.host = host;
@@ -26,9 +24,6 @@ final class FakeRaft implements Consensus {
 
     @Override
     public void open(Listener listener) {
-        if (instance != null && instance.started()) {
-            lastVoters = instance.settledVoters();
-        }
         Timeline timeline = cluster.timeline;
         RaftInstance name = new RaftInstance(host.index, timeline.random.nextLong(), timeline.random.nextInt(1, 200));
         FakeRaftInstance opened = new FakeRaftInstance(cluster, host, process, name, listener);
@@ -49,11 +44,6 @@ final class FakeRaft implements Consensus {
     @Override
     public List<RaftInstance> newestVoters() {
         return instance == null ? List.of() : instance.newestVoters();
-    }
-
-    @Override
-    public List<RaftInstance> lastVoters() {
-        return lastVoters;
     }
 
     @Override

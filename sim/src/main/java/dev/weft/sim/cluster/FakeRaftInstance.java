@@ -105,10 +105,6 @@ final class FakeRaftInstance {
         return log == null ? List.of() : log.voters();
     }
 
-    List<RaftInstance> settledVoters() {
-        return log == null || !log.formerVoters().isEmpty() ? List.of() : log.voters();
-    }
-
     private void tick() {
         later(timeline.between(HEARTBEAT_NANOS / 2, HEARTBEAT_NANOS * 3 / 2), this::tick);
         long now = timeline.now();

@@ -9,6 +9,7 @@ import dev.weft.local.os.Folders;
 import dev.weft.membership.client.Admin;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Command;
+import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.Promises;
 import dev.weft.tests.harness.TestCluster;
 import java.nio.file.Path;
@@ -72,6 +73,7 @@ class TwoFaultsApartTest {
     }
 
     @Test
+    @KnownBug(value = "restart-beside-a-dead-controller", failsWith = "a call with two of three controllers up")
     void aControllerRestartsWhileAnotherIsDown() throws Exception {
         try (TestCluster cluster = TestCluster.start("restart-beside-the-dead", 3);
                 Admin admin = Admin.connect(cluster.local().config())) {

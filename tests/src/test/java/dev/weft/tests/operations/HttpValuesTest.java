@@ -241,10 +241,10 @@ class HttpValuesTest {
         private String iban = "hunter2";
 
         @Sensitive(kept = 1)
-        private String phone = "hunter2";
+        String phone = "hunter2";
 
         @Sensitive(kept = 1)
-        private String fax;
+        String fax;
 
         @JsonSerialize(contentUsing = Stars.class)
         List<String> codes = List.of("hunter2");

@@ -12,15 +12,12 @@ A mark ends when the lender's object has the copy in a field, or when the lender
 **Not chosen.** The find proposed to freeze all copies when a loan ends. But the copy that is changed is made by the reply, and is not one that was borrowed.
 `Parts.freezeCopy` would also refuse a copy in a transient field.
 
-**A static or a task.** A callback that runs in its own object can leave its argument with one. If its frame is exposed, it now asks the lender at its end which lent values are parts, and their copies are marked.
-The mark ends when some object's state takes the copy in. To mark every argument would refuse a value that was handed over, as by `action.accept(queue.poll())`. To ask in every loan would cost each a walk.
-The question costs an exposed callback a round trip, and the lender a walk of its state. That was not timed.
+**Still open.** A callback that runs in its own object can put its argument into a static, or hand it to a task. A later change to that copy is not refused.
 
-**Still open.** A loop that walked for each question would take quadratic time, so a call may walk 100,000 objects, and 50 more for each question. Beyond that it misses a part that was added or moved since the last walk.
-A client has no parts, and a lender does not name what it has only borrowed.
+**What failed.** In a5b4879b such a callback asked its lender at its end which lent values were parts, and their copies were guarded. That [refused a drain](drained-part-is-refused.md), so we took it back.
 
 **Tests.** `CallbackCopiesTest`: `aChangeToAKeptArgumentThatNoStateHasTakenInIsNotLost`, `aCollectedPartIsGuardedWhereverTheCallbackHasRun` and `aCollectedValueThatIsTheCallersOwnMayBeChanged`.
-For statics and tasks: `aChangeToAnArgumentThatAStaticHasKeptIsNotLost`, the two after it, and `aKeptArgumentThatWasHandedOverOrTakenInMayBeChanged`. `alsoIfTheStateIsLarge` is marked.
+`aChangeToAnArgumentThatAStaticHasKeptIsNotLost` and the two after it are marked.
 
 **Cost.** A callback that attaches a changeable object to a borrowed value costs a walk of the borrower's state. The first change to a collected copy costs one of the lender's. Neither was timed.
 A caller that used such a copy as scratch is refused, and so is a getter that fills a field of one.

@@ -11,7 +11,7 @@ A future's stage that such a callback ran completed with its write unsaved. If t
 
 **Tests.** `SignalsInUpdatesTest`. `aTaskThatOnlyGoesOnSignallingDoesNotSaveEachTime` guards the cost.
 
-**Cost.** A task that changes the state and signals in every callback now saves as often as it would in a loop. A stage that changes a holder's field in the middle of that holder's sort is refused.
+**Cost.** A task that changes the state and signals in every callback saves more often, [up to a ration](task-signals-at-each-step.md). A stage that changes a holder's field in the middle of that holder's sort is refused.
 
 **Left.** `signal-inside-a-sort`: a list that is being sorted may have lost elements, so it cannot be saved. To save only the other fields would give a state that never existed, and a refusal would hit every log line in a comparator.
 

@@ -10,6 +10,6 @@ A tester had seen it once, and a model's test now shows it each time.
 
 **Test.** `SignalsInUpdatesTest.aTaskSavesBeforeItAppendsToAStringBuffer`.
 
-**Cost.** A task that changes the state and fills such a buffer in turn saves each time. Not measured.
+**Cost.** A task that changes the state and fills such a buffer in turn saves more often, [up to a ration](task-signals-at-each-step.md).
 
 **Left.** A call's append is no signal, or scratch buffers would use up its 16 saves. That is part of `call-signals-before-its-save`.

@@ -9,16 +9,17 @@ import dev.weft.ThreadFailedError;
 import dev.weft.Weft;
 import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A change to a callback's copy must reach the original or be refused, and a refusal must cost no other write. */
@@ -60,12 +61,17 @@ class CallbackCopiesTest {
             action.accept(waiting.removeLast());
         }
 
-        synchronized void withEachAsItIsAdded(int others, Consumer<Booking> action) {
-            Stream.generate(Booking::new).limit(others).forEach(waiting::add);
+        synchronized void withEachAsItIsAdded(Consumer<Booking> action) {
             for (int i = 0; i < 6; i++) {
                 waiting.add(new Booking());
                 action.accept(waiting.getLast());
             }
+        }
+
+        synchronized void drain(Consumer<Booking> action) {
+            waiting.add(new Booking());
+            waiting.forEach(action);
+            waiting.clear();
         }
 
         synchronized String lastCarrier() {
@@ -91,6 +97,7 @@ class CallbackCopiesTest {
         private int calls;
         private final transient CompletableFuture<Void> gate = new CompletableFuture<>();
         private transient CompletableFuture<Void> lateTask;
+        private final transient Queue<Booking> pending = new ArrayDeque<>();
 
         private final class Signer implements Runnable {
             private final Booking booking;
@@ -159,8 +166,7 @@ class CallbackCopiesTest {
             switch (way) {
                 case "a new one" -> dock.withANewBooking(keeper);
                 case "a former part" -> dock.withAFormerPart(keeper);
-                case "in a loop" -> dock.withEachAsItIsAdded(0, keeper);
-                case "in a loop, beside many" -> dock.withEachAsItIsAdded(60_000, keeper);
+                case "in a loop" -> dock.withEachAsItIsAdded(keeper);
                 default -> dock.withBooking(keeper);
             }
             own.clear();
@@ -169,7 +175,7 @@ class CallbackCopiesTest {
             } catch (RefusedError e) {
                 return "refused";
             }
-            return way.startsWith("in a loop") ? dock.lastCarrier() : leftOver.carrier;
+            return way.equals("in a loop") ? dock.lastCarrier() : leftOver.carrier;
         }
 
         String signByALateTask(Dock dock) {
@@ -187,6 +193,31 @@ class CallbackCopiesTest {
                 return e.getCause().getClass().getSimpleName();
             }
             return dock.carrier();
+        }
+
+        synchronized void drainIntoAQueue(Dock dock) {
+            dock.drain(booking -> pending.add(booking));
+        }
+
+        synchronized String signThePending() {
+            Booking booking = pending.remove();
+            booking.carrier = name();
+            own.add(booking);
+            return own.getLast().carrier;
+        }
+
+        String drainIntoATask(Dock dock) {
+            dock.drain(booking -> {
+                calls++;
+                lateTask = CompletableFuture.runAsync(() -> {
+                    gate.join();
+                    booking.carrier = "Kestrel";
+                    own.add(booking);
+                });
+            });
+            gate.complete(null);
+            lateTask.join();
+            return own.getLast().carrier;
         }
 
         synchronized String takeOutAndSign() {
@@ -361,6 +392,7 @@ class CallbackCopiesTest {
     }
 
     @Test
+    @KnownBug(value = "kept-argument", failsWith = "\\[the dock's booking].*\"nobody\"")
     void aChangeToAnArgumentThatAStaticHasKeptIsNotLost() {
         assertThat(carrier().signWhatAStaticHas(dock()))
                 .as("the dock's booking")
@@ -368,20 +400,15 @@ class CallbackCopiesTest {
     }
 
     @Test
+    @KnownBug(value = "kept-argument", failsWith = "\\[the dock's booking].*\"nobody\"")
     void norIsATasksAfterTheCallbackHasEnded() {
-        assertThat(carrier().signByALateTask(dock())).isIn("Kestrel", "RefusedError");
+        assertThat(carrier().signByALateTask(dock())).as("the dock's booking").isIn("Kestrel", "RefusedError");
     }
 
     @Test
+    @KnownBug(value = "kept-argument", failsWith = "\\[the dock's booking].*\"nobody\"")
     void norOneToAPartThatALoopHasJustAdded() {
-        assertThat(carrier().signALeftover(dock(), "in a loop")).isIn("Kestrel", "refused");
-    }
-
-    /** A collection of garbage can bring on another walk. */
-    @Test
-    @KnownBug(value = "kept-argument", failsWith = "\\[the dock's booking].*\"nobody\"", racy = true)
-    void alsoIfTheStateIsLarge() {
-        assertThat(carrier().signALeftover(dock(), "in a loop, beside many"))
+        assertThat(carrier().signALeftover(dock(), "in a loop"))
                 .as("the dock's booking")
                 .isIn("Kestrel", "refused");
     }
@@ -391,6 +418,18 @@ class CallbackCopiesTest {
         for (String way : List.of("a new one", "a former part", "taken in")) {
             assertThat(carrier().signALeftover(dock(), way)).as(way).isEqualTo("Kestrel");
         }
+    }
+
+    @Test
+    void soMayOneThatWasDrainedIntoAQueue() {
+        Carrier carrier = carrier();
+        carrier.drainIntoAQueue(dock());
+        assertThat(carrier.signThePending()).isEqualTo("Kestrel");
+    }
+
+    @Test
+    void orIntoATask() {
+        assertThat(carrier().drainIntoATask(dock())).isEqualTo("Kestrel");
     }
 
     @Test

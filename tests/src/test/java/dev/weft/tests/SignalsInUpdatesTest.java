@@ -143,6 +143,42 @@ class SignalsInUpdatesTest {
                     .join();
         }
 
+        /** A task changes a field at each step, and then signals or fills a scratch buffer. */
+        @SuppressWarnings("JdkObsolete")
+        int payOften(int times, boolean inCallback) {
+            Wire wire = wire(Weft.keyOf(this));
+            return CompletableFuture.supplyAsync(() -> {
+                        items.addAll(IntStream.range(2, times).boxed().toList());
+                        if (inCallback) {
+                            items.removeIf(_ -> {
+                                paid++;
+                                wire.told.countDown();
+                                return false;
+                            });
+                        } else {
+                            for (int item : items) {
+                                paid += new StringBuffer().append(item % 10).length();
+                            }
+                        }
+                        return paid;
+                    })
+                    .join();
+        }
+
+        @SuppressWarnings("JdkObsolete")
+        void payAfterManySteps() {
+            Wire wire = wire(Weft.keyOf(this));
+            CompletableFuture.runAsync(() -> {
+                        for (int step = 0; step < 100; step++) {
+                            paid -= new StringBuffer().append('x').length();
+                        }
+                        paid = 1;
+                        wire.text.append("paid");
+                        wire.stay();
+                    })
+                    .join();
+        }
+
         synchronized String show() {
             return paid + " " + items + " " + counts;
         }
@@ -241,6 +277,34 @@ class SignalsInUpdatesTest {
     void aTaskSavesBeforeItAppendsToAStringBuffer() throws Exception {
         Ledger ledger = fresh();
         assertThat(savedOnceHeard(ledger, ledger::payByTaskAndAppend)).isOne();
+    }
+
+    /** A long pause of the task earns it another save. */
+    @Test
+    @KnownBug(value = "task-signals-at-each-step", failsWith = "the saved payment", racy = true)
+    void alsoAfterManySuchSaves() throws Exception {
+        Ledger ledger = fresh();
+        assertThat(savedOnceHeard(ledger, ledger::payAfterManySteps))
+                .as("the saved payment")
+                .isOne();
+    }
+
+    @Test
+    void aCallbackThatWritesAndSignalsDoesNotSaveForEachElement() {
+        assertPaysOftenInTime(true);
+    }
+
+    @Test
+    void norDoesALoopThatWritesAndFillsAScratchBuffer() {
+        assertPaysOftenInTime(false);
+    }
+
+    private void assertPaysOftenInTime(boolean inCallback) {
+        Ledger ledger = fresh();
+        assertThat(CompletableFuture.supplyAsync(() -> ledger.payOften(200_000, inCallback)))
+                .succeedsWithin(EVENTUALLY)
+                .isEqualTo(200_000);
+        assertThat(ledger.show()).startsWith("200000 ");
     }
 
     @Test

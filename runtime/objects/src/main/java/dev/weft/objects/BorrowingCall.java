@@ -1,7 +1,6 @@
 package dev.weft.objects;
 
 import dev.weft.model.Ref;
-import dev.weft.objects.barrier.CollectedCopies;
 import dev.weft.objects.shared.ScratchCopy;
 import dev.weft.thread.api.Threads;
 import dev.weft.thread.jvm.ClassInits;
@@ -13,7 +12,6 @@ import dev.weft.values.lending.LentValues;
 import dev.weft.values.lending.LockWatch;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -101,47 +99,6 @@ public final class BorrowingCall implements AutoCloseable {
                         && call.lender.place().equals(target)
                 ? call
                 : null;
-    }
-
-    /**
-     * Comes before the last look at the copies. If the call may have left some with a static or a task, those that stand for the
-     * lender's parts are guarded from now on. A value that was only handed over stays free.
-     */
-    static void ending() {
-        BorrowingCall call = maybeRunning();
-        if (call != null && call.frame.isExposed() && call.borrowed.hasArgument(BorrowingCall::isData)) {
-            call.guardLeftovers();
-        }
-    }
-
-    private static boolean isData(Object argument) {
-        Class<?> type = argument.getClass();
-        return !type.isHidden() && !(CallbackTypes.isCallback(type) && CallbackTypes.isInnerListener(type));
-    }
-
-    private void guardLeftovers() {
-        LoanAddress address = lender;
-        if (address == null || !address.isObject() || !begins()) {
-            return;
-        }
-        try {
-            byte[] reply = address.send(threads, address.request(LoanAddress.PARTS));
-            In numbers = reply.length == 0 ? null : Messages.maybeChanges(reply);
-            List<Object> copies = new ArrayList<>();
-            while (numbers != null && numbers.remaining() > 0) {
-                copies.add(borrowed.numbered().get(numbers.count()));
-            }
-            CollectedCopies.markLeftovers(
-                    copies,
-                    borrowed.numbered(),
-                    frame,
-                    "a callback in " + callName + " borrowed that from "
-                            + address.place()
-                            + " and has ended, so it is only a copy. Make the change before the callback ends,"
-                            + " or make a copy of your own.");
-        } finally {
-            isExchanging = false;
-        }
     }
 
     private void storeChanges() {

@@ -263,7 +263,7 @@ final class Invoker implements Invoking {
 
     private byte @Nullable [] maybeGiveBack(
             Frame frame, Throwable thrown, Operation operation, BorrowedValues borrowed) {
-        boolean hasChanges = endLoan(borrowed, operation);
+        boolean hasChanges = borrowed.findChanges(operation.name);
         try {
             return messages.maybeThrew(ClassInits.refusalBehind(thrown), operation, borrowed, hasChanges);
         } catch (Throwable e) {
@@ -276,7 +276,7 @@ final class Invoker implements Invoking {
             Frame frame, Operation operation, @Nullable BorrowedValues borrowed, @Nullable Object result) {
         Deletion.refuseLateChanges(frame);
         // A change that is refused here leaves the callback's other writes, as one that the lender turns down does.
-        boolean hasChanges = borrowed != null && endLoan(borrowed, operation);
+        boolean hasChanges = borrowed != null && borrowed.findChanges(operation.name);
         try {
             Suspensions.refuse(operation, result);
             return borrowed == null
@@ -286,12 +286,6 @@ final class Invoker implements Invoking {
             frame.refuseResult();
             throw e;
         }
-    }
-
-    /** Returns whether there are changes to give back. */
-    private static boolean endLoan(BorrowedValues borrowed, Operation operation) {
-        BorrowingCall.ending();
-        return borrowed.findChanges(operation.name);
     }
 
     private byte[] failureIn(Frame frame, Throwable thrown) {

@@ -99,19 +99,7 @@ final class LendingCall implements LentValues.Lender {
         if (call == null || (visit != null && Identity.of(visit.body()) != call.lender)) {
             return Messages.noSuchOperation(); // the object has been deleted and made anew
         }
-        return switch (kind) {
-            case LoanAddress.STORE -> call.store(visit, request);
-            case LoanAddress.PARTS -> call.nameParts();
-            default -> call.fetch(visit);
-        };
-    }
-
-    private byte[] nameParts() {
-        Out reply = Messages.beginChanges();
-        if (frame != null) {
-            lent.writeNumbers(reply, PartPaths.knownPartsAmong(frame, lent.changeable()));
-        }
-        return reply.toBytes();
+        return kind == LoanAddress.STORE ? call.store(visit, request) : call.fetch(visit);
     }
 
     private byte[] store(@Nullable Frame visit, In changes) {

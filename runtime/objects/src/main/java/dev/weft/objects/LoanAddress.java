@@ -22,9 +22,6 @@ record LoanAddress(Ref place, boolean isObject, int depth) {
     /** It asks for the changes to the originals. */
     static final byte FETCH = 2;
 
-    /** It asks which of the originals are parts of the lender's object. */
-    static final byte PARTS = 3;
-
     static LoanAddress read(In in) {
         return new LoanAddress(Ref.read(in), in.bool(), in.count());
     }

@@ -3,7 +3,6 @@ package dev.weft.objects;
 import dev.weft.objects.barrier.Parts;
 import dev.weft.objects.shared.Identity;
 import dev.weft.objects.shared.Immutables;
-import dev.weft.thread.state.Frame;
 import dev.weft.values.object.Reachable;
 import dev.weft.values.reflect.Fields;
 import dev.weft.values.reflect.IdentityIndex;
@@ -28,14 +27,6 @@ final class PartPaths {
 
     /** After so many walks of one body in a row, its parts get claims. Those cost about one walk at each later save. */
     private static final int MOST_WALKS = 4;
-
-    /** The thread's last frame to ask for {@link #knownPartsAmong}, and how many objects it may still walk. */
-    private record Asker(WeakReference<Frame> frame, long credit) {}
-
-    private static final int FIRST_CREDIT = 100_000;
-    private static final int CREDIT_PER_QUESTION = 50;
-
-    private static final ThreadLocal<@Nullable Asker> ASKER = new ThreadLocal<>();
 
     /** How many walks of the same body the thread had made just before this one. */
     private int earlierWalks;
@@ -105,28 +96,6 @@ final class PartPaths {
             return candidates;
         }
         return mayLeadToAny(body, candidates) ? walk(body, candidates) : List.of();
-    }
-
-    /**
-     * Candidates that the fields of the frame's body lead to now. One call may ask at each step of a long loop, so its walks are
-     * rationed. While it has no credit, it misses what has been added or moved since the last walk.
-     */
-    static Collection<Object> knownPartsAmong(Frame frame, List<Object> candidates) {
-        Object body = frame.body();
-        Asker asker = ASKER.get();
-        long credit = asker != null && asker.frame.refersTo(frame) ? asker.credit + CREDIT_PER_QUESTION : FIRST_CREDIT;
-        PartPaths last = maybeLast();
-        List<Object> known = last == null
-                ? List.of()
-                : candidates.stream().filter(last::includes).toList();
-        Collection<Object> parts = last != null && last.stillLeadToAll(body, known) ? known : List.of();
-        if (parts.size() < candidates.size() && (credit > 0 || last == null)) {
-            parts = walk(body, candidates);
-            last = maybeLast();
-            credit -= last == null ? 0 : last.objects.size();
-        }
-        ASKER.set(new Asker(new WeakReference<>(frame), credit));
-        return parts;
     }
 
     /** Quicker than a walk, since it notes no paths, and no object that leads nowhere. */

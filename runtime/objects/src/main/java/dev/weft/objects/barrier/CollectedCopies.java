@@ -10,7 +10,6 @@ import dev.weft.values.reflect.Fields;
 import dev.weft.values.reflect.IdentityIndex;
 import java.lang.ref.WeakReference;
 import java.util.List;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -20,8 +19,6 @@ import org.jspecify.annotations.Nullable;
  * see {@code GuardedResults}.
  *
  * <p>A copy that the lender's object has taken into a field is its own, and may be changed. So is one that outlasts the lender's call.
- *
- * <p>A <em>leftover</em> is a borrower's copy of its lender's part, after the loan. It is guarded until some object takes it in.
  */
 public final class CollectedCopies {
     private static final WeakTable<Mark> MARKS = new WeakTable<>();
@@ -32,19 +29,11 @@ public final class CollectedCopies {
         /** The call that has got the copy, or null if its thread was in no object. */
         final @Nullable WeakReference<Frame> lender;
 
-        /** For a leftover, the body that had borrowed it. */
-        final @Nullable WeakReference<Object> borrower;
-
         final String reason;
         volatile boolean isTakenIn;
 
-        Mark(
-                Object copy,
-                @Nullable WeakReference<Frame> lender,
-                @Nullable WeakReference<Object> borrower,
-                String reason) {
+        Mark(Object copy, @Nullable WeakReference<Frame> lender, String reason) {
             super(copy);
-            this.borrower = borrower;
             this.lender = lender;
             this.reason = reason;
         }
@@ -54,23 +43,9 @@ public final class CollectedCopies {
 
     /** Marks the copies, and the nodes inside the JDK's collections among them, which do not travel. The reason ends a refusal. */
     public static void mark(List<Object> copies, Predicate<Object> hasTravelled, @Nullable Frame frame, String reason) {
-        WeakReference<Frame> lender = frame == null ? null : new WeakReference<>(frame);
-        mark(copies, hasTravelled, copy -> new Mark(copy, lender, null, reason));
-    }
-
-    /** The same for leftovers of the frame's loan. */
-    public static void markLeftovers(List<Object> copies, List<Object> travelled, Frame frame, String reason) {
-        if (!copies.isEmpty()) {
-            IdentityIndex all = new IdentityIndex();
-            travelled.forEach(all::numberOrAdd);
-            WeakReference<Object> borrower = new WeakReference<>(frame.body());
-            mark(copies, one -> all.find(one) >= 0, copy -> new Mark(copy, null, borrower, reason));
-        }
-    }
-
-    private static void mark(List<Object> copies, Predicate<Object> hasTravelled, Function<Object, Mark> newMark) {
         IdentityIndex listed = new IdentityIndex();
         copies.forEach(listed::numberOrAdd);
+        WeakReference<Frame> lender = frame == null ? null : new WeakReference<>(frame);
         any = true;
         for (Object copy : KeptCopies.reachedFrom(
                 copies,
@@ -79,7 +54,7 @@ public final class CollectedCopies {
                         : one.getClass().isArray() || Classes.isJdk(one.getClass()))) {
             if (KeptCopies.needsGuarding(copy)) {
                 PartType.of(copy).claiming();
-                var _ = MARKS.add(copy, newMark.apply(copy));
+                var _ = MARKS.add(copy, new Mark(copy, lender, reason));
             }
         }
     }
@@ -130,35 +105,21 @@ public final class CollectedCopies {
         if (copy == null || mark == null || (mayBeLazy && isInLazyValue()) || Parts.isInCodec()) {
             return;
         }
-        if (mark.borrower == null) {
-            takeIn(partsOf(mark.lender == null ? null : mark.lender.get()));
-        } else {
-            takeIn(partsOfBody(mark.borrower.get()));
-            takeIn(partsOf(CurrentThreads.frame()));
+        for (Object part : partsOf(mark.lender == null ? null : mark.lender.get())) {
+            Mark own = MARKS.get(part);
+            if (own != null) {
+                own.isTakenIn = true;
+            }
         }
         if (!mark.isTakenIn) {
             throw new RefusedError("This code may not change " + ChangeNames.of(copy) + ": " + mark.reason);
         }
     }
 
-    private static void takeIn(List<Object> parts) {
-        for (Object part : parts) {
-            Mark own = MARKS.get(part);
-            if (own != null) {
-                own.isTakenIn = true;
-            }
-        }
-    }
-
-    /** The object's mark, if that still counts. A leftover that has a claim has been in some state, even if it is no longer. */
+    /** The object's mark, if that still counts. */
     private static @Nullable Mark maybeMark(Object object) {
         Mark mark = MARKS.get(object);
-        return mark != null
-                        && !mark.isTakenIn
-                        && (mark.borrower == null || !Parts.isClaimed(object))
-                        && (mark.lender == null || isUnderWay(mark.lender.get()))
-                ? mark
-                : null;
+        return mark != null && !mark.isTakenIn && (mark.lender == null || isUnderWay(mark.lender.get())) ? mark : null;
     }
 
     private static boolean isUnderWay(@Nullable Frame call) {
@@ -171,10 +132,7 @@ public final class CollectedCopies {
 
     /** All that the fields of the frame's body lead to, transient or not. */
     private static List<Object> partsOf(@Nullable Frame frame) {
-        return partsOfBody(frame == null ? null : frame.maybeBody());
-    }
-
-    private static List<Object> partsOfBody(@Nullable Object body) {
+        Object body = frame == null ? null : frame.maybeBody();
         return body == null
                 ? List.of()
                 : KeptCopies.reachedFrom(

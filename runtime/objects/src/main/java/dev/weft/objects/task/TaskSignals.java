@@ -9,6 +9,7 @@ import dev.weft.thread.api.Threads;
 import dev.weft.thread.jvm.FrameMemo;
 import dev.weft.thread.jvm.ThreadLocals;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.FrameSaves;
 import dev.weft.thread.state.FrameTasks;
 import dev.weft.thread.state.TaskGroup;
 import dev.weft.values.jdk.JdkTypes;
@@ -88,7 +89,11 @@ public final class TaskSignals {
         if (frame != null
                 && frame.tasks().isVisiting()
                 && (frame.hasSeenChanges() || TaskRun.current().changesUnseen)) {
-            publishingIn(buffer);
+            if (isInState(buffer)) {
+                publishingIn(buffer);
+            } else {
+                FrameSaves.rationed(frame, () -> publishingIn(buffer));
+            }
         }
     }
 

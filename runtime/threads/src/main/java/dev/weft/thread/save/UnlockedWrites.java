@@ -218,11 +218,20 @@ public final class UnlockedWrites {
     /** Saves what the innermost frame has written without the monitor, so that a failure further on keeps it. */
     public void checkpoint(ThreadSegment segment) {
         Frame frame = segment.frame();
-        if (frame != null) {
-            kept.saveIfSeenBy(frame);
-            saveIfStranger(frame);
+        if (frame == null) {
+            return;
         }
-        if (frame != null && !putsOffCheckpoint(frame) && !frame.isInHold() && !leavesSaveToCaller(frame)) {
+        kept.saveIfSeenBy(frame);
+        if (ContainerUpdates.isMidway(frame) && !putsOffCheckpoint(frame)) {
+            FrameSaves.rationed(frame, () -> saveAtCheckpoint(segment, frame));
+        } else {
+            saveAtCheckpoint(segment, frame);
+        }
+    }
+
+    private void saveAtCheckpoint(ThreadSegment segment, Frame frame) {
+        saveIfStranger(frame);
+        if (!putsOffCheckpoint(frame) && !frame.isInHold() && !leavesSaveToCaller(frame)) {
             try {
                 if (!saveOrOwe(frame)) {
                     saveSignalled(frame);

@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * written under the lock unless they say otherwise, and the frame's own thread reads them without.
  */
 public final class FrameSaves {
+    private static final int FREE_SAVES = 64;
+
     /** Stands in for a missing part. Nothing writes to it. */
     static final FrameSaves NONE = new FrameSaves();
 
@@ -70,6 +72,9 @@ public final class FrameSaves {
 
     private long nanosInSignalSaves;
 
+    /** How many saves the task has asked for by {@link #rationed}. */
+    private long rationedSaves;
+
     private FrameSaves() {}
 
     private static FrameSaves inflate(Frame frame) {
@@ -95,6 +100,16 @@ public final class FrameSaves {
             part.firstSignalSave = began;
         }
         part.nanosInSignalSaves += Math.max(1, System.nanoTime() - began);
+    }
+
+    /** Runs a task's save of a kind that a loop may ask for at each step. After the first few, it is left out unless it can be afforded. */
+    public static void rationed(Frame task, Runnable save) {
+        FrameSaves part = inflate(task);
+        if (part.rationedSaves++ < FREE_SAVES || part.canAffordSignalSave()) {
+            long began = System.nanoTime();
+            save.run();
+            timeSignalSave(task, began);
+        }
     }
 
     /** Whether such saves have taken under a tenth of the time since the first. */

@@ -14,9 +14,7 @@ import dev.weft.values.registry.OpaqueValue;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.ConcurrentModificationException;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -162,16 +160,6 @@ public final class BorrowedValues {
 
     public boolean includes(Object copy) {
         return shadow.maybeEntry(copy) != null;
-    }
-
-    /** Whether an argument that passes the test is borrowed itself. */
-    public boolean hasArgument(Predicate<Object> test) {
-        return Arrays.stream(values).anyMatch(value -> value != null && lent.find(value) >= 0 && test.test(value));
-    }
-
-    /** All objects that have travelled, by their numbers. */
-    public List<Object> numbered() {
-        return Collections.unmodifiableList(received);
     }
 
     public boolean mayHaveNewChanges() {

@@ -196,15 +196,6 @@ public final class LentValues {
         return shadow.innerObjects();
     }
 
-    /** Writes the numbers by which the borrower knows these lent objects. */
-    public void writeNumbers(Out out, Collection<Object> originals) {
-        IdentityIndex named = new IdentityIndex();
-        originals.forEach(named::numberOrAdd);
-        IntStream.range(0, sent.size())
-                .filter(number -> named.find(sent.get(number)) >= 0)
-                .forEach(out::varint);
-    }
-
     /** The lent objects that can change. */
     public List<Object> changeable() {
         return shadow.changeable();

@@ -11,6 +11,9 @@ class Booking(var note: String = "new") {
   lazy val label = "L" + note
   def check(): Unit = require(label.nonEmpty)
   lazy val remarks = ArrayBuffer[String]()
+  private var kept: String = null
+  def title: String = { if (kept == null) kept = "T" + note; kept }
+  def checkTitle(): Unit = require(title.nonEmpty)
 }
 
 @Shared class Dock extends Supplier[String] {
@@ -128,6 +131,7 @@ object Notes {
       case "defaultThatIsANumber" => count = dock.hashOf()
       case "lazyValOfADefault" => seen += dock.labelOf()
       case "lazyValOfAProperty" => dock.spare.check()
+      case "cachingGetterOfAProperty" => dock.spare.checkTitle()
       case "innerData" =>
         val leg = dev.weft.Weft.get(classOf[Carrier], "another").leg()
         leg.miles += 1

@@ -132,6 +132,11 @@ public final class ScalaCallbacks {
         return show(run, "lazyValOfAProperty");
     }
 
+    @KnownBug(value = "cache-behind-a-property", failsWith = "may not change .*Booking.* only a copy")
+    public static Object cachingGetterOfAProperty(Run run) throws ClassNotFoundException {
+        return show(run, "cachingGetterOfAProperty");
+    }
+
     @KnownBug(value = "scala-default-is-refused", failsWith = "changed the field scalacallbacks.Booking.bitmap")
     public static Object lazyValOfADefault(Run run) throws ClassNotFoundException {
         return show(run, "lazyValOfADefault");

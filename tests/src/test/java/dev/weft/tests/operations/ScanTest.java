@@ -206,7 +206,13 @@ class ScanTest {
         private int ticks;
 
         boolean resetAPartLater(boolean array) {
-            return putOff(Weft.keyOf(this), () -> array ? peaks[0] = 1 : limits.put("day", 1));
+            return putOff(Weft.keyOf(this), () -> {
+                if (array) {
+                    peaks[0] = 1;
+                    return 1;
+                }
+                return limits.put("day", 1);
+            });
         }
 
         boolean sumLater() {

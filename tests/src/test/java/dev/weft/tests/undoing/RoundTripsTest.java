@@ -125,7 +125,11 @@ class RoundTripsTest {
         synchronized void changeWhileWalking() {
             Iterator<String> each = jobs.iterator();
             var _ = each.next();
-            var _ = jobs instanceof ArrayDeque ? jobs.add("d") : jobs.poll();
+            if (jobs instanceof ArrayDeque) {
+                jobs.add("d");
+            } else {
+                jobs.poll();
+            }
             each.remove();
             var _ = each.next();
         }

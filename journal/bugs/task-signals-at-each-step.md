@@ -12,3 +12,7 @@
 
 **Still open,** as `task-signals-at-each-step`. Past the ration such a signal goes out before its write is saved, as each did in 0.5.0. `alsoAfterManySuchSaves` is marked.
 Nothing tells a metric or a scratch buffer from a signal that somebody waits for, and a save of only what has changed does not exist yet.
+
+**Narrowed.** A `StringBuffer` that has not left its method tells nobody, so it now gets no hook and uses up no saves (`localBuffersDoNotUseUpATasksSaves`, `PrivateLocalsTest`). One that is passed to another method still counts.
+A task that skips a save is marked, so that whoever reads the object saves for it (`aReaderSavesForATaskThatHasUsedUpItsSaves`).
+At most 10 s of a task's past count, or a worker that had been idle for an hour could save for six minutes. No test covers that.

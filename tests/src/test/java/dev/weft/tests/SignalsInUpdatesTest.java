@@ -18,6 +18,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -33,6 +34,7 @@ class SignalsInUpdatesTest {
         final CountDownLatch told = new CountDownLatch(1);
         final StringBuffer text = new StringBuffer();
         final CompletableFuture<Integer> news = new CompletableFuture<>();
+        final AtomicInteger metric = new AtomicInteger();
         CompletableFuture<?> stage;
         volatile boolean isOver;
 
@@ -157,7 +159,7 @@ class SignalsInUpdatesTest {
                             });
                         } else {
                             for (int item : items) {
-                                paid += new StringBuffer().append(item % 10).length();
+                                paid += lengthIn(new StringBuffer(), item % 10);
                             }
                         }
                         return paid;
@@ -170,13 +172,69 @@ class SignalsInUpdatesTest {
             Wire wire = wire(Weft.keyOf(this));
             CompletableFuture.runAsync(() -> {
                         for (int step = 0; step < 100; step++) {
-                            paid -= new StringBuffer().append('x').length();
+                            paid -= lengthIn(new StringBuffer(), 0);
                         }
                         paid = 1;
                         wire.text.append("paid");
                         wire.stay();
                     })
                     .join();
+        }
+
+        /** A buffer that is passed on may be one that another thread reads. */
+        private static int lengthIn(StringBuffer text, int number) {
+            return text.append(number).length();
+        }
+
+        synchronized void fill(int count) {
+            items.addAll(IntStream.range(2, count).boxed().toList());
+        }
+
+        /** Only the last buffer is one that another thread can read. */
+        void payAfterScratchWork() {
+            Wire wire = wire(Weft.keyOf(this));
+            CompletableFuture.runAsync(() -> {
+                        for (int i = 0; i < 1_000; i++) {
+                            StringBuffer text = new StringBuffer();
+                            text.append("L-").append(i);
+                            paid = new StringBuffer()
+                                    .append(text.toString())
+                                    .append('.')
+                                    .length();
+                        }
+                        paid = 1;
+                        wire.text.append("paid");
+                        wire.stay();
+                    })
+                    .join();
+        }
+
+        /** Its last signal comes when it has used up its saves. */
+        void payOftenAndStay(boolean appends) {
+            Wire wire = wire(Weft.keyOf(this));
+            CompletableFuture.runAsync(() -> {
+                        if (appends) {
+                            for (int item : items) {
+                                paid++;
+                                lengthIn(new StringBuffer(), item);
+                            }
+                            wire.text.append("paid");
+                            wire.stay();
+                        } else {
+                            items.removeIf(_ -> {
+                                wire.metric.set(++paid);
+                                if (paid == items.size()) {
+                                    wire.tellAndStay();
+                                }
+                                return false;
+                            });
+                        }
+                    })
+                    .join();
+        }
+
+        int paid() {
+            return paid;
         }
 
         synchronized String show() {
@@ -194,6 +252,10 @@ class SignalsInUpdatesTest {
 
     /** What a crash would leave of the payment, once another object has heard of it. */
     private int savedOnceHeard(Ledger ledger, Runnable call) throws Exception {
+        return savedOnceHeard(ledger, call, () -> {});
+    }
+
+    private int savedOnceHeard(Ledger ledger, Runnable call, Runnable onHearing) throws Exception {
         String key = Weft.keyOf(ledger);
         Box neighbour = Weft.get(Box.class, tag);
         LogicalThread<?> caller = Weft.start(() -> {
@@ -210,6 +272,7 @@ class SignalsInUpdatesTest {
                 }
                 return null;
             });
+            onHearing.run();
             return Weft.scan(Ledger.class, it -> Weft.keyOf(it).equals(key), it -> it.paid)
                     .findFirst()
                     .orElseThrow();
@@ -277,6 +340,23 @@ class SignalsInUpdatesTest {
     void aTaskSavesBeforeItAppendsToAStringBuffer() throws Exception {
         Ledger ledger = fresh();
         assertThat(savedOnceHeard(ledger, ledger::payByTaskAndAppend)).isOne();
+    }
+
+    @Test
+    void localBuffersDoNotUseUpATasksSaves() throws Exception {
+        Ledger ledger = fresh();
+        assertThat(savedOnceHeard(ledger, ledger::payAfterScratchWork)).isOne();
+    }
+
+    @Test
+    void aReaderSavesForATaskThatHasUsedUpItsSaves() throws Exception {
+        for (boolean appends : new boolean[] {false, true}) {
+            Ledger ledger = fresh();
+            ledger.fill(1_000);
+            assertThat(savedOnceHeard(ledger, () -> ledger.payOftenAndStay(appends), ledger::paid))
+                    .as("by a buffer: %s", appends)
+                    .isEqualTo(1_000);
+        }
     }
 
     /** A long pause of the task earns it another save. */

@@ -25,9 +25,10 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the arrays and collections that a method has made and that only one local variable leads to. They can be no part of
+ * Finds the arrays, collections and string buffers that a method has made and that only one local variable leads to. They can be no part of
  * any state, so changing them needs no hook.
  *
  * <p>Such an object is private over a stretch of code that begins with the variable's assignment. Nothing in the stretch
@@ -40,6 +41,8 @@ public final class PrivateLocals {
 
     private static final Set<String> KEEP_NO_ARRAY =
             Names.words("fill sort setAll copyOf copyOfRange binarySearch arraycopy");
+
+    private static final ClassDesc BUFFER = ClassDesc.of("java.lang.StringBuffer");
 
     private record Edge(int from, int to) {}
 
@@ -57,6 +60,10 @@ public final class PrivateLocals {
             if (listing.at(i) instanceof StoreInstruction store && isFresh(i, store)) {
                 edges = edges == null ? edges() : edges;
                 follow(i, store.slot(), edges);
+            } else if (listing.at(i) instanceof NewObjectInstruction made
+                    && made.className().asSymbol().equals(BUFFER)
+                    && staysPrivate(operands.output(i))) {
+                markPrivate(operands.output(i), listing.size()); // it is in no variable at all
             }
         }
     }
@@ -80,6 +87,7 @@ public final class PrivateLocals {
                         true;
                     case NewObjectInstruction made ->
                         isPlainCollection(made.className().asInternalName())
+                                || made.className().asSymbol().equals(BUFFER)
                                 || Names.matches(made.className().asInternalName(), "java/util/\\w*Random");
                     case null, default -> false;
                 };
@@ -110,9 +118,7 @@ public final class PrivateLocals {
                 end++) {
             if (listing.at(end) instanceof LoadInstruction load && load.slot() == slot) {
                 Operands.Value value = operands.output(end);
-                if (value == null
-                        || value.isLost()
-                        || !value.consumers.stream().allMatch(consumer -> keepsPrivate(consumer, value))) {
+                if (value == null || !staysPrivate(value)) {
                     break;
                 }
                 loads.add(value);
@@ -127,8 +133,31 @@ public final class PrivateLocals {
             }
         }
         for (Operands.Value value : loads) {
-            privateUntil.put(value, end);
+            markPrivate(value, end);
         }
+    }
+
+    private void markPrivate(Operands.@Nullable Value value, int end) {
+        if (value == null) {
+            return;
+        }
+        privateUntil.put(value, end);
+        for (int consumer : value.consumers) {
+            if (listing.at(consumer) instanceof InvokeInstruction call && returnsItsBuffer(call)) {
+                markPrivate(operands.output(consumer), end);
+            }
+        }
+    }
+
+    private static boolean returnsItsBuffer(InvokeInstruction call) {
+        return call.owner().asSymbol().equals(BUFFER)
+                && call.typeSymbol().returnType().equals(BUFFER);
+    }
+
+    private boolean staysPrivate(Operands.@Nullable Value value) {
+        return value != null
+                && !value.isLost()
+                && value.consumers.stream().allMatch(consumer -> keepsPrivate(consumer, value));
     }
 
     private boolean keepsPrivate(int consumer, Operands.Value value) {
@@ -141,6 +170,11 @@ public final class PrivateLocals {
                 Names.matches(call.owner().asInternalName(), "java/(util/Arrays|lang/System)")
                         && KEEP_NO_ARRAY.contains(call.name().stringValue())
                         && (isOnlyFirst(consumer, value) || call.name().equalsString("arraycopy"));
+            case InvokeInstruction call
+            when returnsItsBuffer(call) -> isOnlyFirst(consumer, value) && staysPrivate(operands.output(consumer));
+            case InvokeInstruction call
+            when call.owner().asSymbol().equals(BUFFER)
+                    && call.typeSymbol().returnType().equals(ConstantDescs.CD_String) -> isOnlyFirst(consumer, value);
             case InvokeInstruction call -> {
                 ClassDesc result = call.typeSymbol().returnType();
                 yield isOnlyFirst(consumer, value)

@@ -83,7 +83,7 @@ final class SignalSites {
             return;
         }
         if (hasReceiver && owner.equals("java/lang/StringBuffer")) {
-            if (signals(owner, name)) {
+            if (signals(owner, name) && !site.locals.isPrivate(index, 0)) {
                 showReceiver(call, "appending");
             }
             return;

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,7 +23,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** A change that is taken for private gets no barrier, so a wrong yes could lose a write. */
 class PrivateLocalsTest {
-    @SuppressWarnings({"unused", "AssignmentExpression"})
+    @SuppressWarnings({"unused", "AssignmentExpression", "JdkObsolete"})
     private static final class Samples {
         Object kept;
         int[] given = {0};
@@ -100,9 +101,34 @@ class PrivateLocalsTest {
             outer[0] = array;
             array[0] = 1;
         }
+
+        void scratchBuffers() {
+            StringBuffer text = new StringBuffer();
+            text.append(1).append(2);
+            kept = new StringBuffer().append(text.toString()).append(3).toString();
+            text.append(4);
+        }
+
+        void bufferKeptThroughItsResult() {
+            StringBuffer text = new StringBuffer();
+            text.append(1);
+            kept = text.append(2).append(3);
+            text.append(4);
+        }
+
+        void bufferKeptInAnArgument() {
+            StringBuffer text = new StringBuffer();
+            text.append(1).append(kept = text).append(2);
+        }
+
+        void bufferKeptWhenMade() {
+            StringBuffer text = new StringBuffer().append(1);
+            kept = text;
+            text.append(2);
+        }
     }
 
-    /** One letter for each array store and each {@code add}, in order. */
+    /** One letter for each array store and each {@code add} or {@code append}, in order. */
     @ParameterizedTest
     @CsvSource({
         "keptAtTheEnd, yn",
@@ -113,7 +139,11 @@ class PrivateLocalsTest {
         "replacedLater, n",
         "keptThroughAView, yn",
         "keptBeforeAHandler, nn",
-        "keptInAnArray, nn"
+        "keptInAnArray, nn",
+        "scratchBuffers, yyyyy",
+        "bufferKeptThroughItsResult, ynnn",
+        "bufferKeptInAnArgument, ynn",
+        "bufferKeptWhenMade, nn"
     })
     void aChangeIsPrivateOnlyUntilTheObjectMayHaveBeenPassedOn(String name, String expected) {
         String sample = Samples.class.getName().replace('.', '/');
@@ -130,7 +160,8 @@ class PrivateLocalsTest {
         assertThat(IntStream.range(0, listing.size())
                         .filter(i -> listing.at(i) instanceof ArrayStoreInstruction
                                 || (listing.at(i) instanceof InvokeInstruction call
-                                        && call.name().equalsString("add")))
+                                        && Set.of("add", "append")
+                                                .contains(call.name().stringValue())))
                         .mapToObj(i -> locals.isPrivate(i, 0) ? "y" : "n")
                         .collect(Collectors.joining()))
                 .isEqualTo(expected);

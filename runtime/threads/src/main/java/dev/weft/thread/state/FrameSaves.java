@@ -3,6 +3,7 @@ package dev.weft.thread.state;
 import dev.weft.thread.change.ChangeLog;
 import dev.weft.thread.jvm.WriteBarrier;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FrameSaves {
     private static final int FREE_SAVES = 64;
+
+    /** How much of its past pays for a task's further saves. A worker may have been idle for days. */
+    private static final long MOST_CREDIT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     /** Stands in for a missing part. Nothing writes to it. */
     static final FrameSaves NONE = new FrameSaves();
@@ -108,7 +112,11 @@ public final class FrameSaves {
         if (part.rationedSaves++ < FREE_SAVES || part.canAffordSignalSave()) {
             long began = System.nanoTime();
             save.run();
+            long credit = began - part.firstSignalSave - 10 * part.nanosInSignalSaves;
+            part.firstSignalSave += Math.max(0, credit - MOST_CREDIT_NANOS);
             timeSignalSave(task, began);
+        } else {
+            task.markSignalled(); // whoever reads the object saves for it
         }
     }
 

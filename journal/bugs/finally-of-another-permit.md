@@ -12,7 +12,7 @@ A release with a count serves several of one semaphore object.
 **Not chosen.** Counting the earlier acquisitions in the bytecode takes `if (!s.tryAcquire()) s.acquire();` for two.
 
 **Left open,** as `finally-of-a-later-permit`. The first acquisition gets the release, even if that is meant for a later one. Telling them apart needs the value of a variable, which a stack walk does not give.
-Releases in both arms of an `if`, and those of a later `finally` of the method, also count as spare ones.
+The releases of a later `finally` of the method also count as spare ones. Those in both arms of an `if` did, until [one-release-counts-twice](one-release-counts-twice.md).
 
 **Tests.** `ReleasingFinallysTest.andIfTheReleaseIsForAnEarlierPermit`, four more forms that must still free their permits, and `orForALaterOne`, which is expected to fail.
 

@@ -40,6 +40,10 @@ class ReleasingFinallysTest {
         TWICE_FOR_ONE_RELEASE,
         IN_A_RECURSION,
         IN_A_LATER_ROUND,
+        TWO_WRAPPERS,
+        WRAPPER_THAT_ACQUIRES,
+        TWICE_IN_BOTH_ARMS,
+        AFTER_ANOTHER_IN_ONE_ARM,
         HELPER_IF_TAKEN,
         HELPER_THAT_CHOOSES,
         HELPER_THAT_TESTS_FOR_NULL,
@@ -58,10 +62,31 @@ class ReleasingFinallysTest {
         UNDER_A_LIMIT_IN_A_VARIABLE,
         FROM_A_VARIABLE_UNDER_A_LIMIT,
         BESIDE_ITS_OWN_PERMIT,
+        BESIDE_A_WRAPPER,
+        FROM_A_VARIABLE_UNDER_A_WRAPPER,
+        BESIDE_A_RELEASE_IN_BOTH_ARMS,
+        BESIDE_A_CHOICE_OF_SEMAPHORES,
+        SECOND_RELEASE_UNLESS_HANDED_ON,
+        FLAG_AFTER_A_HELPER_THAT_HANDS_ON,
+        BEFORE_A_LATER_FINALLY,
         BEFORE_A_LIMIT_IN_A_VARIABLE
     }
 
     record Permit(Semaphore from) implements AutoCloseable {
+        @Override
+        public void close() {
+            from.release();
+        }
+    }
+
+    static final class Lease implements AutoCloseable {
+        private final Semaphore from;
+
+        Lease(Semaphore from) throws InterruptedException {
+            this.from = from;
+            from.acquire();
+        }
+
         @Override
         public void close() {
             from.release();
@@ -123,6 +148,17 @@ class ReleasingFinallysTest {
                 case FROM_A_VARIABLE_UNDER_A_LIMIT -> fromAVariableUnderALimit(gate);
                 case BESIDE_ITS_OWN_PERMIT -> besideItsOwnPermit(gate);
                 case BEFORE_A_LIMIT_IN_A_VARIABLE -> beforeALimitInAVariable(gate);
+                case TWO_WRAPPERS -> twoWrappers(gate);
+                case WRAPPER_THAT_ACQUIRES -> wrapperThatAcquires(gate);
+                case TWICE_IN_BOTH_ARMS -> twiceInBothArms(gate);
+                case AFTER_ANOTHER_IN_ONE_ARM -> afterAnotherInOneArm(gate);
+                case BESIDE_A_WRAPPER -> besideAWrapper(gate);
+                case FROM_A_VARIABLE_UNDER_A_WRAPPER -> fromAVariableUnderAWrapper(gate);
+                case BESIDE_A_RELEASE_IN_BOTH_ARMS -> besideAReleaseInBothArms(gate);
+                case BESIDE_A_CHOICE_OF_SEMAPHORES -> besideAChoiceOfSemaphores(gate);
+                case SECOND_RELEASE_UNLESS_HANDED_ON -> secondReleaseUnlessHandedOn(gate);
+                case BEFORE_A_LATER_FINALLY -> beforeALaterFinally(gate);
+                case FLAG_AFTER_A_HELPER_THAT_HANDS_ON -> flagAfterAHelperThatHandsOn(gate);
                 case HELPER_IF_TAKEN -> helperIfTaken(gate);
                 case HELPER_THAT_CHOOSES -> helperThatChooses(gate, false);
                 case HELPER_THAT_TESTS_FOR_NULL -> helperThatTestsForNull(gate);
@@ -545,6 +581,132 @@ class ReleasingFinallysTest {
             }
         }
 
+        private void twoWrappers(Box gate) throws InterruptedException {
+            ramp.acquire();
+            seats.acquire();
+            try (Permit first = new Permit(ramp);
+                    Permit second = new Permit(seats)) {
+                pass(gate);
+            }
+        }
+
+        private void wrapperThatAcquires(Box gate) throws InterruptedException {
+            try (Lease lease = new Lease(seats)) {
+                pass(gate);
+            }
+        }
+
+        private void twiceInBothArms(Box gate) throws InterruptedException {
+            seats.acquire();
+            seats.acquire();
+            try {
+                pass(gate);
+            } finally {
+                if (active > 0) {
+                    active--;
+                    seats.release();
+                    seats.release();
+                } else {
+                    seats.release();
+                    seats.release();
+                }
+            }
+        }
+
+        private void afterAnotherInOneArm(Box gate) throws InterruptedException {
+            seats.acquire();
+            try {
+                pass(gate);
+            } finally {
+                if (active > 0) {
+                    ramp.release();
+                    seats.release();
+                } else {
+                    seats.release();
+                }
+            }
+        }
+
+        private void besideAWrapper(Box gate) throws InterruptedException {
+            try (Lease lease = new Lease(seats)) {
+                handOn(gate);
+            }
+        }
+
+        private void fromAVariableUnderAWrapper(Box gate) throws InterruptedException {
+            Semaphore some = seats;
+            try (Lease lease = new Lease(ramp)) {
+                some.acquire();
+                pass(gate);
+            }
+        }
+
+        private void besideAReleaseInBothArms(Box gate) throws InterruptedException {
+            seats.acquire();
+            try {
+                handOn(gate);
+            } finally {
+                if (active > 0) {
+                    active--;
+                    seats.release();
+                } else {
+                    seats.release(1);
+                }
+            }
+        }
+
+        private void besideAChoiceOfSemaphores(Box gate) throws InterruptedException {
+            boolean byCar = active == 0;
+            if (byCar) {
+                ramp.acquire();
+            } else {
+                seats.acquire();
+            }
+            try {
+                handOn(gate);
+            } finally {
+                releaseOne(byCar);
+            }
+        }
+
+        private void secondReleaseUnlessHandedOn(Box gate) throws InterruptedException {
+            boolean handedOn = false;
+            seats.acquire();
+            try {
+                seats.acquire();
+                pass(gate);
+                handedOn = true;
+            } finally {
+                if (!handedOn) {
+                    seats.release();
+                }
+                seats.release();
+            }
+        }
+
+        private void flagAfterAHelperThatHandsOn(Box gate) throws InterruptedException {
+            boolean handedOn = false;
+            try {
+                handOn(gate);
+                handedOn = true;
+            } finally {
+                if (!handedOn) {
+                    seats.release();
+                }
+            }
+        }
+
+        private void beforeALaterFinally(Box gate) throws InterruptedException {
+            seats.acquire();
+            pass(gate);
+            seats.acquire();
+            try {
+                pass(gate);
+            } finally {
+                seats.release();
+            }
+        }
+
         private void handOn(Box gate) throws InterruptedException {
             seats.acquire();
             pass(gate);
@@ -623,6 +785,23 @@ class ReleasingFinallysTest {
     @Test
     void andIfTheReleaseIsForAnEarlierPermit() throws Exception {
         assertFree(1, EnumSet.range(Form.UNDER_A_LIMIT_IN_A_VARIABLE, Form.BESIDE_ITS_OWN_PERMIT));
+    }
+
+    @Test
+    void oneReleaseFreesOnlyOnePermit() throws Exception {
+        assertFree(1, EnumSet.range(Form.BESIDE_A_WRAPPER, Form.SECOND_RELEASE_UNLESS_HANDED_ON));
+    }
+
+    @Test
+    @KnownBug(value = "flag-after-a-helper", failsWith = "FLAG_AFTER_A_HELPER_THAT_HANDS_ON=2")
+    void aPermitThatAHelperMayHaveHandedOnStaysTaken() throws Exception {
+        assertFree(1, EnumSet.of(Form.FLAG_AFTER_A_HELPER_THAT_HANDS_ON));
+    }
+
+    @Test
+    @KnownBug(value = "finally-of-a-later-permit", failsWith = "BEFORE_A_LATER_FINALLY=2")
+    void aLaterFinallyDoesNotFreeAPermitThatWasHandedOn() throws Exception {
+        assertFree(1, EnumSet.of(Form.BEFORE_A_LATER_FINALLY));
     }
 
     @Test

@@ -78,7 +78,7 @@ final class PermitFinallys {
         String name = null;
         String callee = null;
         Set<String> methods = new HashSet<>();
-        List<String> released = new ArrayList<>();
+        List<Set<String>> released = new ArrayList<>();
         for (Iterator<StackFrame> each = frames.iterator(); each.hasNext(); ) {
             StackFrame frame = each.next();
             ReleasingFinallys finallys = finallysOf(frame, callee);

@@ -31,10 +31,12 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -48,9 +50,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A semaphore is named by the field that it is read from, or else is {@link #ANY}.
  *
  * @param taken the semaphore, if that call is to one
- * @param released one name for each release. That of a release with a count ends in {@link #MANY}
+ * @param released for each release, the names that its semaphore may have. One with a count also has its name with {@link #MANY}
  */
-public record ReleasingFinallys(String taken, List<String> released) {
+public record ReleasingFinallys(String taken, List<Set<String>> released) {
     private static final String ANY = "";
     private static final String MANY = "*";
     private static final String SEMAPHORE = "java/util/concurrent/Semaphore";
@@ -69,26 +71,37 @@ public record ReleasingFinallys(String taken, List<String> released) {
     }
 
     /** How many of the acquisitions of those semaphores can each have one of these releases to itself. */
-    public static int pairs(List<String> taken, List<String> released) {
-        List<String> left = new ArrayList<>(released);
-        left.replaceAll(name -> name.replace(MANY, ""));
-        int unnamed = 0;
-        for (String semaphore : taken) {
-            if (semaphore.equals(ANY)) {
-                unnamed++;
-            } else if (!left.remove(semaphore)) {
-                left.remove(ANY);
+    public static int pairs(List<String> taken, List<Set<String>> released) {
+        Map<Integer, String> served = new HashMap<>();
+        taken.forEach(semaphore -> pair(semaphore, released, served, new BitSet()));
+        return served.size();
+    }
+
+    /** Finds a release for one more acquisition. An earlier one makes way if another release can serve it. */
+    private static boolean pair(
+            String semaphore, List<Set<String>> released, Map<Integer, String> served, BitSet tried) {
+        for (int i = 0; i < released.size(); i++) {
+            if (!tried.get(i) && released.get(i).stream().anyMatch(name -> mayBeSame(name, semaphore))) {
+                tried.set(i);
+                String earlier = served.get(i);
+                if (earlier == null || pair(earlier, released, served, tried)) {
+                    served.put(i, semaphore);
+                    return true;
+                }
             }
         }
-        return released.size() - Math.max(0, left.size() - unnamed);
+        return false;
+    }
+
+    private static boolean mayBeSame(String one, String other) {
+        return one.equals(other) || one.equals(ANY) || other.equals(ANY);
     }
 
     /** Whether one release may give back what several acquisitions of that semaphore have taken. */
     public boolean releaseMany(String semaphore) {
-        return pairs(
-                        List.of(semaphore),
-                        released.stream().filter(name -> name.endsWith(MANY)).toList())
-                > 0;
+        return released.stream()
+                .flatMap(Set::stream)
+                .anyMatch(name -> name.endsWith(MANY) && mayBeSame(name.replace(MANY, ""), semaphore));
     }
 
     private static Optional<MethodModel> method(ClassModel owner, String name, String descriptor) {
@@ -129,7 +142,7 @@ public record ReleasingFinallys(String taken, List<String> released) {
 
         ReleasingFinallys finallysAfter(int line, @Nullable String callee) {
             int call = find(line, callee);
-            Map<Label, List<String>> byHandler = new HashMap<>();
+            Map<Label, List<Set<String>>> byHandler = new HashMap<>();
             BitSet reached = reachedFrom(call);
             for (ExceptionCatch range : catches) {
                 if (!reached.get(place(range.tryStart()), place(range.tryEnd())).isEmpty()) {
@@ -137,7 +150,7 @@ public record ReleasingFinallys(String taken, List<String> released) {
                             range.handler(), releasesOf(range, call), (one, other) -> one.isEmpty() ? other : one);
                 }
             }
-            List<String> released =
+            List<Set<String>> released =
                     byHandler.values().stream().flatMap(List::stream).toList();
             return new ReleasingFinallys(callee == null ? receiverOf(call) : ANY, released);
         }
@@ -192,7 +205,7 @@ public record ReleasingFinallys(String taken, List<String> released) {
             return steps.get(at) instanceof ReturnInstruction || steps.get(at) instanceof ThrowInstruction;
         }
 
-        private List<String> releasesOf(ExceptionCatch range, int call) {
+        private List<Set<String>> releasesOf(ExceptionCatch range, int call) {
             int start = place(range.handler());
             boolean closesResource = IntStream.range(start, steps.size())
                     .takeWhile(at -> !(steps.get(at) instanceof ThrowInstruction))
@@ -206,7 +219,7 @@ public record ReleasingFinallys(String taken, List<String> released) {
             IntPredicate isSettled = at -> (closesResource && isResource(at, range)) || isSettled(at, call);
             return sureReleases(start, isSettled, at -> {
                 if (isCallsResource && isCall(at, "close")) {
-                    return List.of(ANY);
+                    return List.of(Set.of(ANY));
                 }
                 return isCall(at, "uncancellable") ? lambdasReleases(at - 1, isSettled) : releasesOf(at, isSettled);
             });
@@ -219,24 +232,28 @@ public record ReleasingFinallys(String taken, List<String> released) {
         }
 
         /**
-         * The semaphores that every path from there releases. A path on which an assertion fails does not count, nor one that a
+         * The releases that every path from there makes. A path on which an assertion fails does not count, nor one that a
          * settled condition leads away from the release.
          */
-        private List<String> sureReleases(int start, IntPredicate isSettled, IntFunction<List<String>> releasesOf) {
-            Map<String, BitSet> releases = new HashMap<>();
-            List<String> all = new ArrayList<>();
+        private List<Set<String>> sureReleases(
+                int start, IntPredicate isSettled, IntFunction<List<Set<String>>> releasesOf) {
+            List<ReleaseSites> found = new ArrayList<>();
             reachedFrom(start).stream().forEach(at -> {
-                for (String semaphore : releasesOf.apply(at)) {
-                    all.add(semaphore);
-                    releases.computeIfAbsent(semaphore.replace(MANY, ""), _ -> new BitSet())
-                            .set(at);
+                for (Set<String> names : releasesOf.apply(at)) {
+                    ReleaseSites site = new ReleaseSites(at, names, reachedFrom(at));
+                    site.addTo(found, site::sharesANameWith);
                 }
             });
-            releases.values().removeIf(sites -> canMiss(start, sites, isSettled));
-            return all.stream()
-                    .filter(name -> releases.containsKey(name.replace(MANY, "")))
-                    .limit(MOST_RELEASES)
-                    .toList();
+            // What is left under different names may still be one release, if a settled condition chooses the
+            // semaphore.
+            List<ReleaseSites> sure = new ArrayList<>();
+            for (ReleaseSites release : found) {
+                release.dropNames(sites -> canMiss(start, sites, isSettled));
+                if (!release.names().isEmpty()) {
+                    release.addTo(sure, _ -> true);
+                }
+            }
+            return sure.stream().map(ReleaseSites::names).limit(MOST_RELEASES).toList();
         }
 
         private boolean canMiss(int start, BitSet releases, IntPredicate isSettled) {
@@ -293,7 +310,7 @@ public record ReleasingFinallys(String taken, List<String> released) {
         }
 
         /** For a lambda that is known to run at once. */
-        private List<String> lambdasReleases(int at, IntPredicate isSettled) {
+        private List<Set<String>> lambdasReleases(int at, IntPredicate isSettled) {
             if (!(steps.get(at) instanceof InvokeDynamicInstruction lambda
                     && lambda.bootstrapArgs().size() > 1
                     && lambda.bootstrapArgs().get(1) instanceof DirectMethodHandleDesc target)) {
@@ -307,7 +324,7 @@ public record ReleasingFinallys(String taken, List<String> released) {
         }
 
         /** For a whole method, whose parameters in those slots are settled. It follows helpers, but no further lambda or wrapper. */
-        private List<String> sureReleases(BitSet settled, Map<String, List<String>> helpers) {
+        private List<Set<String>> sureReleases(BitSet settled, Map<String, List<Set<String>>> helpers) {
             IntPredicate isSettled = at -> steps.get(at) instanceof LoadInstruction load
                     && settled.get(load.slot())
                     && lastStore(load.slot(), at) < 0;
@@ -358,15 +375,25 @@ public record ReleasingFinallys(String taken, List<String> released) {
             return at;
         }
 
-        /** A wrapper has its own name for the semaphore, so a release by one also counts for the semaphore that it was made with. */
-        private List<String> releasesOf(int at, IntPredicate isSettled) {
-            List<String> released = new ArrayList<>(helpedReleasesOf(at, isSettled, new HashMap<>()));
-            if (!released.isEmpty()
-                    && steps.get(at) instanceof InvokeInstruction call
-                    && body(call).isPresent()) {
-                wrappedBy(at - 1).filter(name -> !released.contains(name)).ifPresent(released::add);
+        /** A wrapper has its own name for the semaphore, so its release also goes by the name of the one that it was made with. */
+        private List<Set<String>> releasesOf(int at, IntPredicate isSettled) {
+            List<Set<String>> released = helpedReleasesOf(at, isSettled, new HashMap<>());
+            if (released.isEmpty()
+                    || !(steps.get(at) instanceof InvokeInstruction call)
+                    || body(call).isEmpty()) {
+                return released;
             }
-            return released;
+            return wrappedBy(at - 1)
+                    .filter(name -> released.stream().noneMatch(names -> names.contains(name)))
+                    .map(name ->
+                            released.stream().map(names -> with(names, name)).toList())
+                    .orElse(released);
+        }
+
+        private static Set<String> with(Set<String> names, String name) {
+            Set<String> all = new HashSet<>(names);
+            all.add(name);
+            return all;
         }
 
         /** The one semaphore that was given to the constructor or factory of the value which that instruction leaves. */
@@ -441,15 +468,18 @@ public record ReleasingFinallys(String taken, List<String> released) {
          *
          * @param helpers what is known of the methods met so far. One that is still being read has nothing, so a recursion ends
          */
-        private List<String> helpedReleasesOf(int at, IntPredicate isSettled, Map<String, List<String>> helpers) {
+        private List<Set<String>> helpedReleasesOf(
+                int at, IntPredicate isSettled, Map<String, List<Set<String>>> helpers) {
             if (!(steps.get(at) instanceof InvokeInstruction call)) {
                 return List.of();
             }
             Optional<Code> body = body(call);
             if (body.isEmpty()) {
-                return isCall(at, "release") && isSemaphore(call.owner().asInternalName())
-                        ? List.of(receiverOf(at) + (call.typeSymbol().parameterCount() == 0 ? "" : MANY))
-                        : List.of();
+                if (!isCall(at, "release") || !isSemaphore(call.owner().asInternalName())) {
+                    return List.of();
+                }
+                String name = receiverOf(at);
+                return List.of(call.typeSymbol().parameterCount() == 0 ? Set.of(name) : Set.of(name, name + MANY));
             }
             int firstSlot = call.opcode() == Opcode.INVOKESTATIC ? 0 : 1;
             BitSet settled = settledSlots(at, call.typeSymbol().parameterList(), firstSlot, isSettled);

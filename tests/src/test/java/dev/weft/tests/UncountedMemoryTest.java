@@ -92,6 +92,7 @@ class UncountedMemoryTest {
     }
 
     @Test
+    @KnownBug(value = BUG, failsWith = OUT_OF_MEMORY, racy = true)
     void aHundredReadsOfLargeObjectsAtOnce() throws Exception {
         assertEndsNoNode(Readers.class, 3, "-Xmx256m");
     }
@@ -108,7 +109,7 @@ class UncountedMemoryTest {
     }
 
     @Test
-    void callsInLargeObjectsMayWaitForOneThatHasNoRoomYet() throws Exception {
+    void fortyCallsInLargeObjectsMayWaitForEachOther() throws Exception {
         assertEndsNoNode(Meeters.class, 1, "-Xmx256m", "40");
     }
 

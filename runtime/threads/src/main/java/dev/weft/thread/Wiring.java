@@ -26,7 +26,6 @@ import dev.weft.thread.call.Invocations;
 import dev.weft.thread.call.LargeTransfers;
 import dev.weft.thread.call.MemberOps;
 import dev.weft.thread.call.MonitorOps;
-import dev.weft.thread.call.OpeningRoom;
 import dev.weft.thread.call.Operations;
 import dev.weft.thread.call.Owners;
 import dev.weft.thread.call.ScanOps;
@@ -204,8 +203,7 @@ final class Wiring implements Upcalls {
         operations = new Operations(local, saveTracker, invocations, frames, keptMonitors);
         HeadMoves heads = new HeadMoves(local, causality, heartbeats, interrupts, fencing);
         Owners owners = new Owners(local, residents, loans, fencing::isLockedByStuck);
-        IncomingCalls incoming = new IncomingCalls(
-                app, segments, owners, heads, transfers, operations, joins, new OpeningRoom(local, residents));
+        IncomingCalls incoming = new IncomingCalls(app, segments, owners, heads, transfers, operations, joins);
         visits = new Visits(segments, incoming, invocations, loader);
         Arrivals arrivals = new Arrivals(local, segments, heads, transfers, operations, incoming);
         calls = new Calls(local, app, owners, heads, transfers, frames, operations, incoming, fencing);

@@ -25,17 +25,11 @@ public final class IncomingCalls {
         final int depth;
         final long arrivedNanos;
 
-        /** How long it waited for its Java thread to take it up, and for room. */
+        /** How long it waited for its Java thread to take it up. */
         long queuedNanos;
 
         /** What it has taken of the room for {@link IncomingArguments}. */
         long argumentBytes;
-
-        /** It has had its turn in the {@link OpeningRoom}. */
-        boolean isAdmitted;
-
-        /** It waits or counts there. */
-        boolean isInOpeningRoom;
 
         // What the call that this one runs on top of gets back.
         int depthBelow;
@@ -82,7 +76,6 @@ public final class IncomingCalls {
     private final Operations operations;
     private final Joins joins;
     private final IncomingArguments arguments;
-    private final OpeningRoom opening;
 
     public IncomingCalls(
             Application app,
@@ -91,8 +84,7 @@ public final class IncomingCalls {
             HeadMoves heads,
             LargeTransfers transfers,
             Operations operations,
-            Joins joins,
-            OpeningRoom opening) {
+            Joins joins) {
         this.app = app;
         this.segments = segments;
         this.owners = owners;
@@ -100,7 +92,6 @@ public final class IncomingCalls {
         this.transfers = transfers;
         this.operations = operations;
         this.joins = joins;
-        this.opening = opening;
         this.arguments = transfers.arguments;
     }
 
@@ -160,23 +151,11 @@ public final class IncomingCalls {
         arguments.giveBack(call.argumentBytes);
         segment.setCallDepth(call.depthBelow);
         segment.setResultGate(call.gateBelow);
-        try {
-            segment.setContext(call.attached == null ? Reply.EMPTY : call.attached.detach());
-            Reply reply = call.thrown == null ? Objects.requireNonNull(call.reply) : refusal(segment, call.thrown);
-            call.reply = transfers.sendAhead(call, call.caller, reply);
-        } finally {
-            leaveOpeningRoom(call); // it keeps its object in the heap until its result has left
-        }
+        segment.setContext(call.attached == null ? Reply.EMPTY : call.attached.detach());
+        Reply reply = call.thrown == null ? Objects.requireNonNull(call.reply) : refusal(segment, call.thrown);
+        call.reply = transfers.sendAhead(call, call.caller, reply);
         call.isAnswering = true;
         return reply(call);
-    }
-
-    private void leaveOpeningRoom(Incoming call) {
-        if (call.isInOpeningRoom) {
-            try (var _ = call.segment.loop().lock()) {
-                opening.leave(call);
-            }
-        }
     }
 
     /** Returns false too if the calling thread has given the segment up. */
@@ -195,17 +174,9 @@ public final class IncomingCalls {
         ThreadSegment segment = call.segment;
         if (segment.incomingCall() != null) {
             segment.clearIncomingCall();
-        }
-        if (!call.isAdmitted) {
-            call.isAdmitted = opening.admits(call);
-            call.isInOpeningRoom = !call.isAdmitted;
             call.queuedNanos = segment.loop().heldNanos() - call.arrivedNanos;
         }
-        if (!call.isAdmitted || !owners.find(call)) {
-            return false;
-        }
-        call.isInOpeningRoom = opening.enter(call);
-        return true;
+        return owners.find(call);
     }
 
     private static Reply refusal(ThreadSegment segment, Throwable thrown) {

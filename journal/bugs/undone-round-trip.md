@@ -28,6 +28,6 @@ To refuse without knowing the iterator's age would have refused a sweeper that r
 
 **Cost.** One more walk of a claimed state at each undoing, and a copy of the nodes of each such tree. Neither was timed.
 A place in a `TreeMap` is lost even if the undone hold only went through it. A `remove` is also refused if a consumer has taken its element for good, and the iterator is older than an undoing.
-An iterator that a method reference or reflection has made counts as older. Such a call's `setValue` on a map of its own is refused too.
+An iterator that a method reference or reflection has made counts as older. Such a call's `setValue` on a map of its own [can be refused too](local-entry-is-refused.md).
 Each `iterator()` and `next()` reads one more flag, and each iterator of a queue that has had an undoing gets a weak reference. Neither was timed.
 By the code, an iterator passes for a later one if its thread stalls between making and reporting it, for the whole hold and its undoing.

@@ -15,7 +15,7 @@ that field. If it has, the object fails over (`LateChanges.encoding`).
 
 **Test.** `UndoneReadsTest`, whose first case failed before. The find's script held in three runs, before the fix was confined to transactions.
 
-**Cost.** That failover fails the other threads in the object. It also comes if the call's change does not depend on what it had read.
+**Cost.** That failover fails the other threads in the object. It also comes if the call's change [does not depend on what it had read](locked-bystander-fails.md).
 In one run of that script it came once, beside 6 failovers for a failed call's late change. It had come 49 times while calls that had already failed still counted.
 
 **Left,** by the code: a field that only a permit, a stamp or a `Lock` that is kept between calls guards.

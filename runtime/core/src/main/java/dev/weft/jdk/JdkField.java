@@ -120,6 +120,16 @@ public enum JdkField {
 
     // Sorted, immutable and other collections
     TREE_MAP_MOD_COUNT(TreeMap.class, "modCount", int.class),
+    HASH_MAP_MOD_COUNT(HashMap.class, "modCount", int.class),
+    HASH_ITERATOR_MAP("java.util.HashMap$HashIterator", "this$0", HashMap.class),
+    HASH_ITERATOR_LAST("java.util.HashMap$HashIterator", "current", Object.class),
+    HASH_ITERATOR_MOD_COUNT("java.util.HashMap$HashIterator", "expectedModCount", int.class),
+    LINKED_HASH_ITERATOR_MAP("java.util.LinkedHashMap$LinkedHashIterator", "this$0", LinkedHashMap.class),
+    LINKED_HASH_ITERATOR_LAST("java.util.LinkedHashMap$LinkedHashIterator", "current", Object.class),
+    LINKED_HASH_ITERATOR_MOD_COUNT("java.util.LinkedHashMap$LinkedHashIterator", "expectedModCount", int.class),
+    TREE_ITERATOR_MAP("java.util.TreeMap$PrivateEntryIterator", "this$0", TreeMap.class),
+    TREE_ITERATOR_LAST("java.util.TreeMap$PrivateEntryIterator", "lastReturned", Object.class),
+    TREE_ITERATOR_MOD_COUNT("java.util.TreeMap$PrivateEntryIterator", "expectedModCount", int.class),
     TREE_MAP_COMPARATOR(TreeMap.class, "comparator", Comparator.class),
     TREE_SET_MAP(TreeSet.class, "m", Map.class),
     SKIP_LIST_MAP_COMPARATOR(ConcurrentSkipListMap.class, "comparator", Comparator.class),

@@ -5,6 +5,7 @@ import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Identity;
 import dev.weft.thread.state.Frame;
 import dev.weft.values.jdk.MapNodes;
+import dev.weft.values.undo.MapIterators;
 import dev.weft.values.undo.QueueIterators;
 import java.lang.ref.WeakReference;
 import java.util.ConcurrentModificationException;
@@ -39,6 +40,12 @@ public final class LostPlaces {
     /** It is not volatile, since each loop over an iterator reads it. A change looks at {@link #any}. */
     private static boolean anyInAQueue;
 
+    /** It is {@link #any} for those loops. To miss it costs only a refusal. */
+    private static boolean anyAtAll;
+
+    /** The map's iterator that the thread advanced last, in a call that may have a lost entry. */
+    private static final ThreadLocal<WeakReference<Object>> WALKING = new ThreadLocal<>();
+
     private LostPlaces() {}
 
     /** Comes before the body is put back to a save, but for those fields. */
@@ -47,6 +54,7 @@ public final class LostPlaces {
             return;
         }
         any = true;
+        anyAtAll = true;
         for (Object part : Parts.partsNow(identity)) {
             if (part instanceof Queue && (Parts.fieldsOf(part) == 0 || (Parts.fieldsOf(part) & ~keep) != 0)) {
                 anyInAQueue = true;
@@ -59,6 +67,24 @@ public final class LostPlaces {
 
     public static boolean anyInAQueue() {
         return anyInAQueue;
+    }
+
+    public static boolean anyAtAll() {
+        return anyAtAll;
+    }
+
+    /** Comes before the {@code next} of one of the {@link MapIterators}. */
+    public static void advancingInAMap(Object iterator) {
+        Frame frame = CurrentThreads.frame();
+        if (frame != null && frame.mayHaveLostEntry()) {
+            WALKING.set(new WeakReference<>(iterator));
+        }
+    }
+
+    private static boolean isStillInItsMap(Object entry) {
+        WeakReference<Object> walking = WALKING.get();
+        Object iterator = walking == null ? null : walking.get();
+        return iterator != null && MapIterators.standsAt(iterator, entry);
     }
 
     /** Follows the making of one of the {@link QueueIterators}. */
@@ -106,7 +132,10 @@ public final class LostPlaces {
         }
     }
 
-    /** An entry does not name its map, and one that a hold removed before the parts were claimed has no claim. So only the state's pass. */
+    /**
+     * An entry does not name its map, and one that a hold removed before the parts were claimed has no claim. So only the state's pass,
+     * and one that an iterator shows to be in its map, unless that whole map may have left the state.
+     */
     static void changingIfEntry(@Nullable Object entry) {
         if (!any || !(entry instanceof Map.Entry)) {
             return;
@@ -116,6 +145,7 @@ public final class LostPlaces {
                 && frame.mayHaveLostEntry()
                 && MapNodes.isNode(entry)
                 && !frame.isInDeletedBody()
+                && (frame.mayHaveLostMap() || !isStillInItsMap(entry))
                 && !Parts.isClaimed(entry)
                 && !Parts.partsNow(Identity.require(frame.body())).contains(entry)) {
             throw new RefusedError("A map's entry may not be changed here: writes to " + frame.ref()

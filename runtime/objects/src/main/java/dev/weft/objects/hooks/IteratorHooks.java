@@ -1,6 +1,7 @@
 package dev.weft.objects.hooks;
 
 import dev.weft.objects.barrier.LostPlaces;
+import dev.weft.values.undo.MapIterators;
 import dev.weft.values.undo.QueueIterators;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,9 @@ public final class IteratorHooks {
     public static void takingNext(@Nullable Object iterator) {
         if (LostPlaces.anyInAQueue() && iterator != null && QueueIterators.isOfAnArrayDeque(iterator)) {
             LostPlaces.advancing(iterator);
+        }
+        if (LostPlaces.anyAtAll() && iterator != null && MapIterators.includes(iterator)) {
+            LostPlaces.advancingInAMap(iterator);
         }
     }
 }

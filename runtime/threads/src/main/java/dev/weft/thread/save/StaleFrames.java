@@ -38,6 +38,9 @@ final class StaleFrames {
             if ((frame.walked & (isSavers ? undone : replaced.withEntries())) != 0
                     && (frame.valuesInHand() == null || (isSavers && mayHold(frame, replaced)))) {
                 frame.markMayHaveLostEntry();
+                if (isSavers) {
+                    frame.markMayHaveLostMap();
+                }
             }
         }
     }

@@ -44,6 +44,9 @@ public final class Frame extends FrameStack {
     /** Writes here have been undone, and the call may have an entry that they removed. The saver sets this. */
     private volatile boolean mayHaveLostEntry;
 
+    /** It may even have a whole map that they removed. Only the saver's calls go on with one, so this is for its own thread. */
+    private boolean mayHaveLostMap;
+
     /** How many other objects the thread is the saver of, in operations that this call has asked for; see {@link Snapshots}. */
     int savesElsewhere;
 
@@ -209,6 +212,14 @@ public final class Frame extends FrameStack {
 
     public void markMayHaveLostEntry() {
         mayHaveLostEntry = true;
+    }
+
+    public void markMayHaveLostMap() {
+        mayHaveLostMap = true;
+    }
+
+    public boolean mayHaveLostMap() {
+        return mayHaveLostMap;
     }
 
     public boolean mayHaveLostEntry() {

@@ -75,3 +75,26 @@ Leads of that round that nobody has followed:
 - Once, after `restore --allow-missing-classes`, `check-app` refused the unchanged jar.
 - By the code, a node that never met a restarted node counts it with its old version once it is down, and may then drop a newly saved field (`NodeVersions.isSame`).
 - By the code, `status --wait` can say ready before a restarted machine without a controller has joined.
+
+## A fourth round, on a60d78ef
+
+| part | finds | what held |
+| --- | --- | --- |
+| the core (`record4`) | 5, of which 2 lost a write. One of those came with the fix of `design/11`, which was taken back | 167,000 recorded operations under 204 faults. On idle cores about 600 signals and 35 errors were in time; on busy ones 26 signals were late, at up to 1.8 s |
+| clients (`client4`) | 10, of which 9 were new since 0.5.0. None lost a saved write | about 290 cases of callbacks in three languages; 4,319 timer operations and 9,820 callbacks under faults |
+| the operator's tools (`tools4`) | 3, of which 1 lost a write | 344 programs on four mixes of this code and 0.5.0; an upgrade under load and faults; backup, roll and restore at 90% of the memory |
+
+Four more models tried to break the fixes that followed (`again4`, `core5`, `eras5`, `brim5`). They made 17 finds, and the fixes had caused 15.
+Three fixes were taken back for that: the [restart beside a dead controller](bugs/restart-beside-a-dead-controller.md), the [room for opening large objects](bugs/uncounted-memory.md), and the guard on a [kept argument](bugs/kept-argument.md).
+Nobody has tried to break the repairs of the others. So each round of fixes has brought new bugs that the suite missed, and this one probably has more.
+
+Five of the six repairs that had no test now have one, in `SavesBeforeSignalsTest`. `SeededTest` failed once in CI, and that was [a real bug](bugs/failed-givers-bystander.md).
+
+Leads that nobody has followed:
+
+- One `interrupt()` did not end its thread within 7 s, while its client joined during a cut and a drain. About 46,000 aimed signals did not repeat it.
+- An HTTP result with `"@class"` gets 400 when it is sent back as an argument. A result with Kotlin's `withDefault` map, or an `Optional` with its own serializer, is refused.
+- By the code, a Kotlin default that is worked out in its object reads the node's statics if it calls a method of a part or an argument.
+- By the code, a `try` with a `finally` inside another `finally` can count one release of a permit twice.
+- By the code, a call that has long been idle, or a callback that completes a future for each element, can still save quadratically.
+- `BackupExports.beforeWrite` is outside the memory budget.

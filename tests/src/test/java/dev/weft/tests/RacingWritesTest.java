@@ -165,10 +165,16 @@ class RacingWritesTest {
             Gates.open(gate);
         }
 
+        void addUnderALockAndStay(String gate) {
+            addUnderALock(gate);
+            Gates.await(gate + " undone");
+        }
+
         synchronized void drainAndSpoil(String gate) {
             drain();
             Gates.stopAt(gate);
             drain();
+            Gates.await(gate + " may spoil");
             spoiler = new ThreadLocal<>();
         }
 
@@ -377,8 +383,30 @@ class RacingWritesTest {
             LogicalThread<?> holder = start(() -> desk.drainAndSpoil(name));
             desk.await(name);
             start(() -> desk.addUnderALock(name)).join(EVENTUALLY);
+            desk.open(name + " may spoil");
             assertThatThrownBy(() -> holder.join(EVENTUALLY)).hasCauseInstanceOf(RefusedError.class);
             assertThat(desk.show()).contains("free");
+        }
+    }
+
+    /** Each write must stay. Only then is it asked whether the calls have ended well. */
+    @Test
+    @KnownBug(value = "saved-call-fails", failsWith = "ExecutionException: .* when writes there were undone")
+    void soItDoesIfThatCallIsStillInsideAtTheUndoing() throws Exception {
+        List<LogicalThread<?>> adders = new ArrayList<>();
+        for (int round = 0; round < 20; round++) {
+            String name = gate + round;
+            Desk desk = Weft.get(Desk.class, name);
+            desk.open(name + " may spoil");
+            LogicalThread<?> holder = start(() -> desk.drainAndSpoil(name));
+            desk.await(name);
+            adders.add(start(() -> desk.addUnderALockAndStay(name)));
+            assertThatThrownBy(() -> holder.join(EVENTUALLY)).hasCauseInstanceOf(RefusedError.class);
+            assertThat(desk.show()).contains("free");
+            desk.open(name + " undone");
+        }
+        for (LogicalThread<?> adder : adders) {
+            adder.join(EVENTUALLY);
         }
     }
 

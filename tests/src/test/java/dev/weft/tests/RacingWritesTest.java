@@ -29,6 +29,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
@@ -38,6 +39,8 @@ import org.junit.jupiter.api.Test;
 /** A call without the monitor runs at the very time that a holder does, or while the state cannot be saved. */
 @OnCluster
 class RacingWritesTest {
+    private static final String FAILED_ADDERS = "adders that the undoing has failed";
+
     /** Threads meet here without blocking, so that the runtime sees no pause. */
     private static final class Gates {
         private static final Set<String> OPEN = ConcurrentHashMap.newKeySet();
@@ -382,32 +385,53 @@ class RacingWritesTest {
             Desk desk = Weft.get(Desk.class, name);
             LogicalThread<?> holder = start(() -> desk.drainAndSpoil(name));
             desk.await(name);
-            start(() -> desk.addUnderALock(name)).join(EVENTUALLY);
-            desk.open(name + " may spoil");
+            try {
+                start(() -> desk.addUnderALock(name)).join(EVENTUALLY);
+            } finally {
+                desk.open(name + " may spoil");
+            }
             assertThatThrownBy(() -> holder.join(EVENTUALLY)).hasCauseInstanceOf(RefusedError.class);
             assertThat(desk.show()).contains("free");
         }
     }
 
-    /** Each write must stay. Only then is it asked whether the calls have ended well. */
     @Test
-    @KnownBug(value = "saved-call-fails", failsWith = "ExecutionException: .* when writes there were undone")
+    @KnownBug(value = "saved-call-fails", failsWith = FAILED_ADDERS, racy = true)
+    void soItDoesIfThatCallsReturnRacesTheUndoing() throws Exception {
+        addBesideAnUndoing(Desk::addUnderALock);
+    }
+
+    @Test
+    @KnownBug(value = "saved-call-fails", failsWith = FAILED_ADDERS)
     void soItDoesIfThatCallIsStillInsideAtTheUndoing() throws Exception {
-        List<LogicalThread<?>> adders = new ArrayList<>();
+        addBesideAnUndoing(Desk::addUnderALockAndStay);
+    }
+
+    /** Each write must stay. Only then is it asked whether the calls have ended well. */
+    private void addBesideAnUndoing(BiConsumer<Desk, String> add) throws Exception {
+        int failed = 0;
         for (int round = 0; round < 20; round++) {
             String name = gate + round;
             Desk desk = Weft.get(Desk.class, name);
             desk.open(name + " may spoil");
             LogicalThread<?> holder = start(() -> desk.drainAndSpoil(name));
             desk.await(name);
-            adders.add(start(() -> desk.addUnderALockAndStay(name)));
-            assertThatThrownBy(() -> holder.join(EVENTUALLY)).hasCauseInstanceOf(RefusedError.class);
+            LogicalThread<?> adder = start(() -> add.accept(desk, name));
+            try {
+                assertThatThrownBy(() -> holder.join(EVENTUALLY)).hasCauseInstanceOf(RefusedError.class);
+                assertThat(desk.show()).contains("free");
+            } finally {
+                desk.open(name + " undone");
+            }
+            try {
+                adder.join(EVENTUALLY);
+            } catch (ExecutionException e) {
+                assertThat(e).hasMessageMatching(".*it was inside .* when writes there were undone");
+                failed++;
+            }
             assertThat(desk.show()).contains("free");
-            desk.open(name + " undone");
         }
-        for (LogicalThread<?> adder : adders) {
-            adder.join(EVENTUALLY);
-        }
+        assertThat(failed).as(FAILED_ADDERS).isZero();
     }
 
     @Test

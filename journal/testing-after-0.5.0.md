@@ -89,7 +89,7 @@ Three fixes were taken back for that: the [restart beside a dead controller](bug
 Nobody has tried to break the repairs of the others. So each round of fixes has brought new bugs that the suite missed, and this one probably has more.
 
 At the start of this round, 282 of the 306 earlier finds' scripts held, on a busy machine. Of the 22 that showed, 21 were listed bugs and one compares speeds. Two could not judge: one for the load, and one since its proxy is now refused.
-The roll from 0.5.0 passed, and 84 of 85 mutants were caught; see [the last](bugs/undoing-strands-a-waiter.md). The tests that are tagged `long` or `root` were not run as a whole.
+The roll from 0.5.0 passed, then and on the release's code. Of 85 mutants, 83 were caught, all but two on the earlier code. [One was missed](bugs/undoing-strands-a-waiter.md), and the run of `forgets-a-decision-early` was cut off. The tests that are tagged `long` or `root` were not run as a whole.
 
 Five of the six repairs that had no test now have one, in `SavesBeforeSignalsTest`. `SeededTest` failed once in CI, and that was [a real bug](bugs/failed-givers-bystander.md).
 

@@ -57,7 +57,8 @@ final class Teller {
     }
 
     private void transfer(long op, RandomGenerator random) throws InterruptedException, ExecutionException {
-        if (openId == null) {
+        boolean isRepeat = openId != null;
+        if (!isRepeat) {
             openId = random.nextBoolean() ? session.keys.key(op) : null;
             most++;
         }
@@ -80,8 +81,12 @@ final class Teller {
                     || e.getCause() instanceof CancellationException)) {
                 throw e;
             }
-            openId = null;
-            most--;
+            // A signal can end a repeat before it has learnt that an earlier try committed. Only a body that ran shows
+            // that none did.
+            if (!isRepeat || e.getCause() instanceof Declined) {
+                openId = null;
+                most--;
+            }
             return;
         }
         session.record(new Event.Counted(op, "the teller's transfers", least + 1, most, counts.getFirst()));

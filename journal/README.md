@@ -18,6 +18,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Timers, retries and the test session](timers.md)
 - [Keeping the time limits on cold, busy nodes](time-limits.md)
 - [Pacing the start of threads](admission.md)
+- [A frame as bytes](frame-bytes.md)
 
 ## Values and weaving
 
@@ -37,6 +38,7 @@ Each file records one design decision: the problem, the options with their numbe
 ## Saving
 
 - [One log that holds its own snapshots](storage.md)
+- [The node's log, format 4](log-format-4.md)
 - [Tables outside the heap](tables.md)
 - [Replication: the map names the voters, the copies settle the contents](replication.md)
 - [Taking the save off the lock's path](overlapped-saves.md)
@@ -63,6 +65,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 ## Speed
 
+- [Where the time goes at full size](full-size.md)
 - [The baseline](baseline.md)
 - [Timing `peak` without hiding half of each plan](bench.md)
 - [The cost of a hop](hot-path.md)

@@ -1,0 +1,61 @@
+# Where the time goes at full size
+
+## Release 0.6.0
+
+`peak` at f70612c7, on 2027-01-10, one run each. Virtual machines of 2 cores ran four nodes each, beside 3 controllers and 8 clients of 4 cores. Their network is a tunnel that runs on
+their own cores, with a round trip of 2 ms or more. Their hosts withhold CPU, and sets of machines differ by up to twice.
+
+### 400 nodes on 100 machines, 2,000,000 objects, 7,700 plans a second
+
+The limit is `bench/floor`, which sends only the messages and makes the syncs, on the same machines: the median of three runs of 12 s. `direct` is a variant whose returns skip the facilities.
+
+| a plan | typical, ms | slowest 1% | machines' CPU, ms | packets | late interrupts; failed plans |
+| --- | --- | --- | --- | --- | --- |
+| **the limit:** `direct` | 32 (31 to 37) | 132 (127 to 177) | 9.5 | 34 | |
+| the floor, `overlap` | 57 (46 to 61) | 239 (227 to 275) | 10.5 | 46 | |
+| Weft, 80 quiet seconds | **104** | **448** | 14.3 | 47 | 169; 0 |
+| the 30 s after a machine falls silent | 133 | 839 | | | 191; 3,235, the last after 4.2 s |
+| 50 s with five machines starved for 300 ms in each 600 | 149 | 1,002 | | | 1,039; 0 |
+| the 68 s drain of one machine | 110 | 736 | | | 198; **1,451** |
+| all 310 s | 120 | 809 | | | 1,907 of 238,637 |
+| offered 11,550, with 420,000 objects; 11,120 were done | 255 | 16,720 | | | 863 in 30 s; 0 |
+
+The four phases are medians of the clients' 5 s samples. Every counter was right.
+
+| phase, s | half of the machines | 90% | the last |
+| --- | --- | --- | --- |
+| joining a new cluster, which is ready at 24 | 12 | 16 | 21 |
+| the same for 960 nodes, ready at 40 | 13 | 16 | 29 |
+
+| of a machine's 2 cores, in a quiet minute | median | 90% | the most |
+| --- | --- | --- | --- |
+| computing: Weft's own code, of which the collector and the compiler are 0.05 | 0.37 | | |
+| sending: the tunnel and its kernel threads | 0.58 | 0.68 | 0.72 |
+| sending: the carriers in the kernel | 0.11 | 0.12 | 0.13 |
+| disk: the log's threads in the kernel, and idle with a disk busy | 0.10 | | |
+| withheld by the host | 0.19 | 0.52 | 1.00 |
+| idle, waiting for messages | 0.60 | 0.85 | 0.95 |
+| *beside those:* carriers that are ready, and wait for a core | 0.62 | 1.14 | 2.03 |
+
+**A plan mostly waits for hops.** Between its shipment and its quote, there and back, it spends a mean of 93 ms in 14 hops. Its methods run for 2.4 ms of that, and wait 0.2 ms for locks.
+A carrier waits 1.6 times as long for a core as it runs.
+
+**The last were last because their machines were slow.** The three whose carriers waited most had 0.8 to 1.0 cores withheld, and at most 1.2 times the median's packets. Weft left their shards there.
+
+**The controllers were nearly full.** The leader sent 100 MB/s, as much as all 100 machines together, and its loop was 78% busy. Each busy shard's saved stamp went to every member twice a second.
+
+### 960 nodes on 240 machines, 420,000 objects: both runs collapsed
+
+| | f70612c7 | With saved stamps kept out of the view, on other machines |
+| --- | --- | --- |
+| the start | sound | 502 leases lost and 124 links called broken; ready after 58 s |
+| the leader sent | 150 to 380 MB/s | 1 to 8 MB/s under load |
+| it carried | under a third of the rate | all 7,700 for two minutes: p50 131 ms, p99 839, 24 ms of CPU and 58 packets a plan |
+| what set it off | the leader's own traffic | **a change of leader** |
+| in the 4 to 5 minutes afterwards | next to no plans; 17,000 evictions | next to no plans; 12,000 evictions |
+
+Neither began with an injected fault. The planned kills and a 5 s pause of the controllers fell inside the collapse, so they show nothing. The counters could not be read afterwards.
+
+In the second run the hosts withheld up to 2 of a controller's 4 cores. The leader found itself stalled and handed over, twice. Each time all three loops went from about 30% busy to between 73 and 90%
+for some 8 s. **What they do then is not known.** The second time no grant came for 4 s, and every member gave up its incarnation. After the first waves, most evictions for a minute were for "broken" links between
+nodes on full machines, which sent 5,000 packets a second each. A machine's memory grew from 1.9 GB to 3.2 in that time. Stub members show none of this, as they have no peers.

@@ -1,6 +1,7 @@
 package dev.weft.thread.resident;
 
 import dev.weft.model.Ref;
+import dev.weft.store.delta.Edits;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.change.StoredValue;
 import dev.weft.thread.records.RecordSet;
@@ -71,6 +72,13 @@ public final class ShardWriter {
         }
         exports.beforeWrite(shard, ref);
         return wrote(shard, ref, local.shards().patch(shard, ref, patch), followed);
+    }
+
+    /** As {@link #write}, for a value that changes in place. The edits are copied. */
+    public @Nullable RecordSet edit(int shard, Ref ref, Edits edits, RecordSet followed) {
+        byte[] value = Objects.requireNonNull(local.shards().read(shard, ref)).clone();
+        edits.applyTo(value);
+        return write(shard, ref, value, followed);
     }
 
     /** Writes a key that also has private writes. The record is whole, since a rescue may bring it back without those. */

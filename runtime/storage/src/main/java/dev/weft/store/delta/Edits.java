@@ -1,0 +1,150 @@
+package dev.weft.store.delta;
+
+import dev.weft.wire.Bytes;
+import dev.weft.wire.Out;
+import java.util.Arrays;
+
+/**
+ * The bytes that change in place in a small value, whose length stays. It is a reusable buffer, which the store copies into a
+ * record as it is. Later edits overwrite earlier ones.
+ *
+ * <pre>
+ * edit = head:u16 byte+     the head is the offset times eight, plus the count of bytes less one
+ * </pre>
+ *
+ * An edit lies within one <em>word</em>: eight bytes of the value that start at a multiple of eight.
+ */
+public final class Edits {
+    /** No edit reaches past this offset. */
+    public static final int MAX_BYTES = 4096;
+
+    private static final int HEAD_BYTES = 2;
+    private static final int COUNT_BITS = 3;
+    private static final int COUNT_MASK = (1 << COUNT_BITS) - 1;
+
+    private byte[] bytes = new byte[64];
+    private int size;
+
+    public void clear() {
+        size = 0;
+    }
+
+    public boolean isEmpty() {
+        return size == 0;
+    }
+
+    /** Sets one to eight bytes of the value to the low bytes of a little-endian number. */
+    public void set(int offset, long bits, int count) {
+        if (count < 1 || count > Long.BYTES || offset < 0 || offset > MAX_BYTES - count) {
+            throw new IllegalArgumentException("an edit of " + count + " bytes at " + offset);
+        }
+        int inFirstWord = Math.min(count, Long.BYTES - (offset & COUNT_MASK));
+        add(offset, bits, inFirstWord);
+        if (inFirstWord < count) {
+            add(offset + inFirstWord, bits >>> (inFirstWord * Byte.SIZE), count - inFirstWord);
+        }
+    }
+
+    /** Becomes what turns one value into the other. False if their lengths differ, or are over {@link #MAX_BYTES}. */
+    public boolean between(byte[] before, byte[] after) {
+        return between(before, before.length, after);
+    }
+
+    /** The same, from the value that the array begins with. */
+    public boolean between(byte[] before, int length, byte[] after) {
+        size = 0;
+        if (length != after.length || length > MAX_BYTES) {
+            return false;
+        }
+        for (int at = 0; at < length; at += Long.BYTES) {
+            int same = Arrays.mismatch(before, at, length, after, at, length);
+            if (same < 0) {
+                break;
+            }
+            int first = at + same;
+            at = first & ~COUNT_MASK;
+            long word = word(after, length, at);
+            // A record is logged about ten times, and a changed number mostly keeps its high bytes.
+            int end = at + Long.BYTES - Long.numberOfLeadingZeros(word ^ word(before, length, at)) / Byte.SIZE;
+            add(first, word >>> ((first - at) * Byte.SIZE), end - first);
+        }
+        return true;
+    }
+
+    /** The word at that offset, with zeros past the value's end. */
+    private static long word(byte[] value, int length, int at) {
+        if (at <= length - Long.BYTES) {
+            return Bytes.i64(value, at);
+        }
+        long word = 0;
+        for (int i = length - 1; i >= at; i--) {
+            word = word << Byte.SIZE | (value[i] & 0xFF);
+        }
+        return word;
+    }
+
+    private void add(int offset, long bits, int count) {
+        int at = size;
+        if (at > bytes.length - HEAD_BYTES - Long.BYTES) {
+            bytes = Arrays.copyOf(bytes, 2 * bytes.length);
+        }
+        byte[] to = bytes;
+        Bytes.setI32(to, at, offset << COUNT_BITS | (count - 1));
+        Bytes.setI64(to, at + HEAD_BYTES, bits);
+        size = at + HEAD_BYTES + count;
+    }
+
+    public int size() {
+        return size;
+    }
+
+    public void write(Out out) {
+        out.raw(bytes, 0, size);
+    }
+
+    /** Changes the value in place. */
+    public void applyTo(byte[] value) {
+        apply(bytes, 0, size, value);
+    }
+
+    // The rest reads encoded edits.
+
+    /** Changes the value in place, or throws an IllegalArgumentException and leaves it partly changed. */
+    public static void apply(byte[] edits, int from, int to, byte[] value) {
+        for (int at = from; at < to; ) {
+            int head = head(edits, at, to, value.length);
+            System.arraycopy(edits, at + HEAD_BYTES, value, offset(head), count(head));
+            at = next(at, head);
+        }
+    }
+
+    /** The head of the edit that starts there. One that does not fit its input, its word or the value is an IllegalArgumentException. */
+    public static int head(byte[] edits, int at, int end, int valueLength) {
+        int head = at + HEAD_BYTES > end ? -1 : (edits[at] & 0xFF) | (edits[at + 1] & 0xFF) << Byte.SIZE;
+        int offset = head >>> COUNT_BITS;
+        int count = (head & COUNT_MASK) + 1;
+        if (at + HEAD_BYTES + count > end
+                || offset + count > valueLength
+                || (offset & COUNT_MASK) + count > Long.BYTES) {
+            throw malformed();
+        }
+        return head;
+    }
+
+    public static int offset(int head) {
+        return head >>> COUNT_BITS;
+    }
+
+    public static int count(int head) {
+        return (head & COUNT_MASK) + 1;
+    }
+
+    /** Where the edit after the one that starts there would start. Its own bytes end there. */
+    public static int next(int at, int head) {
+        return at + HEAD_BYTES + count(head);
+    }
+
+    private static IllegalArgumentException malformed() {
+        return new IllegalArgumentException("malformed change: an edit does not fit its value");
+    }
+}

@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.weft</groupId>
   <artifactId>weft-parent</artifactId>
-  <version>0.6.0</version>
+  <version>0.7.0</version>
   <packaging>pom</packaging>
   <name>Weft</name>
   <description>A Java runtime in which one logical thread spans machines.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.weft</groupId>
     <artifactId>weft-parent</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>weft-agent</artifactId>
   <description>One jar that makes a user's own JVM a client. Its libraries are renamed, so they clash with none of the user's.</description>

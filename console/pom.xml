@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.weft</groupId>
     <artifactId>weft-parent</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>weft-console</artifactId>
   <description>Looks into a running cluster, and serves its HTTP API, metrics and web page. Nodes load none of it.</description>

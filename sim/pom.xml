@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.weft</groupId>
     <artifactId>weft-parent</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>weft-sim</artifactId>
   <description>A whole cluster in one thread, with a fake clock, network and disk, replayed from a seed.</description>

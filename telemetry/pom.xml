@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.weft</groupId>
     <artifactId>weft-parent</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>weft-telemetry</artifactId>
   <description>Carries OpenTelemetry's context and SLF4J's MDC with a logical thread. Applications add it to their own jars.</description>

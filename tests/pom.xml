@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.weft</groupId>
     <artifactId>weft-parent</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>weft-tests</artifactId>
   <description>Tests on real clusters of real processes. They need the installation that `mvn package` lays out.</description>

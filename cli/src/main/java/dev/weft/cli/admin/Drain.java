@@ -3,7 +3,6 @@ package dev.weft.cli.admin;
 import dev.weft.cli.common.Console;
 import dev.weft.local.Progress;
 import dev.weft.local.UserError;
-import dev.weft.membership.Levels;
 import dev.weft.membership.client.Admin;
 import dev.weft.membership.protocol.ClusterStatus;
 import dev.weft.membership.protocol.ClusterStatus.MemberInfo;
@@ -74,9 +73,6 @@ final class Drain {
     /** For nodes that will be back. Returns when all that can safely leave them has left. */
     void prepareStop(List<String> nodes) throws InterruptedException {
         ClusterStatus status = admin.status(Tool.ANSWER_LIMIT);
-        if (status.level() == Levels.FIRST) {
-            throw new UserError(Levels.FINALIZE_FIRST);
-        }
         List<MemberInfo> stopping = nodes(status).stream()
                 .filter(node -> nodes.contains(node.profile().name()))
                 .toList();

@@ -159,7 +159,6 @@ public final class MachineCommand implements Callable<Integer> {
             System.out.println(line);
             signal.printed(line);
         });
-        Path note = dataDir(machine(here) + ".drained");
         JvmExit.add(() -> {
             if (drainSeconds > 0 && nodes > 0) {
                 StopDrain.run(dir.path, nodeNames, Duration.ofSeconds(drainSeconds));
@@ -169,7 +168,6 @@ public final class MachineCommand implements Callable<Integer> {
             Runtime.getRuntime().halt(0);
         });
         commands.forEach(supervisor::add);
-        Thread.ofPlatform().name("take-back").daemon().start(() -> DrainNote.takeBack(config, note, nodeNames));
         unplaced.forEach(address -> Console.say("cannot find the host of the controller " + address
                 + " now; it will be started here if it turns out to be this machine"));
         while (!unplaced.isEmpty()) {

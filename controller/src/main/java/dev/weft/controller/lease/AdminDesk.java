@@ -75,11 +75,7 @@ final class AdminDesk {
             case RAISE_LEVEL -> new Command.RaiseLevel(Integer.parseInt(ask.subject()));
             case CONDEMN -> new Command.Condemn(ThreadId.parse(ask.subject()), ask.reason());
         };
-        String objection = switch (command) {
-            case Command.RaiseLevel raise -> whyControllersLack(raise.level());
-            case Command.PrepareStop _ when state.level() < Levels.SECOND -> Levels.FINALIZE_FIRST;
-            case null, default -> "";
-        };
+        String objection = command instanceof Command.RaiseLevel raise ? whyControllersLack(raise.level()) : "";
         if (!objection.isEmpty()) {
             session.send(new FromController.Refuse(objection));
         } else if (command == null) {

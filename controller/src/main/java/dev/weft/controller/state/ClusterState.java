@@ -91,8 +91,12 @@ public final class ClusterState implements Writable {
         return step.publish();
     }
 
-    /** Makes this the first state of a new era. It may be older than what members have seen, so none of them stays. */
+    /**
+     * Makes this the first state of a new era. It may be older than what members have seen, so none of them stays.
+     * With no member left, a level that this build no longer speaks can rise. That is how a stopped cluster of any release opens.
+     */
     public void beginEra() {
+        level = Math.max(level, Levels.OWN.oldest());
         placer.beginEra();
         Step step = new Step(this);
         step.forgetEverybody(view.epoch(), "a majority of the controllers restarted");

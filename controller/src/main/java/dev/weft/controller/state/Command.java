@@ -157,7 +157,7 @@ public sealed interface Command extends Writable {
         }
     }
 
-    /** Marks a node as {@linkplain dev.weft.placement.Node#stopping stopping}. It is logged only from the second level on. */
+    /** Marks a node as {@linkplain dev.weft.placement.Node#stopping stopping}. */
     record PrepareStop(long incarnation) implements Command {
         @Override
         public void write(Out out) {

@@ -63,4 +63,15 @@ class LevelStepTest {
         assertThat(join(NOW, NOW)).singleElement().asString().contains("has been finalized");
         assertThat(state.members()).hasSize(1);
     }
+
+    @Test
+    void aStoppedClusterOpensAtTheOldestLevelThatIsStillSpoken() {
+        state.level = Levels.FIRST;
+        state.beginEra();
+        assertThat(state.level()).isEqualTo(Levels.OWN.oldest());
+
+        state.level = NOW + 1;
+        state.beginEra();
+        assertThat(state.level()).isEqualTo(NOW + 1);
+    }
 }

@@ -12,14 +12,8 @@ public record Levels(int oldest, int newest) implements Writable {
     /** The level of a cluster that was made before there were any. */
     public static final int FIRST = 1;
 
-    /** The level of all that 0.5.0 cannot read. {@code docs/formats.md} lists that. */
-    public static final int SECOND = 2;
-
     /** A release that changes a message or a stored format raises the newest, and keeps speaking the last release's. */
-    public static final Levels OWN = new Levels(FIRST, SECOND);
-
-    public static final String FINALIZE_FIRST =
-            "the cluster still speaks the level of an earlier release; run `weft upgrade finalize`";
+    public static final Levels OWN = new Levels(3, 3);
 
     public boolean has(int level) {
         return oldest <= level && level <= newest;
@@ -31,7 +25,7 @@ public record Levels(int oldest, int newest) implements Writable {
                 + (oldest == newest ? "only " + newest : oldest + " to " + newest)
                 + (level > newest
                         ? ": an upgrade has been finalized, so run the later release"
-                        : ": upgrade by way of the releases in between, and run `weft upgrade finalize` after each");
+                        : ": stop the whole cluster and start it on this release, or roll in the releases in between");
     }
 
     public static Levels read(In in) {

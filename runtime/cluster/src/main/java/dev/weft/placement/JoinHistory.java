@@ -17,9 +17,6 @@ import java.util.List;
 public record JoinHistory(long since, List<Line> lines) implements Writable {
     private static final int VERSION = 2;
 
-    /** It lacks {@link Line#servedAt}, which is never set at the first level. */
-    private static final int FIRST_LEVELS_VERSION = 1;
-
     /** The parts of an {@link Entry} that must never go back. Nodes are named, as ids are forgotten with the map. */
     public record Line(
             int shard,
@@ -115,8 +112,7 @@ public record JoinHistory(long since, List<Line> lines) implements Writable {
 
     @Override
     public void write(Out out) {
-        boolean hasTimes = lines.stream().anyMatch(line -> line.servedAt != 0);
-        out.u8(hasTimes ? VERSION : FIRST_LEVELS_VERSION).varint(since).varint(lines.size());
+        out.u8(VERSION).varint(since).varint(lines.size());
         for (Line line : lines) {
             out.varint(line.shard)
                     .varint(line.term)
@@ -125,9 +121,7 @@ public record JoinHistory(long since, List<Line> lines) implements Writable {
                     .varint(line.replicaSetVersion);
             out.u8(line.voters.size());
             line.voters.forEach(out::string);
-            if (hasTimes) {
-                out.varint(line.servedAt);
-            }
+            out.varint(line.servedAt);
         }
     }
 }

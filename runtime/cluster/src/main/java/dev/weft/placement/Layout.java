@@ -20,9 +20,6 @@ public final class Layout implements ShardMap {
 
     private static final int VERSION = 5;
 
-    /** It lacks only {@link Node#stopping} and {@link Entry#servedAt}, which are never set at the first level. */
-    private static final int FIRST_LEVELS_VERSION = 4;
-
     private final Node[] nodes;
     private final Entry[] entries;
     private final int closed;
@@ -212,18 +209,16 @@ public final class Layout implements ShardMap {
                 .toList();
     }
 
-    /** The latest {@link Entry#servedAt}, which is 0 at the first level. */
+    /** The latest {@link Entry#servedAt}, or 0. */
     long lastServedAt() {
         return Arrays.stream(entries).mapToLong(Entry::servedAt).max().orElse(0);
     }
 
     /** Writes what changed after that epoch; with 0, everything. */
     public void writeSince(long epoch, Out out) {
-        boolean needsNewest = lastServedAt() != 0 || Arrays.stream(nodes).anyMatch(Node::stopping);
-        int version = needsNewest ? VERSION : FIRST_LEVELS_VERSION;
-        out.u8(version).varint(nodes.length).varint(entries.length);
+        out.u8(VERSION).varint(nodes.length).varint(entries.length);
         writeChanged(nodes, Node::revision, Node::write, epoch, out);
-        writeChanged(entries, Entry::changed, (entry, to) -> entry.write(to, version), epoch, out);
+        writeChanged(entries, Entry::changed, Entry::write, epoch, out);
     }
 
     /** Reads what {@link #writeSince} wrote for this layout's epoch or an earlier one. */

@@ -36,8 +36,8 @@ import org.jspecify.annotations.Nullable;
  * greeting still sends its own, so that the dialler can name the difference.
  */
 final class Handshake {
-    /** It stays as it is, so that releases can be rolled. A change to a message takes a new level of the cluster instead. */
-    static final int WIRE_VERSION = 7;
+    /** It rises only with a release that cannot be rolled in. Any other change to a message takes a new level of the cluster. */
+    static final int WIRE_VERSION = 8;
 
     private static final int MAGIC = 0x57454654;
     private static final int NONCE_BYTES = 16;
@@ -149,7 +149,7 @@ final class Handshake {
         UUID cluster = new UUID(greeting.getLong(), greeting.getLong());
         if (version != WIRE_VERSION) {
             return "the other end speaks wire version " + version + " and this process " + WIRE_VERSION
-                    + "; run releases of Weft with the same wire version";
+                    + "; these releases of Weft cannot run together, so stop every process and client, and start them on one";
         }
         if (!cluster.equals(keys.cluster)) {
             return "the other end belongs to cluster " + cluster + " and this process to " + keys.cluster

@@ -35,8 +35,7 @@ public final class MemoryCluster implements AutoCloseable {
                         wrapper.apply((ThreadRuntime) runtime),
                         MemoryView.NODE_NAME,
                         KnownClasses.NONE,
-                        carrier,
-                        () -> true);
+                        carrier);
                 return space.application();
             });
             client = members.joinClient(_ -> space().application());

@@ -1,6 +1,5 @@
 package dev.weft.replication;
 
-import dev.weft.membership.Levels;
 import dev.weft.placement.Layout;
 import dev.weft.placement.Node;
 import dev.weft.store.memory.MemoryBudget;
@@ -128,7 +127,7 @@ final class RoomReports implements Room {
     private void look() {
         budget.measure(site.loop.nanoTime());
         long room = Math.min(AMPLE_BYTES, budget.roomForWrites());
-        if (room == 0 && budget.roomForLoads() == 0 && site.level() >= Levels.SECOND) {
+        if (room == 0 && budget.roomForLoads() == 0) {
             room = NONE_FOR_LOADS;
         }
         bytesUntilLook = Math.max(LEAST_BYTES_PER_LOOK, room / 16);

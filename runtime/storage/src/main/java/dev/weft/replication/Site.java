@@ -44,10 +44,6 @@ final class Site {
         return membership.agreedMillis(0);
     }
 
-    int level() {
-        return membership.level();
-    }
-
     /** There is one listener, as a hand-over has one note. */
     void listen(Shards.Listener only) {
         if (listener != null) {

@@ -3,7 +3,6 @@ package dev.weft.replication;
 import static dev.weft.replication.Timeline.MILLI;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weft.membership.Levels;
 import dev.weft.model.Ref;
 import dev.weft.placement.Health;
 import dev.weft.placement.Node;
@@ -27,10 +26,10 @@ class DisksTest {
         cluster.time.run(200 * MILLI);
     }
 
-    /** At the first level no primary reports its saves. The controllers then know as little as they do of the last second's. */
+    /** No report of progress reaches the controllers. They then know as little as they do of the last second's. */
     private void startOneShardUnreported() {
         start(3, 3, 1);
-        cluster.controllers.level = Levels.FIRST;
+        cluster.controllers.hearsProgress = false;
         cluster.time.run(1_000 * MILLI);
     }
 

@@ -1,6 +1,5 @@
 package dev.weft.replication;
 
-import dev.weft.membership.Levels;
 import dev.weft.membership.View;
 import dev.weft.model.Address;
 import dev.weft.model.ThreadId;
@@ -9,6 +8,7 @@ import dev.weft.placement.Layout;
 import dev.weft.placement.Location;
 import dev.weft.placement.Node;
 import dev.weft.placement.Placer;
+import dev.weft.placement.Report;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.util.Collection;
@@ -26,7 +26,7 @@ final class FakeControllers {
     private final Map<Long, FakeNode> members = new TreeMap<>();
 
     Placer placer;
-    int level = Levels.SECOND;
+    boolean hearsProgress = true;
     Snapshot view = new Snapshot(0, 0, 0, Layout.EMPTY);
     private long nextEpoch = 1;
 
@@ -103,7 +103,14 @@ final class FakeControllers {
     }
 
     void report(long incarnation, byte[] reports) {
-        placer.reported(incarnation, reports);
+        Out heard = new Out();
+        for (In in = new In(reports); in.remaining() > 0; ) {
+            Report report = Report.read(in);
+            if (hearsProgress || (report.kind() != Report.Kind.SAVED && report.kind() != Report.Kind.BEGUN)) {
+                report.write(heard);
+            }
+        }
+        placer.reported(incarnation, heard.toBytes());
         time.after(time.delay(), this::commit);
     }
 

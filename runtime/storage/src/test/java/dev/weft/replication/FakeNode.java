@@ -206,11 +206,6 @@ final class FakeNode extends InertMembership implements ThreadlessLoop, Links {
     }
 
     @Override
-    public int level() {
-        return controllers.level;
-    }
-
-    @Override
     public long self() {
         return self;
     }

@@ -1,6 +1,5 @@
 package dev.weft.thread;
 
-import dev.weft.membership.Levels;
 import dev.weft.model.Ref;
 import dev.weft.thread.call.ScanCursor;
 import dev.weft.thread.call.ScanOps;
@@ -73,20 +72,16 @@ public final class ObjectViews {
 
     /** This process holds a line several times over, so none may take more than a share of its heap. */
     private byte[] request(long mostChars) {
-        try (var _ = process.loop().lock()) {
-            return process.membership().level() < Levels.SECOND
-                    ? Reply.EMPTY
-                    : new Out()
-                            .u8(LIMITED)
-                            .varint(Math.min(mostChars, Runtime.getRuntime().maxMemory() / 16))
-                            .toBytes();
-        }
+        return new Out()
+                .u8(LIMITED)
+                .varint(Math.min(mostChars, Runtime.getRuntime().maxMemory() / 16))
+                .toBytes();
     }
 
     /** The longest line that a request's sender takes. It is 0 if the request is a scan's. */
     public static long mostCharsOf(byte[] request) {
         In in = new In(request);
-        return request.length == 0 ? Long.MAX_VALUE : in.u8() == LIMITED ? in.varint() : 0;
+        return in.u8() == LIMITED ? in.varint() : 0;
     }
 
     /** The package and the enclosing classes may be left out, if that leaves one class. */

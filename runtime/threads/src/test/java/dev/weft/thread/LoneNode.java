@@ -186,7 +186,7 @@ final class LoneNode implements AutoCloseable {
             case "horizon" -> Horizon.NONE;
             case "isExpulsionNoticed" -> false;
             case "renewalOverdueNanos" -> -500 * Limits.MILLI; // it has just renewed
-            case "level" -> Levels.SECOND;
+            case "level" -> Levels.OWN.newest();
             case "agreedMillis" -> arguments[0];
             case "toClusterTime", "toLatestClusterTime" -> FOR_EVER;
             case "nanosUntil" -> arguments[0].equals(FOR_EVER) ? TimeUnit.HOURS.toNanos(1) : 0L;

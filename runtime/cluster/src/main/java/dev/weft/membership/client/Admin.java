@@ -84,7 +84,7 @@ public final class Admin implements AutoCloseable {
         ask(new Ask(Verb.DRAIN, node, ""), limit);
     }
 
-    /** See {@link dev.weft.placement.Placer#prepareStop}. Only for a cluster of the second level. */
+    /** See {@link dev.weft.placement.Placer#prepareStop}. */
     public void prepareStop(long incarnation, Duration limit) {
         ask(new Ask(Verb.PREPARE_STOP, Long.toString(incarnation), ""), limit);
     }

@@ -62,7 +62,7 @@ final class Lease {
     }
 
     private record Share(long sentAt, long voters) {
-        static final Share NONE = new Share(NEVER, Grant.UNNAMED);
+        static final Share NONE = new Share(NEVER, 0);
 
         boolean isBackedBy(Share other) {
             return other.voters == voters && other.sentAt >= sentAt;

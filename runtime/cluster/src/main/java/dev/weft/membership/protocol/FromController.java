@@ -17,7 +17,7 @@ public sealed interface FromController extends Writable {
             case 1 -> new Welcome(in.varint());
             case 2 -> new Wait(in.string(), Encodings.list(in, Peer::read));
             case 3 -> new Refuse(in.string());
-            case 4, 11 ->
+            case 11 ->
                 new Grant(
                         in.varint(),
                         in.i64(),
@@ -31,7 +31,7 @@ public sealed interface FromController extends Writable {
                         in.count(),
                         in.count(),
                         new Horizon(in.varint(), new IntOpenHashSet(Encodings.counts(in))),
-                        tag == 4 ? Grant.UNNAMED : in.i64());
+                        in.i64());
             case 5 -> new Evicted(in.string());
             case 6 -> new Whole(in.bytes());
             case 7 -> new Changes(Encodings.list(in, In::bytes));
@@ -97,12 +97,9 @@ public sealed interface FromController extends Writable {
             Horizon horizon,
             long voters)
             implements FromController {
-        /** In place of the voters, at the first level. */
-        public static final long UNNAMED = 0;
-
         @Override
         public void write(Out out) {
-            Encodings.tag(out, voters == UNNAMED ? 4 : 11)
+            Encodings.tag(out, 11)
                     .varint(sentAt)
                     .i64(time)
                     .i64(wallMillis)
@@ -116,9 +113,7 @@ public sealed interface FromController extends Writable {
                     .varint(count)
                     .varint(horizon.round());
             Encodings.counts(out, horizon.excepted());
-            if (voters != UNNAMED) {
-                out.i64(voters);
-            }
+            out.i64(voters);
         }
     }
 

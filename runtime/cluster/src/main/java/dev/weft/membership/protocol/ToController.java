@@ -194,7 +194,6 @@ public sealed interface ToController extends Writable {
             /** Needs no leader: it lets a majority of the controllers choose one without the others. */
             GO_ON_WITH_MAJORITY,
             RAISE_LEVEL,
-            /** From the second level on. */
             PREPARE_STOP;
 
             static Verb of(int ordinal) {

@@ -67,7 +67,7 @@ public final class CallHooks {
     /** Before Kotlin or Scala reads a property of this object, to change it or to pass it back as a default. */
     public static void changingProperty(@Nullable Object target) {
         Identity identity = Identity.of(target);
-        if (identity != null && identity.frame() == null && ObjectSpace.canSendStubs()) {
+        if (identity != null && identity.frame() == null) {
             GuardedResults.announce(identity);
         }
     }
@@ -95,7 +95,7 @@ public final class CallHooks {
     /** Whether Kotlin's stub for default arguments must be sent to this object. */
     public static boolean sendsDefaults(@Nullable Object self) {
         Identity identity = Identity.of(self);
-        return identity != null && identity.frame() == null && ObjectSpace.canSendStubs();
+        return identity != null && identity.frame() == null;
     }
 
     /** Kotlin's stub has worked this default out for that method, and it may have parts of the object in it. */
@@ -115,7 +115,7 @@ public final class CallHooks {
 
     /** Whether a lambda's static body that may get a part of this object must be sent there. */
     public static boolean sendsLambda(@Nullable Object outer) {
-        return isAway(outer) && ObjectSpace.canSendStubs();
+        return isAway(outer);
     }
 
     /**

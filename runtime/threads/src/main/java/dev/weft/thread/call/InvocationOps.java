@@ -14,7 +14,7 @@ public final class InvocationOps {
     /** See {@code RemoteHold}. */
     static final Op INVOKE_IN_HOLD = Op.onObject(9);
 
-    /** The same, after the names of the caller's holds to which it is a stranger; see {@link Standing}. From the second level on. */
+    /** The same, after the names of the caller's holds to which it is a stranger; see {@link Standing}. */
     static final Op INVOKE_AS_STRANGER = Op.onObject(57);
 
     /** The reply is empty if the object does not exist. */

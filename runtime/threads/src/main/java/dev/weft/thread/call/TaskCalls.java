@@ -1,6 +1,5 @@
 package dev.weft.thread.call;
 
-import dev.weft.membership.Levels;
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.base.Limits;
@@ -57,7 +56,7 @@ public final class TaskCalls {
     /** Apart, so that a plain call parks without this method on its stack. */
     private byte[] callInGroups(ThreadSegment task, Ref target, byte[] request) {
         Ties named = TaskGroup.current().unreleased();
-        List<Long> foreign = task.level() < Levels.SECOND ? List.of() : Standing.foreignHolds();
+        List<Long> foreign = Standing.foreignHolds();
         if (named.isEmpty() && foreign.isEmpty()) {
             return calls.perform(task, Op.INVOKE, target, request).payload();
         }

@@ -1,7 +1,6 @@
 package dev.weft.thread.lifecycle;
 
 import dev.weft.ThreadFailedError;
-import dev.weft.membership.Levels;
 import dev.weft.membership.View;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.base.Limits;
@@ -63,7 +62,7 @@ public final class Joins {
     /** A process that has joined again still knows how the threads of its earlier incarnations ended. */
     public Query ask(ThreadId thread, boolean probe) {
         long successor = !probe && local.isGone(thread.origin()) ? local.view().successorOf(thread.origin()) : 0;
-        boolean needsWitness = local.isGone(thread.origin()) && local.membership.level() >= Levels.SECOND;
+        boolean needsWitness = local.isGone(thread.origin());
         Query asked = ask(
                 successor != 0 ? successor : thread.origin(),
                 thread,

@@ -1,6 +1,5 @@
 package dev.weft.thread.lifecycle;
 
-import dev.weft.membership.Levels;
 import dev.weft.membership.View;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.base.LocalMember;
@@ -60,9 +59,6 @@ final class Witnesses {
 
     /** The first few of the other nodes, in an order that depends only on the origin. */
     static List<Long> of(long origin, int count, LocalMember local) {
-        if (local.membership.level() < Levels.SECOND) {
-            return List.of();
-        }
         return local.view().members().stream()
                 .filter(member -> member.isNode() && member.incarnation() != origin)
                 .map(View.Member::incarnation)

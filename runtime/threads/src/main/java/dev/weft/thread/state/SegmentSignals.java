@@ -2,7 +2,6 @@ package dev.weft.thread.state;
 
 import dev.weft.loop.HiddenInterrupts;
 import dev.weft.loop.Loop;
-import dev.weft.membership.Levels;
 import dev.weft.membership.Membership;
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
@@ -23,9 +22,6 @@ import org.jspecify.annotations.Nullable;
  * and has no deadline or child. It travels with the head, and only the head's member keeps a timer. Guarded by the loop lock.
  */
 public final class SegmentSignals extends Signals {
-    /** A member of the first level dates a head's departure too early, by an eleventh of the age of its clock's reading. */
-    private static final long FIRST_LEVEL_ERROR_NANOS = 250_000_000;
-
     // The head's bytes have, in turn: the time that is left until the base, or 0 for none; the cluster time at which
     // it left; whether an entry may have to end before that base; and what pack() gave.
     private static final int LEFT = 0;
@@ -162,8 +158,7 @@ public final class SegmentSignals extends Signals {
     /** Only the time that has certainly passed counts, so that no deadline comes early. */
     private long journeySince(long sent) {
         Membership membership = segment.local.membership;
-        long sendersError = membership.level() < Levels.SECOND ? FIRST_LEVEL_ERROR_NANOS : 0;
-        return Math.max(0, membership.nanosSince(sent, nowNanos) - sendersError);
+        return Math.max(0, membership.nanosSince(sent, nowNanos));
     }
 
     private void open() {

@@ -207,11 +207,6 @@ public final class ThreadSegment extends SegmentHead {
         return frame;
     }
 
-    /** The level of the messages that it may send. */
-    public int level() {
-        return local.membership.level();
-    }
-
     /** For its own thread, which is loading no object; see {@link FrameMemo}. */
     public void memoiseFrame() {
         isFrameMemoised = true;

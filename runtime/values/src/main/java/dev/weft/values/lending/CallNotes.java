@@ -3,7 +3,7 @@ package dev.weft.values.lending;
 import java.util.BitSet;
 
 /**
- * What a request that lends values may say besides, from level 2 on.
+ * What a request that lends values may say besides.
  *
  * @param guardsResult the reply is to name the parts of the callee's state in its outcome, as it names collected ones
  * @param defaults the places of the arguments that the caller has got from the callee, as their defaults

@@ -33,11 +33,11 @@ import org.jspecify.annotations.Nullable;
  * the objects from which all lent ones are reached. The reply has the count of its
  * objects, the count of the changed ones, each one's numbers in the request and in the reply, the count and the names of
  * the shared monitors that the callback has taken, and a graph. That graph's numbers
- * go on from the request's, and its roots are the outcome and the changed objects. From level 2 on, the reply ends with the
+ * go on from the request's, and its roots are the outcome and the changed objects. The reply ends with the
  * numbers of the objects that the callback has stored into and left as they were, and those of the new objects that are
  * collected copies: the callback has put them into a lent value, and their originals stay behind.
  *
- * <p>From level 2 on, {@link CallNotes} may follow the lent objects' numbers. They are counted from one above the count of objects.
+ * <p>{@link CallNotes} may follow the lent objects' numbers. They are counted from one above the count of objects.
  * The request may then end with the count of its objects, and an address. The borrower can then <em>exchange</em> changes
  * in either direction while the call runs. They have the form of a reply, and its new objects join the loan under the next numbers.
  */

@@ -40,6 +40,7 @@ public sealed interface Command extends Writable {
             case 19 -> new RaiseLevel(in.count());
             case 20 -> new ReplayFormat4();
             case 21 -> new PrepareStop(in.varint());
+            case 22 -> new ReplayFormat5();
             default -> throw new IllegalArgumentException("malformed input: command type " + tag);
         };
     }
@@ -198,6 +199,14 @@ public sealed interface Command extends Writable {
         @Override
         public void write(Out out) {
             out.u8(20);
+        }
+    }
+
+    /** The same, for format 5. */
+    record ReplayFormat5() implements Command {
+        @Override
+        public void write(Out out) {
+            out.u8(22);
         }
     }
 

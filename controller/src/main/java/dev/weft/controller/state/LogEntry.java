@@ -11,9 +11,10 @@ import java.util.List;
 public sealed interface LogEntry extends Writable {
     /**
      * Of log entries and of {@link ClusterState#write}. Formats 1 and 2 differ in some {@link Command}s and lack the restoration.
-     * Format 3 lacks one kind of report, and 4 the node fence and the clearing of shards. All are read.
+     * Format 3 lacks one kind of report, and 4 the node fence and the clearing of shards.
+     * Up to 5, reports of saves and rates made epochs. All are read.
      */
-    int FORMAT = 5;
+    int FORMAT = 6;
 
     static LogEntry read(byte[] bytes) {
         In in = new In(bytes);
@@ -26,6 +27,8 @@ public sealed interface LogEntry extends Writable {
             commands.addFirst(new Command.ReplayFormat2());
         } else if (format < 5) {
             commands.addFirst(new Command.ReplayFormat4());
+        } else if (format < 6) {
+            commands.addFirst(new Command.ReplayFormat5());
         }
         if (format < 5) {
             // No log had other shards' records then, so its loss harmed no other shard.

@@ -106,6 +106,7 @@ final class Step {
             }
             case Command.ReplayFormat2 _ -> state.placer.replayFormat2();
             case Command.ReplayFormat4 _ -> state.placer.replayFormat4();
+            case Command.ReplayFormat5 _ -> state.placer.replayFormat5();
             case Command.GoOnFrom earlier -> goOnFrom(earlier);
             case Command.Receipt receipt -> receipts.put(receipt.id(), apply(receipt.command()));
         }

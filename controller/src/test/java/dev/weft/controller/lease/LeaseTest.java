@@ -11,6 +11,7 @@ import dev.weft.model.ThreadId;
 import dev.weft.placement.Layout;
 import dev.weft.placement.Report;
 import dev.weft.placement.WriteRate;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -489,7 +490,7 @@ class LeaseTest {
     }
 
     @Test
-    void aBurstOfRatesSharesOneEpoch() {
+    void ratesMakeNoEpoch() {
         Layout layout = (Layout) a.view().shards();
         long before = a.view().epoch();
         WriteRate rate = new WriteRate(100, 200);
@@ -498,12 +499,15 @@ class LeaseTest {
             List.of(a, b, c).forEach(node -> node.client.place(Encodings.bytes(report)));
             world.run(300 / layout.count());
         }
-        world.await(
-                500,
-                () -> ((Layout) a.view().shards())
-                        .shards(entry -> !entry.rate().equals(rate))
-                        .isEmpty());
-        assertThat(a.view().epoch() - before).isEqualTo(1);
+        world.run(1_000);
+        assertThat(a.view().epoch()).isEqualTo(before);
+
+        IntList led = layout.shards(entry -> layout.incarnation(entry.primary()) == c.client.self());
+        c.host.kill();
+        world.await(4_000, () -> a.view().epoch() > before);
+        assertThat(led.intStream().mapToObj(((Layout) a.view().shards())::entry))
+                .isNotEmpty()
+                .allMatch(entry -> entry.rate().equals(rate));
     }
 
     private boolean haveAllTermsBegun() {

@@ -14,6 +14,7 @@ class LogEntryTest {
                 .doesNotContain(new Command.ReplayFormat4());
         assertThat(readEmptyBatchOf(3)).startsWith(new Command.ReplayFormat4());
         assertThat(readEmptyBatchOf(4)).startsWith(new Command.ReplayFormat4());
+        assertThat(readEmptyBatchOf(5)).containsExactly(new Command.ReplayFormat5());
         assertThat(readEmptyBatchOf(LogEntry.FORMAT)).isEmpty();
     }
 

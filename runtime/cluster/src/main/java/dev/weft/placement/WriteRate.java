@@ -10,7 +10,7 @@ public record WriteRate(int low, int high) {
     /** A smaller change is chance, or too small to move a shard for. */
     private static final int LEAST_CHANGE = 8;
 
-    /** Whether this is far enough from what the map has to be worth an epoch. */
+    /** Whether this is far enough from what the map has to be worth a report. */
     public boolean differsFrom(WriteRate known) {
         return (high == 0 && known.high > 0) || areApart(low, known.low) || areApart(high, known.high);
     }

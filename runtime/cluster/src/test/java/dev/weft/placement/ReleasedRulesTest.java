@@ -15,12 +15,20 @@ class ReleasedRulesTest {
     /** What this class computes with the code of 0.4.0. A change to the planner needs new {@link Placer.Rules}, never a new number here. */
     private static final long DIGEST_OF_FORMAT_4 = -7676203355495294999L;
 
+    /** The same, with the code of 0.6.0. */
+    private static final long DIGEST_OF_FORMAT_5 = -4496888016647512487L;
+
     @Test
     void randomEventsOfFormat4GiveTheMapsThatTheyGave() {
-        assertThat(digest()).isEqualTo(DIGEST_OF_FORMAT_4);
+        assertThat(digest(4)).isEqualTo(DIGEST_OF_FORMAT_4);
     }
 
-    private static long digest() {
+    @Test
+    void randomEventsOfFormat5GiveTheMapsAndEpochsThatTheyGave() {
+        assertThat(digest(5)).isEqualTo(DIGEST_OF_FORMAT_5);
+    }
+
+    private static long digest(int format) {
         long digest = 0;
         for (int seed = 0; seed < 200; seed++) {
             Random random = new Random(seed);
@@ -28,14 +36,20 @@ class ReleasedRulesTest {
             int machines = 2 + seed % 9;
             Placer placer = new Placer(SHARDS, 3);
             for (long epoch = 1; epoch <= 300; epoch++) {
-                placer.replayFormat4();
+                if (format == 4) {
+                    placer.replayFormat4();
+                } else {
+                    placer.replayFormat5();
+                    reportLoad(placer, random);
+                }
                 if (epoch < 20 || random.nextInt(8) == 0) {
                     changeANode(placer, random, incarnations, machines, epoch);
                 }
                 for (int shard = 0; shard < SHARDS; shard++) {
                     report(placer, random, shard);
                 }
-                placer.commit(epoch);
+                Placer.Outcome outcome = placer.commit(epoch);
+                digest += format == 4 ? 0 : outcome.name().hashCode();
                 for (int shard = 0; shard < SHARDS; shard++) {
                     digest = 31 * digest + facts(placer.layout().entry(shard)).hashCode();
                 }
@@ -77,6 +91,20 @@ class ReleasedRulesTest {
         Kind kind = random.nextInt(20) == 0 ? rare.get(random.nextInt(rare.size())) : usual;
         int voter = entry.voters().getInt(random.nextInt(entry.voters().size()));
         send(placer, placer.layout().incarnation(entry.primary()), new Report(shard, entry.revision(), kind, voter));
+    }
+
+    private static void reportLoad(Placer placer, Random random) {
+        int shard = random.nextInt(SHARDS);
+        Entry entry = placer.layout().entry(shard);
+        Report report = random.nextBoolean()
+                ? new Report(shard, entry.revision(), Kind.SAVED, Node.NONE, entry.floor() + 1)
+                : new Report(
+                        shard,
+                        entry.revision(),
+                        Kind.RATE,
+                        Node.NONE,
+                        new WriteRate(9, 9 + random.nextInt(500)).packed());
+        send(placer, placer.layout().primary(shard), report);
     }
 
     private static void send(Placer placer, long incarnation, Report report) {

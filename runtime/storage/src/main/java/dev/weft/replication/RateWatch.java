@@ -47,6 +47,7 @@ final class RateWatch {
         }
     }
 
+    /** The line has a new revision, so a report that was under way has been ignored. No other view confirms a report. */
     void mapSays(WriteRate rate) {
         known = rate;
     }
@@ -72,6 +73,7 @@ final class RateWatch {
         WriteRate rate = new WriteRate(seen.getMin(), seen.getMax());
         boolean isNews = rate.differsFrom(known);
         if (isNews) {
+            known = rate;
             reports.accept(rate);
         }
         isCounting = false;

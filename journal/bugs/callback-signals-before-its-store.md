@@ -22,7 +22,7 @@ A store that left its copy as it was seemed to need no exchange. But the next fe
 
 **A bug of this fix,** found by a model's test as `latch/05`. A synchronized wrapper has only final fields, so it passed for immutable and joined the loan. The callback's next `add` to its own list was then refused (`Exchanges.fillsASynchronizedListOfItsOwn`).
 
-**Still open.** The [known issue](../../docs/known-issues.md#a-callbacks-signals-do-not-always-publish-its-changes) lists the cases. A concurrent collection that joined the loan could not be changed again, which would refuse programs that work today.
+**Still open.** The [known issue](../../docs/known-issues/callback-signals-before-its-store.md) lists the cases. A concurrent collection that joined the loan could not be changed again, which would refuse programs that work today.
 An atomic number or flag does join, since its one field can go back again. If the callback and another thread then both change it, the callback gets an error.
 The bound on comparisons is there because a loop that fills a borrowed list and calls out would take quadratic time.
 

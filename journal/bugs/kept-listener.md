@@ -6,7 +6,7 @@ Fixed. Tests: the differential programs in `Listeners`, `Borrowing.aKeptListener
 The listener made no call, so nothing compared its captured values.
 
 The write barrier now refuses the store. [The design](../callbacks.md#kept-listeners) says why a first attempt, which compared the copies, was dropped.
-[A limit](../../docs/known-issues.md#a-kept-listeners-own-data-is-not-guarded) lists the copies that cannot be told from a listener's own data.
+[A limit](../../docs/known-issues/kept-listener.md) lists the copies that cannot be told from a listener's own data.
 
 ## What its own field holds
 

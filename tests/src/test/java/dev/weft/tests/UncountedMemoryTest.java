@@ -25,7 +25,6 @@ import org.junit.jupiter.api.Test;
 /** Work that holds memory which is no copy of a state. It may wait or be refused, but must end no node. */
 @Tag("long")
 class UncountedMemoryTest {
-    private static final String BUG = "uncounted-memory";
     private static final String OUT_OF_MEMORY = "a node's lack of memory";
 
     @Shared
@@ -92,7 +91,7 @@ class UncountedMemoryTest {
     }
 
     @Test
-    @KnownBug(value = BUG, failsWith = OUT_OF_MEMORY, racy = true)
+    @KnownBug(value = "uncounted-memory", failsWith = OUT_OF_MEMORY, racy = true)
     void aHundredReadsOfLargeObjectsAtOnce() throws Exception {
         assertEndsNoNode(Readers.class, 3, "-Xmx256m");
     }
@@ -114,7 +113,7 @@ class UncountedMemoryTest {
     }
 
     @Test
-    @KnownBug(value = BUG, failsWith = OUT_OF_MEMORY)
+    @KnownBug(value = "uncounted-memory", failsWith = OUT_OF_MEMORY)
     void aHundredCallsThatStayInLargeObjects() throws Exception {
         assertEndsNoNode(Meeters.class, 1, "-Xmx256m", "100");
     }

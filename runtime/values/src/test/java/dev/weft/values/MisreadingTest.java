@@ -647,7 +647,7 @@ class MisreadingTest {
         assertThat(body).hasToString("copied");
         Object back = first.load(second.codecs().codec.save(body));
         assertThat(back.toString()).as("the bug is gone: require Kiel").isNotEqualTo("Kiel");
-        Assumptions.abort("open bug clone-drops-a-carried-value");
+        Assumptions.abort("the known bug clone-drops-a-carried-value shows");
     }
 
     /** The open bug {@code removed-field-beside-a-transient}. */
@@ -660,7 +660,7 @@ class MisreadingTest {
         Version second = version(truck.formatted(""));
         Object back = first.load(second.codecs().codec.save(second.load(first.fresh())));
         assertThat(back.toString()).as("the bug is gone: require Kiel").isNotEqualTo("Kiel");
-        Assumptions.abort("open bug removed-field-beside-a-transient");
+        Assumptions.abort("the known bug removed-field-beside-a-transient shows");
     }
 
     @ParameterizedTest

@@ -53,7 +53,7 @@ public final class ExpectedFailure implements TestExecutionExceptionHandler, Aft
     private static void passed(KnownBug bug) {
         if (!bug.racy()) {
             throw new AssertionError("the known bug " + bug.value()
-                    + " did not show; if it is fixed, take away @KnownBug and its line in the known issues");
+                    + " did not show; if it is fixed, take away @KnownBug and its file in docs/known-issues");
         }
     }
 }

@@ -8,13 +8,13 @@ import org.junit.jupiter.api.extension.ExtendWith;
 
 /**
  * Marks a test, or a program of the differential suite, that shows an open bug. It asserts the right behaviour, and is
- * expected to fail. {@code docs/known-issues.md} describes each such bug.
+ * expected to fail. Each such bug has a file in {@code docs/known-issues}.
  */
 @Retention(RetentionPolicy.RUNTIME)
 @Target(ElementType.METHOD)
 @ExtendWith(ExpectedFailure.class)
 public @interface KnownBug {
-    /** The bug's name on that page. */
+    /** The name of that file, without its ending. */
     String value();
 
     /** A regular expression that is found in the failure's stack trace. Any other failure fails the test. */

@@ -39,7 +39,6 @@
     <module>bench/floor</module>
     <module>cli</module>
     <module>sim</module>
-    <module>models/keep</module>
     <module>tests</module>
   </modules>
 

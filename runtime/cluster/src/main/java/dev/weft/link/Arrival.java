@@ -4,13 +4,13 @@ import dev.weft.net.Network;
 import dev.weft.wire.In;
 import org.jspecify.annotations.Nullable;
 
-/** A connection that has arrived, until its first frame says whose it is. */
+/** A channel that has arrived, until its first frame says whose it is. */
 final class Arrival implements Network.Receiver {
     private final ReliableLinks links;
-    private final Network.Connection connection;
+    private final Trunk.Channel connection;
     private Network.@Nullable Receiver link;
 
-    Arrival(ReliableLinks links, Network.Connection connection) {
+    Arrival(ReliableLinks links, Trunk.Channel connection) {
         this.links = links;
         this.connection = connection;
     }
@@ -23,7 +23,7 @@ final class Arrival implements Network.Receiver {
         }
         PeerLink peer = readHello(frame);
         if (peer == null) {
-            connection.close();
+            connection.release();
         } else {
             link = peer.accept(connection);
         }

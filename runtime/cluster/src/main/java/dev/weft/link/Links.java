@@ -36,8 +36,13 @@ public interface Links {
         });
     }
 
-    /** Opens connections to the nodes that joined earlier, in the background, so that no call waits for a handshake. */
-    default void connectAhead() {}
+    /**
+     * Opens connections to the nodes that joined earlier, in the background, so that no call waits for a handshake. Runs the
+     * task once it has tried them all, unless the incarnation ends first.
+     */
+    default void connectAhead(Runnable then) {
+        then.run();
+    }
 
     /**
      * The listener hears of each incarnation when either end first needs a link to the other, ahead of all that is sent there.

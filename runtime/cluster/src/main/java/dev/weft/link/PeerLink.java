@@ -7,6 +7,7 @@ import dev.weft.net.Network;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import dev.weft.wire.Writable;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * This incarnation's link to one other.
  *
  * <p>Bytes carry their offsets, so it is safe to read from any connection and to change connection at any time; the
- * rules below only make the two ends settle on one.
+ * rules below only make the two ends settle on one. A connection here is a channel of a {@link Trunk}.
  *
  * <ul>
  *   <li>Either end dials when it has something to send or awaits something, and has no connection.
@@ -32,6 +33,9 @@ final class PeerLink implements Inbox.Sink {
     private static final Links.Lane[] LANES = Links.Lane.values();
     private static final long FIRST_REDIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
     private static final long LONGEST_REDIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    /** A resting trunk may lead to another process than the peer. So a new one is dialled after this many failures. */
+    private static final int FAILURES_PER_TRUNK = 8;
 
     /** This much is acknowledged at once, so that the sender's window stays open. Less waits for a frame or a probe. */
     private static final int PROMPT_ACK_BYTES = Wire.WINDOW_BYTES / 4;
@@ -64,6 +68,9 @@ final class PeerLink implements Inbox.Sink {
     /** In the owner's list of links to flush. */
     boolean due;
 
+    /** In the owner's list of links that hold back a message for a newer view. */
+    boolean holdsBack;
+
     /** In the ticker's list of links to tick. */
     boolean ticked;
 
@@ -71,6 +78,7 @@ final class PeerLink implements Inbox.Sink {
     boolean queued;
 
     private final ReliableLinks links;
+    private final Trunks trunks;
     private final Ticker ticker;
     private final Loop loop;
     private final Membership membership;
@@ -81,7 +89,13 @@ final class PeerLink implements Inbox.Sink {
     private @Nullable End crossed;
     private @Nullable End spare;
     private Loop.@Nullable Timer redial;
-    private long redialNanos = FIRST_REDIAL_NANOS;
+
+    /** The connections that have been lost since a frame last came. */
+    private int failures;
+
+    /** Whether one has been dialled since the peer was last heard. */
+    private boolean hasDialled;
+
     private int expected;
     private boolean mustProbe;
     private boolean mustAnswer;
@@ -104,8 +118,16 @@ final class PeerLink implements Inbox.Sink {
 
     private boolean dropped;
 
-    PeerLink(ReliableLinks links, Ticker ticker, Loop loop, Membership membership, long id, long memberAtEpoch) {
+    PeerLink(
+            ReliableLinks links,
+            Trunks trunks,
+            Ticker ticker,
+            Loop loop,
+            Membership membership,
+            long id,
+            long memberAtEpoch) {
         this.links = links;
+        this.trunks = trunks;
         this.ticker = ticker;
         this.loop = loop;
         this.membership = membership;
@@ -138,7 +160,7 @@ final class PeerLink implements Inbox.Sink {
     }
 
     /** Takes a connection whose HELLO named this peer. */
-    Network.Receiver accept(Network.Connection connection) {
+    Network.Receiver accept(Trunk.Channel connection) {
         End end = new End(false);
         end.connection = connection;
         if (current != null && current.dialled && !current.proven && membership.self() < id) {
@@ -152,14 +174,23 @@ final class PeerLink implements Inbox.Sink {
 
     /** Dials, unless there is a connection or one has just failed. */
     void connect() {
-        End end = current == null && redial == null && !dropped ? dial() : null;
+        End end = current == null && redial == null && !dropped ? dial(false) : null;
         if (end != null) {
             greet(end);
         }
     }
 
+    /** It has been refused a dial, and may make one now if it still has the need. */
+    void dialTurn() {
+        if (current == null) {
+            connect();
+        } else if (watch == Watch.PROBING && !dropped) {
+            replaceIfDue();
+        }
+    }
+
     boolean isConnecting() {
-        return current != null && !current.proven;
+        return current == null ? trunks.awaitsTurn(this) : !current.proven;
     }
 
     /** Sends what can be sent, earlier lanes first. {@code frame} is scratch space. */
@@ -259,6 +290,10 @@ final class PeerLink implements Inbox.Sink {
 
     void drop() {
         dropped = true;
+        // A trunk that is in trouble would only delay the next link.
+        if (current != null && (watch != Watch.PROBING || current.connection().isDelivered())) {
+            current.connection().release();
+        }
         close(current);
         close(crossed);
         current = null;
@@ -269,7 +304,7 @@ final class PeerLink implements Inbox.Sink {
 
     @Override
     public boolean offer(Links.Lane lane, long epoch, In content) {
-        return dropped || links.deliver(id, lane, epoch, content);
+        return dropped || links.deliver(id, lane, epoch, content) || links.holdBack(this);
     }
 
     private void added(Links.Lane lane) {
@@ -303,12 +338,16 @@ final class PeerLink implements Inbox.Sink {
         }
         watch = Watch.HEARD;
         wantsTurn = false;
+        hasDialled = false;
         closeSpare();
     }
 
     private void beginProbing() {
         watch = Watch.PROBING;
         silence = new Silence();
+        if (current != null) {
+            current.deliveries = current.connection().deliveries();
+        }
         probe();
     }
 
@@ -319,17 +358,15 @@ final class PeerLink implements Inbox.Sink {
 
     private void pursue(long stepNanos) {
         silence.advance(stepNanos);
-        if (isOnlyReached(current) || isOnlyReached(spare)) {
-            silence.reached();
+        if (isOnlyReached(current) || isOnlyReached(spare) || (current != null && current.takesBytes())) {
+            silence.taken();
         }
         if (!membership.leased()) {
-            // This member is the likelier one to be cut off. Its callers' patience runs out all the same.
-            silence.putOffComplaint();
+            silence.lacksLease();
         }
-        if (current != null && silence.wantsNewConnection(current.proven && spare == null)) {
-            closeSpare();
-            spare = dial();
-            silence.connectionChanged();
+        replaceIfDue();
+        if (!hasDialled && trunks.awaitsTurn(this)) {
+            silence.awaitsDial();
         }
         if (silence.takeProbe()) {
             probe();
@@ -339,15 +376,32 @@ final class PeerLink implements Inbox.Sink {
         }
     }
 
-    /** Null if the view lacks the peer. */
-    private @Nullable End dial() {
+    private void replaceIfDue() {
+        if (current != null && silence.wantsNewConnection(current.connection().isOpen() && spare == null)) {
+            End next = dial(true);
+            if (next != null) {
+                closeSpare();
+                spare = next;
+                silence.connectionChanged();
+            }
+        }
+    }
+
+    /** Null if the view lacks the peer, or the dial must wait for its turn. */
+    private @Nullable End dial(boolean isSpare) {
         View.Member member = membership.view().member(id);
         if (member == null) {
             return null;
         }
         End end = new End(true);
-        end.connection = links.connect(member.address(), end);
-        return end;
+        if (!isSpare && (failures + 1) % FAILURES_PER_TRUNK != 0) {
+            end.connection = trunks.reuse(member.address(), end);
+        }
+        if (end.connection == null) {
+            end.connection = trunks.dial(this, isSpare || failures > 0, member.address(), end);
+            hasDialled |= end.connection != null;
+        }
+        return end.connection == null ? null : end;
     }
 
     private void greet(End dialled) {
@@ -379,6 +433,7 @@ final class PeerLink implements Inbox.Sink {
         closeSpare();
         cancelRedial();
         silence.connectionChanged();
+        end.deliveries = end.connection().deliveries();
         for (int lane = 0; lane < LANES.length; lane++) {
             outboxes[lane].rewind();
             inboxes[lane].forgetReports();
@@ -393,7 +448,7 @@ final class PeerLink implements Inbox.Sink {
 
     private void read(End end, In frame) {
         end.proven = true;
-        redialNanos = FIRST_REDIAL_NANOS;
+        failures = 0;
         boolean isAnswer = frame.remaining() == 0;
         boolean hearsUs = unacknowledgedLanes == 0;
         while (frame.remaining() > 0 && !dropped) {
@@ -444,7 +499,7 @@ final class PeerLink implements Inbox.Sink {
             if (watch == Watch.QUEUED) {
                 beginProbing();
             }
-            redial = loop.schedule(redialNanos, () -> {
+            redial = loop.schedule(redialNanos(), () -> {
                 redial = null;
                 // The peer may not know that bytes which this host took were lost with the connection.
                 if (end.proven) {
@@ -452,9 +507,16 @@ final class PeerLink implements Inbox.Sink {
                 }
                 links.flushLater(this);
             });
-            redialNanos = Math.min(2 * redialNanos, LONGEST_REDIAL_NANOS);
+            failures++;
             membership.suspect(id);
         }
+    }
+
+    /** Each link takes its own part of the wait, so that those that broke together are not dialled together. */
+    private long redialNanos() {
+        long longest = Math.min(FIRST_REDIAL_NANOS << Math.min(failures, Byte.SIZE), LONGEST_REDIAL_NANOS);
+        long hash = HashCommon.murmurHash3(HashCommon.murmurHash3(membership.self()) + (id << Short.SIZE) + failures);
+        return longest - Math.floorMod(hash, longest / 2);
     }
 
     private void noteAccepted(int lane) {
@@ -484,7 +546,7 @@ final class PeerLink implements Inbox.Sink {
     }
 
     private static boolean isOnlyReached(@Nullable End end) {
-        return end != null && end.reached && !end.proven;
+        return end != null && end.reached && !end.connection().isOpen();
     }
 
     private static void close(@Nullable End end) {
@@ -496,7 +558,10 @@ final class PeerLink implements Inbox.Sink {
     /** This end of one connection. One that is not {@code current}, {@code crossed} or {@code spare} is closed, and so silent. */
     private final class End implements Network.Receiver {
         final boolean dialled;
-        Network.@Nullable Connection connection;
+        Trunk.@Nullable Channel connection;
+
+        /** The connection's count, as of the last tick of a probing. */
+        long deliveries;
 
         /** The peer's host has accepted it. */
         boolean reached;
@@ -508,8 +573,15 @@ final class PeerLink implements Inbox.Sink {
             this.dialled = dialled;
         }
 
-        Network.Connection connection() {
+        Trunk.Channel connection() {
             return Objects.requireNonNull(connection);
+        }
+
+        /** Whether the peer's host has all bytes, or more than at the last call. */
+        boolean takesBytes() {
+            long before = deliveries;
+            deliveries = connection().deliveries();
+            return deliveries > before || connection().isDelivered();
         }
 
         @Override

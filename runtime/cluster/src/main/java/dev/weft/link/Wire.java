@@ -7,7 +7,10 @@ import dev.weft.wire.Writable;
  * The frames of a link. Numbers are varints unless a width is given.
  *
  * <pre>
- * first frame, from the dialler:  HELLO (4 bytes), from, to, the dialler's epoch
+ * of a trunk:                     FROM (1 byte), host, port: where its dialler listens
+ *                             or  ON (1 byte), channel: the frames that follow are that channel's. A new number opens one
+ *                             or  OFF (1 byte), channel
+ * first of a channel:             HELLO (4 bytes), from, to, its opener's epoch
  * every later frame, both ways:   entries, or none: that answers a probe, and acknowledgements follow
  * entry:                          DATA + lane (1 byte), offset, length, bytes
  *                             or  ACK + lane (1 byte), offset
@@ -23,6 +26,9 @@ final class Wire {
     static final int DATA = 0x00;
     static final int ACK = 0x10;
     static final int PROBE = 0x20;
+    static final int FROM = 0x30;
+    static final int ON = 0x31;
+    static final int OFF = 0x32;
     static final int LANE_MASK = 0x0F;
 
     static final int MAX_MESSAGE_BYTES = 256 << 20;

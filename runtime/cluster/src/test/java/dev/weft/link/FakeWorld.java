@@ -38,6 +38,9 @@ final class FakeWorld implements ThreadlessLoop {
     /** The moments at which an end has sent: frames of one moment would share a packet. */
     long packets;
 
+    /** The connections that have been dialled. Each would be a handshake. */
+    int dials;
+
     private final Random random;
     private final TimerQueue timers = new TimerQueue();
     private final ArrayDeque<Runnable> batchEnd = new ArrayDeque<>();
@@ -85,6 +88,7 @@ final class FakeWorld implements ThreadlessLoop {
         return new Network() {
             @Override
             public Connection connect(Address address, Receiver receiver) {
+                dials++;
                 End near = new End(port);
                 End far = new End(address.port());
                 near.other = far;
@@ -133,6 +137,7 @@ final class FakeWorld implements ThreadlessLoop {
         private boolean open = true;
         private boolean silent;
         private int undelivered;
+        private long deliveries;
         private long lastArrival;
         private long lastSend = -1;
         private final int port;
@@ -152,6 +157,7 @@ final class FakeWorld implements ThreadlessLoop {
                 undelivered++;
                 transmit(() -> {
                     undelivered--;
+                    deliveries++;
                     if (other.port != deafPort) {
                         other.receiver.received(new In(copy));
                     }
@@ -162,6 +168,11 @@ final class FakeWorld implements ThreadlessLoop {
         @Override
         public boolean isDelivered() {
             return undelivered == 0;
+        }
+
+        @Override
+        public long deliveries() {
+            return deliveries;
         }
 
         @Override

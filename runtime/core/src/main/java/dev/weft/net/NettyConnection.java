@@ -87,6 +87,11 @@ final class NettyConnection implements Network.Connection, TcpSocket.Listener, B
         return state == State.UP && frames == null && socket != null && socket.isDelivered();
     }
 
+    @Override
+    public long deliveries() {
+        return state == State.UP && socket != null ? socket.deliveredBytes() : 0;
+    }
+
     /** Frames already sent on a connection that is up still leave. */
     @Override
     public void close() {

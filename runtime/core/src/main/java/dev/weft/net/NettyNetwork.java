@@ -45,7 +45,7 @@ public final class NettyNetwork implements Network {
             host -> Optional.ofNullable(new InetSocketAddress(host, 0).getAddress()),
             pool("weft-resolver", 4),
             System::nanoTime);
-    private final Executor certificates = pool("weft-tls", 2);
+    private final TlsWorkers tlsWorkers;
 
     /** Accepted connections still in their handshake, oldest first. Only in the loop's turn. */
     private final LinkedHashSet<NettyConnection> unproven = new LinkedHashSet<>();
@@ -62,6 +62,7 @@ public final class NettyNetwork implements Network {
         this.credentials = config.credentials();
         this.keys = new Handshake.Keys(config);
         this.outgoing = new Outgoing(loop);
+        this.tlsWorkers = new TlsWorkers(pool("weft-tls", 2), outgoing::post);
         this.nextRefusalLog = loop.nanoTime();
     }
 
@@ -120,7 +121,8 @@ public final class NettyNetwork implements Network {
     }
 
     ByteStream encrypt(TcpSocket socket, boolean dialler, ByteStream.Reader reader) {
-        return new TlsStream(tls().newEngine(dialler), socket, buffers, reader, this::checkCertificate);
+        return new TlsStream(
+                new TlsHandshake(() -> tls().newEngine(dialler)), dialler, socket, buffers, reader, tlsWorkers);
     }
 
     void logRefusal(@Nullable SocketAddress from, String reason) {
@@ -153,17 +155,6 @@ public final class NettyNetwork implements Network {
         TcpSocket socket = TcpSocket.accepted(descriptor, loop.poller(), buffers, connection);
         unproven.add(connection);
         connection.attach(socket, false);
-    }
-
-    /** On another thread, so that hundreds of new connections do not hold up the loop. */
-    private void checkCertificate(Runnable check, Runnable then) {
-        certificates.execute(() -> {
-            try {
-                check.run();
-            } finally {
-                outgoing.post(then);
-            }
-        });
     }
 
     private Tls tls() {

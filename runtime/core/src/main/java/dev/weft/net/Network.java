@@ -39,6 +39,11 @@ public interface Network {
             return false;
         }
 
+        /** A count that rises when the other host takes more bytes. It shows a working link on which some are always under way. */
+        default long deliveries() {
+            return 0;
+        }
+
         /** The receiver hears nothing more. */
         void close();
     }

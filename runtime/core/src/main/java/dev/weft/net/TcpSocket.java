@@ -51,10 +51,11 @@ final class TcpSocket implements EpollIoHandle {
     private static final int SOL_SOCKET = 1;
     private static final int SO_ERROR = 4;
 
-    // From linux/tcp.h: the option, and two offsets in struct tcp_info.
+    // From linux/tcp.h: the option, and three offsets in struct tcp_info.
     private static final int IPPROTO_TCP = 6;
     private static final int TCP_INFO = 11;
     private static final int TCPI_UNACKED = 24;
+    private static final int TCPI_BYTES_ACKED = 120;
     private static final int TCPI_NOTSENT_BYTES = 144;
 
     private final Socket socket;
@@ -142,16 +143,26 @@ final class TcpSocket implements EpollIoHandle {
 
     /** Whether the other host has acknowledged all that was written. */
     boolean isDelivered() {
-        if (state != State.OPEN || backlog != null) {
-            return false;
+        ByteBuffer info = backlog == null ? info() : null;
+        return info != null && info.getInt(TCPI_UNACKED) == 0 && info.getInt(TCPI_NOTSENT_BYTES) == 0;
+    }
+
+    /** How many bytes it has acknowledged. 0 if the socket is not open. */
+    long deliveredBytes() {
+        ByteBuffer info = info();
+        return info == null ? 0 : info.getLong(TCPI_BYTES_ACKED);
+    }
+
+    private @Nullable ByteBuffer info() {
+        if (state != State.OPEN) {
+            return null;
         }
-        ByteBuffer info = buffers.tcpInfo;
         try {
-            socket.getRawOpt(IPPROTO_TCP, TCP_INFO, info.clear());
+            socket.getRawOpt(IPPROTO_TCP, TCP_INFO, buffers.tcpInfo.clear());
+            return buffers.tcpInfo;
         } catch (IOException e) {
-            return false;
+            return null;
         }
-        return info.getInt(TCPI_UNACKED) == 0 && info.getInt(TCPI_NOTSENT_BYTES) == 0;
     }
 
     /** Closes once the backlog has been written. Returns whether that is still to come. */

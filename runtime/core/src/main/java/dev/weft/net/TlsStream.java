@@ -1,13 +1,11 @@
 package dev.weft.net;
 
-import io.netty.util.ReferenceCountUtil;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.function.BiConsumer;
+import java.util.Objects;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
-import javax.net.ssl.SSLEngineResult.HandshakeStatus;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -15,73 +13,77 @@ import org.jspecify.annotations.Nullable;
  * Feeds one connection's bytes through its TLS engine.
  *
  * <pre>
- * SHAKING <-> CHECKING    the engine checks a certificate on another thread, and must be left alone
+ * WAITING <-> SHAKING     bytes have come; the {@link TlsHandshake} has taken them, on another thread
  * SHAKING  -> READY
  * any      -> CLOSED
  * </pre>
  */
 final class TlsStream implements ByteStream {
     private enum State {
+        WAITING,
         SHAKING,
-        CHECKING,
         READY,
         CLOSED
     }
 
+    private static final ByteBuffer NOTHING = ByteBuffer.allocate(0);
     private static final int RECORD_CONTENT_BYTES = 16 << 10;
 
     /** All that a stranger can make this end keep. */
     private static final int MOST_UNREAD_BYTES = 2 * Buffers.BYTES;
 
-    private final SSLEngine engine;
+    private final TlsHandshake handshake;
     private final TcpSocket socket;
     private final Buffers buffers;
     private final Reader reader;
-    private final BiConsumer<Runnable, Runnable> background;
-    private State state = State.SHAKING;
+    private final TlsWorkers workers;
+    private final boolean dialler;
 
-    /** The start of a record, or what has arrived during a check. */
+    /** Changes in the loop's turn. A worker reads it, to skip a step that nobody waits for any more. */
+    private volatile State state = State.WAITING;
+
+    /** Set once the stream is READY. */
+    private @Nullable SSLEngine engine;
+
+    /** The start of a record, or what has arrived during a step of the handshake. */
     private @Nullable ByteBuffer unread;
 
-    /** {@code background} runs its first task on another thread, and then its second in the loop's turn. */
     TlsStream(
-            SSLEngine engine,
+            TlsHandshake handshake,
+            boolean dialler,
             TcpSocket socket,
             Buffers buffers,
             Reader reader,
-            BiConsumer<Runnable, Runnable> background) {
-        this.engine = engine;
+            TlsWorkers workers) {
+        this.handshake = handshake;
+        this.dialler = dialler;
         this.socket = socket;
         this.buffers = buffers;
         this.reader = reader;
-        this.background = background;
+        this.workers = workers;
     }
 
     @Override
-    public void start() throws IOException {
-        engine.beginHandshake();
-        follow(engine.getHandshakeStatus());
+    public void start() {
+        if (dialler) {
+            shake();
+        }
     }
 
     @Override
     public void read(ByteBuffer bytes) throws IOException {
-        ByteBuffer records = bytes;
-        if (unread != null) {
-            if (unread.remaining() > MOST_UNREAD_BYTES) {
-                throw new SSLException("too much arrived during the handshake");
-            }
-            records = ByteBuffer.allocate(unread.remaining() + bytes.remaining())
-                    .put(unread)
-                    .put(bytes)
-                    .flip();
+        if (unread != null && unread.remaining() > MOST_UNREAD_BYTES) {
+            throw new SSLException("too much arrived during the handshake");
         }
-        boolean more = state == State.SHAKING || state == State.READY;
+        ByteBuffer records = unread == null ? bytes : join(unread, bytes);
+        boolean more = state == State.READY && records.hasRemaining();
         while (more) {
-            more = decrypt(records) && records.hasRemaining() && (state == State.SHAKING || state == State.READY);
+            more = decrypt(records) && records.hasRemaining() && state == State.READY;
         }
-        unread = records.hasRemaining()
-                ? ByteBuffer.allocate(records.remaining()).put(records).flip()
-                : null;
+        unread = records.hasRemaining() ? join(records, NOTHING) : null;
+        if (state == State.WAITING) {
+            shake();
+        }
     }
 
     @Override
@@ -89,8 +91,8 @@ final class TlsStream implements ByteStream {
         ByteBuffer output = buffers.output.clear();
         for (int from = 0; from < length && state == State.READY; ) {
             int part = Math.min(RECORD_CONTENT_BYTES, length - from);
-            SSLEngineResult result = engine.wrap(
-                    buffers.toEncrypt.clear().put(0, bytes, from, part).limit(part), output);
+            SSLEngineResult result = engine().wrap(
+                            buffers.toEncrypt.clear().put(0, bytes, from, part).limit(part), output);
             if (result.getStatus() != SSLEngineResult.Status.OK) {
                 throw new SSLException("cannot encrypt: " + result.getStatus());
             }
@@ -104,69 +106,74 @@ final class TlsStream implements ByteStream {
 
     @Override
     public void close() {
-        if (state != State.CHECKING && state != State.CLOSED) {
-            ReferenceCountUtil.release(engine);
+        if (state != State.SHAKING && state != State.CLOSED) {
+            handshake.releaseEngine();
         }
         state = State.CLOSED;
     }
 
     /** Returns whether it got anywhere. */
     private boolean decrypt(ByteBuffer records) throws IOException {
-        SSLEngineResult result = engine.unwrap(records, buffers.decrypted.clear());
-        boolean stepped = state == State.SHAKING && result.getHandshakeStatus() != HandshakeStatus.NEED_UNWRAP;
-        if (stepped) {
-            follow(result.getHandshakeStatus());
-        }
-        if (result.bytesProduced() > 0 && state == State.READY) {
+        SSLEngineResult result = engine().unwrap(records, buffers.decrypted.clear());
+        if (result.bytesProduced() > 0) {
             reader.content(buffers.decrypted.flip());
         }
         return switch (result.getStatus()) {
-            case OK -> result.bytesConsumed() + result.bytesProduced() > 0 || stepped;
+            case OK -> result.bytesConsumed() + result.bytesProduced() > 0;
             case BUFFER_UNDERFLOW -> false;
             case BUFFER_OVERFLOW -> throw new SSLException("a record is too long");
             case CLOSED -> throw new EOFException("the other end has ended TLS");
         };
     }
 
-    /** Does what the handshake needs, until that is more input. */
-    private void follow(HandshakeStatus first) throws IOException {
-        HandshakeStatus status = first;
-        while (status == HandshakeStatus.NEED_WRAP) {
-            SSLEngineResult result = engine.wrap(buffers.toEncrypt.limit(0), buffers.output.clear());
-            socket.write(result.bytesProduced());
-            if (result.getStatus() != SSLEngineResult.Status.OK) {
-                throw new SSLException("the handshake ended with " + result.getStatus());
-            }
-            status = result.getHandshakeStatus();
-        }
-        if (status == HandshakeStatus.NEED_TASK) {
-            state = State.CHECKING;
-            background.accept(this::runTasks, this::checked);
-        } else if (status == HandshakeStatus.FINISHED) {
-            state = State.READY;
-            reader.ready();
-        } else if (status == HandshakeStatus.NOT_HANDSHAKING) {
-            throw new SSLException("the handshake was given up");
-        }
+    /** Gives a worker all that has arrived. */
+    private void shake() {
+        ByteBuffer records = unread == null ? ByteBuffer.allocate(0) : unread;
+        unread = null;
+        state = State.SHAKING;
+        workers.run(
+                dialler || handshake.hasAnswered(),
+                () -> {
+                    if (state != State.CLOSED) {
+                        handshake.step(records);
+                    }
+                },
+                () -> stepped(records));
     }
 
-    private void runTasks() {
-        for (Runnable task = engine.getDelegatedTask(); task != null; task = engine.getDelegatedTask()) {
-            task.run();
-        }
-    }
-
-    private void checked() {
+    private void stepped(ByteBuffer rest) {
         if (state == State.CLOSED) {
-            ReferenceCountUtil.release(engine);
+            handshake.releaseEngine();
             return;
         }
-        state = State.SHAKING;
+        state = State.WAITING;
         try {
-            // The engine goes on only when it is called, even if nothing has arrived.
-            read(ByteBuffer.allocate(0));
+            ByteBuffer answer = handshake.takeAnswer();
+            socket.write(buffers.output.clear().put(answer).position());
+            ByteBuffer since = unread;
+            unread = rest.hasRemaining() ? rest : null;
+            engine = handshake.finishedEngine();
+            if (engine != null) {
+                state = State.READY;
+                reader.ready();
+            }
+            if (since != null || engine != null) {
+                read(since == null ? NOTHING : since);
+            }
         } catch (IOException | RuntimeException e) {
             reader.ended(e);
         }
+    }
+
+    private SSLEngine engine() {
+        return Objects.requireNonNull(engine);
+    }
+
+    /** Returns a copy of both. */
+    private static ByteBuffer join(ByteBuffer first, ByteBuffer second) {
+        return ByteBuffer.allocate(first.remaining() + second.remaining())
+                .put(first)
+                .put(second)
+                .flip();
     }
 }

@@ -1,5 +1,8 @@
 package dev.weft.spi;
 
+import java.util.stream.Collectors;
+import java.util.concurrent.locks.LockSupport;
+import java.util.Set;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -15,19 +18,20 @@ final class UninterruptibleWaits {
         INTERRUPTIBLE,
         /** An interrupt has no effect on this wait, which then ends with the status set. */
         DEAF,
-        /** The JDK's own code catches the {@link InterruptedException} of this wait. It may act on that, and may put the status back. */
+        /** Any other wait, as one whose {@link InterruptedException} the JDK catches. It may end, and may put the status back. */
         CAUGHT
     }
 
+    /** A wait that is missing here counts as {@link Wait#CAUGHT}, which loses no signal. A condition's waiter calls {@code reacquire}. */
     private static final Pattern DEAF_METHODS = Pattern.compile("""
             java[.]util[.]concurrent[.](
                 CompletableFuture[.]join | Phaser[.](arriveAndAwait|await)Advance
                 | ForkJoinTask[.](join|invoke|invokeAll|quietlyInvoke) | ForkJoinPool[.]invoke
                 | StructuredTaskScope.*[.]close
-                | locks[.].*[.](lock|readLock|writeLock) | .*Uninterruptibly)""", Pattern.COMMENTS);
+                | locks[.].*[.](lock|readLock|writeLock|reacquire) | .*Uninterruptibly)""", Pattern.COMMENTS);
 
-    /** Whether each of the JDK's methods that has been met declares {@link InterruptedException}. */
-    private static final Map<String, Boolean> INTERRUPTIBLE = new ConcurrentHashMap<>();
+    /** For each of the JDK's methods that has been met, whether its overloads declare {@link InterruptedException}. */
+    private static final Map<String, Set<Boolean>> DECLARING = new ConcurrentHashMap<>();
 
     private UninterruptibleWaits() {}
 
@@ -42,10 +46,21 @@ final class UninterruptibleWaits {
         if (inJdk.stream().anyMatch(frame -> DEAF_METHODS.matcher(nameOf(frame)).matches())) {
             return Wait.DEAF;
         }
-        if (inJdk.stream().noneMatch(UninterruptibleWaits::isInterruptible)) {
+        if (inJdk.stream().noneMatch(UninterruptibleWaits::mayBeInterruptible) && !isParkedByTheJdk(inJdk)) {
             return Wait.NONE;
         }
-        return isInterruptible(inJdk.getLast()) ? Wait.INTERRUPTIBLE : Wait.CAUGHT;
+        return mayBeInterruptible(inJdk.getLast()) && inJdk.stream().anyMatch(UninterruptibleWaits::isInterruptible)
+                ? Wait.INTERRUPTIBLE
+                : Wait.CAUGHT;
+    }
+
+    /** The application's own park leaves the status as it is. */
+    private static boolean isParkedByTheJdk(List<StackTraceElement> inJdk) {
+        return inJdk.stream().anyMatch(UninterruptibleWaits::isPark) && !isPark(inJdk.getLast());
+    }
+
+    private static boolean isPark(StackTraceElement frame) {
+        return nameOf(frame).startsWith(LockSupport.class.getName() + ".park");
     }
 
     static boolean isJdks(StackTraceElement frame) {
@@ -57,16 +72,25 @@ final class UninterruptibleWaits {
         return frame.getClassName() + "." + frame.getMethodName();
     }
 
-    /** A frame does not say which overload it is of, so any one counts. */
+    private static boolean mayBeInterruptible(StackTraceElement frame) {
+        return declaring(frame).contains(true);
+    }
+
     private static boolean isInterruptible(StackTraceElement frame) {
-        return INTERRUPTIBLE.computeIfAbsent(
+        return declaring(frame).equals(Set.of(true));
+    }
+
+    /** A frame does not say which overload it is of, and those of {@code quietlyJoin} differ. */
+    private static Set<Boolean> declaring(StackTraceElement frame) {
+        return DECLARING.computeIfAbsent(
                 nameOf(frame),
                 _ -> ModuleLayer.boot()
                         .findModule(frame.getModuleName())
                         .map(module -> Class.forName(module, frame.getClassName()))
                         .stream()
                         .flatMap(type -> Arrays.stream(type.getDeclaredMethods()))
-                        .anyMatch(method -> method.getName().equals(frame.getMethodName())
-                                && List.of(method.getExceptionTypes()).contains(InterruptedException.class)));
+                        .filter(method -> method.getName().equals(frame.getMethodName()))
+                        .map(method -> List.of(method.getExceptionTypes()).contains(InterruptedException.class))
+                        .collect(Collectors.toSet()));
     }
 }

@@ -11,6 +11,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ForkJoinTask;
 import dev.weft.LogicalThread;
 import dev.weft.Shared;
 import dev.weft.Weft;
@@ -124,6 +127,47 @@ class MixedSignalsTest {
         Weft.start(() -> yard.use(() -> gate.add(1) + gate.awaitCount(2)));
         gate.awaitCount(1);
         assertCancelOutlastsTheLimitIn(() -> yard.use(() -> 0L), () -> gate.add(1));
+    }
+
+    @Test
+    void aCancelOutlastsADeadlineInAQuietJoin() throws Exception {
+        ForkJoinTask<?> step = ForkJoinTask.adapt(() -> {});
+        Callable<?> wait = () -> {
+            step.quietlyJoin();
+            return null;
+        };
+        assertCancelOutlastsTheLimitIn(wait, step::quietlyInvoke);
+    }
+
+    @Test
+    void aDeadlineOutlastsAnInterruptWhileAWaiterTakesItsLockBack() throws Exception {
+        Box bookings = Box.fresh();
+        ReentrantLock lock = new ReentrantLock();
+        Condition quoted = lock.newCondition();
+        CountDownLatch asked = new CountDownLatch(1);
+        LogicalThread<Long> plan = Weft.start(() -> Weft.within(LIMIT, () -> {
+            lock.lock();
+            try {
+                asked.countDown();
+                var _ = quoted.await(1, TimeUnit.HOURS);
+            } finally {
+                lock.unlock();
+            }
+            var _ = Thread.interrupted();
+            return bookings.add(1);
+        }));
+        asked.await();
+        lock.lock();
+        try {
+            quoted.signal();
+            endsWithin(LIMIT.plusSeconds(1), plan);
+            plan.interrupt();
+            assertHeldUp(plan);
+        } finally {
+            lock.unlock();
+        }
+        assertThat(outcomeOf(plan)).isInstanceOf(TimeoutException.class);
+        assertThat(bookings.count()).as("bookings after the limit").isZero();
     }
 
     @Test

@@ -2,6 +2,7 @@ package dev.weft.tests.differential;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weft.tests.differential.programs.KotlinInlining;
 import dev.weft.local.ClusterSpec;
 import dev.weft.tests.differential.programs.KotlinCallbacks;
 import dev.weft.tests.differential.programs.ScalaCallbacks;
@@ -49,6 +50,9 @@ class DifferentialTest {
         if (isPicked(KotlinCallbacks.class)) {
             compilers.kotlin("differential/Callbacks.kt");
             compilers.kotlin("differential/Interfaces.kt", "-jvm-default=disable");
+        }
+        if (isPicked(KotlinInlining.class)) {
+            compilers.kotlin("differential/Inlined.kt");
         }
         if (isPicked(ScalaCallbacks.class)) {
             compilers.scala("differential/Callbacks.scala");

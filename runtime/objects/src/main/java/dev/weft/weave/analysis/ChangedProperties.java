@@ -1,5 +1,7 @@
 package dev.weft.weave.analysis;
 
+import java.util.stream.Stream;
+import java.lang.classfile.instruction.StoreInstruction;
 import dev.weft.values.bytecode.Listing;
 import dev.weft.values.bytecode.Operands;
 import dev.weft.weave.hierarchy.Hierarchy;
@@ -36,7 +38,7 @@ public final class ChangedProperties {
                 && isOnlyForAnEffect(listing, operands, index);
     }
 
-    private static boolean hasProperties(ClassModel model) {
+    static boolean hasProperties(ClassModel model) {
         return model.findAttribute(Attributes.sourceFile())
                 .map(source -> source.sourceFile().stringValue())
                 .filter(name -> name.endsWith(".kt") || name.endsWith(".scala"))
@@ -47,9 +49,11 @@ public final class ChangedProperties {
     private static boolean isOnlyForAnEffect(Listing listing, Operands operands, int producer) {
         Operands.Value value = operands.output(producer);
         return value != null
-                && value.consumers.stream()
-                        .filter(consumer -> operands.inputs(consumer).indexOf(value) == 0)
-                        .anyMatch(consumer -> isEffect(listing, operands, consumer));
+                && Stream.concat(Stream.of(value), value.merges().stream())
+                        .anyMatch(one -> one.consumers.stream()
+                                .filter(consumer -> consumer > producer
+                                        && operands.inputs(consumer).indexOf(one) == 0)
+                                .anyMatch(consumer -> isEffect(listing, operands, consumer)));
     }
 
     private static boolean isEffect(Listing listing, Operands operands, int index) {
@@ -57,14 +61,25 @@ public final class ChangedProperties {
             case ArrayStoreInstruction _ -> true;
             case FieldInstruction access -> access.opcode() == Opcode.PUTFIELD;
             case TypeCheckInstruction _ -> isOnlyForAnEffect(listing, operands, index);
+            // A compiler puts operands aside around inlined code and a try. It loads them further on, so this ends.
+            case StoreInstruction store ->
+                listing.loadsAfter(index, store.slot()).stream()
+                        .anyMatch(load -> load > index
+                                && Locals.nameAt(listing, load, store.slot()).isEmpty()
+                                && isOnlyForAnEffect(listing, operands, load));
             case InvokeInstruction call ->
-                call.opcode() != Opcode.INVOKESTATIC
+                (call.opcode() != Opcode.INVOKESTATIC || isOfKotlinsCollections(call))
                         && !takesALambda(listing, operands, index)
                         && (call.typeSymbol().returnType().equals(ConstantDescs.CD_void)
                                 || listing.is(listing.next(index), Opcode.POP)
                                 || isOnlyForAnEffect(listing, operands, index));
             case null, default -> false;
         };
+    }
+
+    /** The source shows {@code items.sort()} as a method of its first argument. */
+    private static boolean isOfKotlinsCollections(InvokeInstruction call) {
+        return call.owner().asInternalName().startsWith("kotlin/collections/");
     }
 
     /** A call such as {@code foreach} is made for its lambda's effects. */

@@ -38,12 +38,12 @@ public final class KotlinDefaults {
     }
 
     /**
-     * {@code if ((mask & bit) != 0) parameter = ...}, with the slots of those two locals. The default's code lies between the two
-     * indexes.
+     * {@code if ((mask & bit) != 0) parameter = ...}, with the slot of the mask. The default's code lies between the two indexes. It
+     * need not end in a store, since it may throw.
      */
-    public record Default(int mask, int bit, int from, int to, StoreInstruction store, Kind kind, boolean mayGetAPart) {
+    public record Default(int mask, int bit, int from, int to, Kind kind, boolean mayGetAPart) {
         Default as(Kind other) {
-            return new Default(mask, bit, from, to, store, other, mayGetAPart);
+            return new Default(mask, bit, from, to, other, mayGetAPart);
         }
     }
 
@@ -67,13 +67,17 @@ public final class KotlinDefaults {
                 continue;
             }
             int to = listing.position(skip.target());
-            if (to <= from || !(listing.at(listing.previous(to)) instanceof StoreInstruction store)) {
-                return List.of();
+            if (to <= from) {
+                continue;
             }
             List<CodeElement> code = listing.elements.subList(from, to);
             Kind kind = Kind.FREE;
             if (code.stream().anyMatch(element -> needsAnObject(hierarchy, element, fromObject))) {
-                fromObject.set(store.slot());
+                for (CodeElement element : code) {
+                    if (element instanceof StoreInstruction store && store.slot() < mask.slot()) {
+                        fromObject.set(store.slot());
+                    }
+                }
                 kind = code.stream().anyMatch(element -> mayNeedTheCaller(hierarchy, element))
                         ? Kind.PINNED
                         : Kind.MOVABLE;
@@ -82,7 +86,7 @@ public final class KotlinDefaults {
                 defaults.replaceAll(earlier -> earlier.kind == Kind.MOVABLE ? earlier.as(Kind.PINNED) : earlier);
             }
             boolean mayGetAPart = PartsOfSelf.mayGetOneBetween(hierarchy, listing, operands, from, to);
-            defaults.add(new Default(mask.slot(), bit, from, to, store, kind, mayGetAPart));
+            defaults.add(new Default(mask.slot(), bit, from, to, kind, mayGetAPart));
             i = to;
         }
         return defaults;

@@ -1,5 +1,6 @@
 package dev.weft.weave.rewrite;
 
+import java.lang.classfile.instruction.StoreInstruction;
 import dev.weft.objects.shared.DefaultsStubs;
 import dev.weft.objects.shared.Operation;
 import dev.weft.weave.analysis.KotlinDefaults;
@@ -111,7 +112,9 @@ final class DefaultsSites {
                 && load.slot() == 0) {
             code.aload(0);
             site.hook("changingProperty");
-        } else if (index == site.listing.previous(pinned.to()) && pinned.store().typeKind() == TypeKind.REFERENCE) {
+        } else if (site.listing.at(index) instanceof StoreInstruction store
+                && store.typeKind() == TypeKind.REFERENCE
+                && store.slot() < pinned.mask()) { // the parameters come before the masks
             code.dup().aload(0).loadConstant(target(site));
             site.hook("gottenDefault");
         }

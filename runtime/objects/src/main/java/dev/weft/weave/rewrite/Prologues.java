@@ -1,5 +1,6 @@
 package dev.weft.weave.rewrite;
 
+import dev.weft.weave.analysis.InlinedThis;
 import dev.weft.objects.StaticLambdas;
 import dev.weft.objects.shared.Operation;
 import dev.weft.values.naming.Captures;
@@ -62,8 +63,22 @@ final class Prologues {
                                 && site.operands.inputs(i).stream().anyMatch(input -> input.isThis));
     }
 
-    /** A body that has no prologue to send it may run outside its object, so its calls on that object say so. So does a read of a property that is to be changed. */
+    /** A body that has no prologue to send it may run outside its object, so its calls on that object say so. So do an inlined method's,
+     * and a read of a property that is to be changed. */
     static void beforeCall(WovenMethod site, int index, InvokeInstruction call) {
+        if (InlinedThis.isCalled(site.owner.hierarchy, site.owner.model, site.listing, site.operands, index)) {
+            int[] slots = site.storeArguments(call.typeSymbol());
+            if (call.opcode() == Opcode.INVOKESTATIC) {
+                site.code.aload(slots[0]);
+            } else {
+                site.code.dup();
+            }
+            site.code.dup();
+            site.hook("callingSelf");
+            site.hook("changingProperty");
+            site.loadArguments(call.typeSymbol(), slots);
+            return;
+        }
         if (mayRunOutside(site)
                 && CallsToSelf.copiesSomething(site.owner.hierarchy, site.listing, site.operands, index, call)) {
             int[] slots = site.storeArguments(call.typeSymbol());

@@ -192,7 +192,7 @@ public final class ObjectCodec extends TypeCodec {
         boolean hooked = resolves || (form == TypeLayout.Form.OBJECT && transients.needHooks());
         return (immutable ? IMMUTABLE : 0)
                 | (refillable ? REFILLABLE : 0)
-                | (base == null && Classes.isLambdaOrInner(type) ? INNER : 0)
+                | (Classes.isLambdaOrInner(type) && (base == null || Classes.addsCodeAndData(type)) ? INNER : 0)
                 | (hooked ? HOOKED : 0)
                 | (resolves ? RESOLVES : 0)
                 | (isTable(type, base, form) ? TABLE : 0)

@@ -3,9 +3,7 @@ package dev.weft.console;
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
 import dev.weft.Shared;
-import java.io.ByteArrayOutputStream;
 import java.lang.reflect.Modifier;
-import java.nio.charset.StandardCharsets;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +11,6 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.StreamWriteFeature;
-import tools.jackson.core.exc.StreamConstraintsException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JavaType;
 import tools.jackson.databind.MapperFeature;
@@ -98,17 +95,9 @@ final class AppJson {
     }
 
     private static String write(@Nullable Object value, ObjectWriter writer) {
-        ByteArrayOutputStream text = new ByteArrayOutputStream() {
-            @Override
-            public synchronized void write(byte[] bytes, int from, int length) {
-                if (size() + length > HttpLimits.MAX_BODY_BYTES) {
-                    throw new StreamConstraintsException("it is over " + HttpLimits.MAX_BODY_BYTES + " bytes");
-                }
-                super.write(bytes, from, length);
-            }
-        };
+        BoundedText text = new BoundedText();
         writer.writeValue(text, value);
-        return text.toString(StandardCharsets.UTF_8);
+        return text.toString();
     }
 
     /** Where in the value the error lies, such as {@code .stops[2].due}. */

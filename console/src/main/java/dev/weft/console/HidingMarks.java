@@ -149,20 +149,21 @@ final class HidingMarks extends NopAnnotationIntrospector {
     /** The mark lists names as the application's own JSON has them, so the fields that those stand for are added. */
     private static Set<String> listed(Annotation mark, JavaType type) {
         List<String> listed = List.of((String[]) element(mark, "value").orElseThrow());
-        List<String> letters = listed.stream().map(HidingMarks::letters).toList();
         Set<String> names = new HashSet<>(listed);
         for (JavaType part = type; part != null; part = part.getContentType()) {
-            for (Field field : Fields.of(part.getRawClass())) {
-                Stream<AnnotatedElement> accessors =
-                        Stream.concat(Stream.of(field), gettersOf(field, part.getRawClass()).stream());
-                if (letters.contains(letters(field.getName()))
-                        || accessors.anyMatch(
-                                one -> listed.stream().anyMatch(name -> says(naming(one), "value", name)))) {
-                    names.add(field.getName());
-                }
+            for (String name : listed) {
+                fieldsNamed(name, part.getRawClass()).map(Field::getName).forEach(names::add);
             }
         }
         return names;
+    }
+
+    /** The fields that a name in the application's own JSON may stand for. */
+    static Stream<Field> fieldsNamed(String name, Class<?> type) {
+        return Fields.of(type).stream()
+                .filter(field -> letters(name).equals(letters(field.getName()))
+                        || Stream.<AnnotatedElement>concat(Stream.of(field), gettersOf(field, type).stream())
+                                .anyMatch(one -> says(naming(one), "value", name)));
     }
 
     /** The same for {@code cardNumber} and {@code card_number}. */

@@ -1,5 +1,10 @@
 package dev.weft.console;
 
+import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.BeanProperty;
+import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import java.io.IOException;
 import dev.weft.LogicalThread;
 import dev.weft.Weft;
 import dev.weft.values.bytecode.ExtraFields;
@@ -58,6 +63,9 @@ final class JsonWriting extends ValueSerializerModifier {
         }
         if (LogicalThread.class.isAssignableFrom(type)) {
             return new AsText(thread -> ((LogicalThread<?>) thread).id());
+        }
+        if (!JacksonMarks.of(type).areAllFollowed()) {
+            return new ByOwnJackson(null);
         }
         boolean isJdks = type.getModule().isNamed();
         // Jackson would write these as the type that they extend, without their own fields.
@@ -181,6 +189,40 @@ final class JsonWriting extends ValueSerializerModifier {
         @Override
         public void serialize(Number value, JsonGenerator out, SerializationContext context) {
             out.writeNumber(value.doubleValue());
+        }
+    }
+
+    /** For a class with a mark that the console does not follow. The field that holds it may hide more. */
+    private static final class ByOwnJackson extends ValueSerializer<Object> {
+        private final @Nullable BeanProperty holder;
+
+        ByOwnJackson(@Nullable BeanProperty holder) {
+            this.holder = holder;
+        }
+
+        @Override
+        public ValueSerializer<?> createContextual(SerializationContext context, @Nullable BeanProperty field) {
+            return new ByOwnJackson(field);
+        }
+
+        @Override
+        public void serialize(Object value, JsonGenerator out, SerializationContext context) {
+            try {
+                JsonNode json = AppJson.MAPPER.readTree(OwnJackson.write(value, null));
+                if (holder != null && holder.getMember() != null && json instanceof ObjectNode fields) {
+                    HidingMarks marks = new HidingMarks();
+                    fields.remove(marks.findPropertyIgnoralByName(context.getConfig(), holder.getMember())
+                            .getIgnored());
+                    Set<String> only = marks.findPropertyInclusionByName(context.getConfig(), holder.getMember())
+                            .getIncluded();
+                    if (only != null) {
+                        fields.retain(only);
+                    }
+                }
+                context.writeTree(out, json);
+            } catch (IOException e) {
+                context.reportMappingProblem("%s", e.getMessage());
+            }
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.weft.console;
 
+import dev.weft.values.reflect.Classes;
 import dev.weft.values.reflect.Fields;
 import java.lang.annotation.Annotation;
 import java.lang.reflect.AnnotatedElement;
@@ -8,7 +9,6 @@ import java.lang.reflect.Method;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Stream;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.JavaType;
@@ -16,15 +16,10 @@ import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.ser.BeanPropertyWriter;
 
 /**
- * Writes a field as the application's Jackson would, where that runs the application's code, which may mask it: a marked getter, or a
- * text's own serializer. Like {@link HidingMarks}, it finds the annotations by name.
+ * Writes a field as the application's Jackson would, where that runs the application's code, which may mask it: a marked getter, or the
+ * field's own serializer. Like {@link HidingMarks}, it finds the annotations by name.
  */
 final class Masks {
-    private static final String MARKS = "com.fasterxml.jackson.annotation.";
-    private static final Set<String> SERIALIZE = Set.of(
-            "com.fasterxml.jackson.databind.annotation.JsonSerialize",
-            "tools.jackson.databind.annotation.JsonSerialize");
-
     private Masks() {}
 
     static BeanPropertyWriter around(BeanPropertyWriter usual, Class<?> type) {
@@ -36,49 +31,40 @@ final class Masks {
         }
         List<Method> getters = HidingMarks.gettersOf(field.get(), type);
         Optional<Annotation> serializer = Stream.<AnnotatedElement>concat(field.stream(), getters.stream())
-                .flatMap(Masks::marksOf)
-                .filter(Masks::namesOwnCode)
+                .flatMap(JacksonMarks::on)
+                .filter(mark -> is(mark, "JsonSerialize") && !onlyChoosesAForm(mark, usual.getType()))
                 .findFirst();
-        if (serializer.isPresent() && holdsText(usual.getType())) {
-            return new ByOwnJackson(usual, new OwnJackson(serializer.get().annotationType(), field.get()));
+        if (serializer.isPresent()) {
+            return new ByOwnJackson(usual, field.get());
         }
         return getters.stream()
-                .filter(getter -> marksOf(getter).anyMatch(mark -> is(mark, "JsonProperty") || is(mark, "JsonGetter")))
+                .filter(getter -> JacksonMarks.on(getter).anyMatch(mark -> is(mark, "JsonProperty") || is(mark, "JsonGetter")))
                 .filter(getter ->
-                        marksOf(getter).noneMatch(mark -> is(mark, "JsonIgnore")) && getter.trySetAccessible())
+                        JacksonMarks.on(getter).noneMatch(mark -> is(mark, "JsonIgnore")) && getter.trySetAccessible())
                 .findFirst()
                 .<BeanPropertyWriter>map(getter -> new ByGetter(usual, getter))
                 .orElse(usual);
     }
 
-    /** With those in a bundle. */
-    private static Stream<Annotation> marksOf(AnnotatedElement place) {
-        return Stream.of(place.getAnnotations()).flatMap(mark -> {
-            Annotation[] inside = mark.annotationType().getAnnotations();
-            return Stream.of(inside).anyMatch(one -> is(one, "JacksonAnnotationsInside"))
-                    ? Stream.of(inside)
-                    : Stream.of(mark);
-        });
-    }
-
     private static boolean is(Annotation mark, String name) {
-        return mark.annotationType().getName().equals(MARKS + name);
+        return mark.annotationType().getSimpleName().equals(name);
     }
 
-    /** The serializers that come with Jackson only choose a form. */
-    private static boolean namesOwnCode(Annotation mark) {
-        return SERIALIZE.contains(mark.annotationType().getName())
-                && Stream.of("using", "contentUsing", "converter", "contentConverter")
+    /** The serializers that come with Jackson write all of a number, a text or a time, unless they write nothing. */
+    private static boolean onlyChoosesAForm(Annotation mark, JavaType type) {
+        return holdsOnlyJdkValues(type)
+                && Stream.of("using", "contentUsing", "keyUsing", "converter", "contentConverter")
                         .flatMap(element -> HidingMarks.element(mark, element).stream())
-                        .anyMatch(
-                                code -> !((Class<?>) code).getName().matches("(com\\.fasterxml|tools)\\.jackson\\..*"));
+                        .map(code -> (Class<?>) code)
+                        .allMatch(code -> JacksonMarks.isJacksons(code)
+                                && !code.getSimpleName().matches("(Null|ToEmptyObject)Serializer"));
     }
 
-    private static boolean holdsText(JavaType type) {
+    private static boolean holdsOnlyJdkValues(JavaType type) {
         JavaType content = type.getContentType();
-        return type.isTypeOrSubTypeOf(CharSequence.class)
-                || type.hasRawClass(char[].class)
-                || (content != null && holdsText(content));
+        return content != null
+                ? holdsOnlyJdkValues(content)
+                : Classes.isJdk(type.getRawClass()) && !type.isJavaLangObject();
     }
 
     private static final class ByGetter extends BeanPropertyWriter {
@@ -104,17 +90,17 @@ final class Masks {
     }
 
     private static final class ByOwnJackson extends BeanPropertyWriter {
-        private final OwnJackson jackson;
+        private final Field field;
 
-        ByOwnJackson(BeanPropertyWriter usual, OwnJackson jackson) {
+        ByOwnJackson(BeanPropertyWriter usual, Field field) {
             super(usual);
-            this.jackson = jackson;
+            this.field = field;
         }
 
         @Override
         public void serializeAsProperty(Object bean, JsonGenerator out, SerializationContext context) throws Exception {
             out.writeName(getName());
-            context.writeTree(out, AppJson.MAPPER.readTree(jackson.fieldOf(bean)));
+            context.writeTree(out, AppJson.MAPPER.readTree(OwnJackson.write(bean, field)));
         }
     }
 }

@@ -462,9 +462,8 @@ class HttpValuesTest {
     }
 
     @Test
-    @KnownBug(value = "http-unmasks-a-class", failsWith = "a value that its class masks")
     void soIsAValueThatItsClassMasks() throws Exception {
-        assertThat(run("secret").text()).as("a value that its class masks").doesNotContain("hunter2");
+        assertThat(run("secret").text()).contains("\"result\":\"***\"");
     }
 
     @Test

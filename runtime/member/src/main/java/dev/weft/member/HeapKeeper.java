@@ -34,7 +34,7 @@ public final class HeapKeeper {
 
     public static void startIfWanted() {
         HeapUse.watch();
-        if (Boolean.getBoolean("weft.collectWhenDoubled")) {
+        if (HeapUse.mayAskForCollections()) {
             Thread.ofPlatform().name("weft-heap").daemon().start(new HeapKeeper()::keep);
         }
     }

@@ -1,5 +1,9 @@
 package dev.weft.thread;
 
+import dev.weft.thread.state.ResidentObject;
+import dev.weft.thread.resident.ResidentObjects;
+import dev.weft.thread.jvm.HeapUse;
+import dev.weft.wire.In;
 import dev.weft.loop.Loop;
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
@@ -36,8 +40,10 @@ final class WakeUps implements TimerHost {
     private final Origin origin;
     private final Joins joins;
     private final Calls calls;
+    private final ResidentObjects residents;
 
-    WakeUps(LocalMember local, Application app, Origin origin, Joins joins, Calls calls, TimerClock clock) {
+    WakeUps(LocalMember local, Application app, Origin origin, Joins joins, Calls calls, ResidentObjects residents, TimerClock clock) {
+        this.residents = residents;
         this.local = local;
         this.app = app;
         this.origin = origin;
@@ -85,6 +91,28 @@ final class WakeUps implements TimerHost {
     @Override
     public boolean isRestoring() {
         return local.view().restoration().isUnderWay();
+    }
+
+    @Override
+    public int savedBytes(int shard, Ref object) {
+        In stored = local.shards().view(shard, object);
+        return stored == null ? 0 : stored.remaining();
+    }
+
+    @Override
+    public boolean isLoaded(Ref object) {
+        ResidentObject resident = residents.get(object);
+        return resident != null && resident.body() != null && resident.maker() == null;
+    }
+
+    @Override
+    public boolean hasRoomFor(long bytes) {
+        return HeapUse.hasRoomFor(bytes);
+    }
+
+    @Override
+    public void collectGarbage() {
+        HeapUse.collectSoon();
     }
 
     @Override

@@ -18,6 +18,18 @@ public interface TimerHost {
     /** One of that many shares of a served shard's {@linkplain WakeUpKey keys}, its flag among them. Under the loop lock. */
     List<Ref> keys(int shard, int part, int parts);
 
+    /** The size of an object's saved state, in a served shard. Under the loop lock. */
+    int savedBytes(int shard, Ref object);
+
+    /** Whether the object's body is in this node's heap. Under the loop lock. */
+    boolean isLoaded(Ref object);
+
+    /** Whether the heap can take so much more. Under the loop lock. */
+    boolean hasRoomFor(long bytes);
+
+    /** Has the heap's garbage collected soon, so that {@link #hasRoomFor} sees what is free. */
+    void collectGarbage();
+
     /** Starts a logical thread. Under the loop lock. */
     ThreadId start(String name, Consumer<Visit> body);
 

@@ -29,7 +29,7 @@ import org.slf4j.Logger;
  *
  * <pre>
  * watching -> queued   its thread has ended, or it has lapsed: its time has come first
- * queued   -> firing   it is due, and a {@link Firing} runs on a thread of its own
+ * queued   -> firing   it is due, {@link FiringRoom} lets it in, and a {@link Firing} runs on a thread of its own
  * queued   -> behind   it is due, and its object is firing
  * behind   -> firing   the firing ahead of it has ended
  * firing   -> behind   more of the object's timers are due
@@ -52,10 +52,12 @@ public final class TimerScheduler {
     private static final long ROUND_MILLIS = 10;
 
     /**
-     * Past this many firings, an overloaded node starts one in a round. There is no limit, since all that have begun may
+     * Past this many firings, an overloaded node starts one in a round. Only the heap limits them, since all that have begun may
      * be waiting for a timer that has not.
      */
     private static final int MANY_FIRINGS = 4_096;
+
+    private static final long COLLECTION_GAP_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private static final int LAPSES_PER_ROUND = 1_024;
 
@@ -108,6 +110,7 @@ public final class TimerScheduler {
     private final Loop loop;
     private final LongSupplier clockMillis;
     private final TimerHost host;
+    private final FiringRoom room;
     private final Map<Integer, Service> services = new HashMap<>();
     private final NavigableSet<Pending> watching =
             new TreeSet<>(Comparator.<Pending>comparingLong(it -> it.dueMillis).thenComparingLong(it -> it.number));
@@ -119,6 +122,10 @@ public final class TimerScheduler {
     private Loop.@Nullable Timer nextRound;
     private long nextRoundNanos;
     private int startsLeft = STARTS_PER_ROUND;
+
+    /** When a firing last began, or a collection was last asked for. */
+    private long movedNanos;
+
     private long added;
     private long fired;
     private long failed;
@@ -127,6 +134,7 @@ public final class TimerScheduler {
         this.loop = loop;
         this.clockMillis = clockMillis;
         this.host = host;
+        this.room = new FiringRoom(host);
     }
 
     /** Service of the shard starts here. One that has never had a wake-up costs nothing more. */
@@ -211,7 +219,10 @@ public final class TimerScheduler {
             lapse(watching.removeFirst());
         }
         while (startsLeft > 0 && nextDueMillis() <= now) {
-            begin(queued.remove());
+            if (!begin(queued.element())) {
+                awaitRoom();
+                break;
+            }
         }
         if (!queued.isEmpty() || !watching.isEmpty()) {
             roundWithin(Math.clamp(Math.min(nextDueMillis(), nextLapseMillis()) - now, 1, LONGEST_SLEEP_MILLIS));
@@ -247,15 +258,29 @@ public final class TimerScheduler {
         }
     }
 
-    private void begin(Pending pending) {
+    /** Takes the first of the queue, unless it must wait for room. */
+    private boolean begin(Pending pending) {
         Ref object = WakeUpKey.of(pending.key).object();
         Queue<Pending> behind = firing.get(object);
-        if (behind == null) {
+        if (behind != null) {
+            behind.add(queued.remove());
+        } else if (room.enter(pending.service.shard, object)) {
             startsLeft--;
+            movedNanos = loop.nanoTime();
             firing.put(object, new ArrayDeque<>(0));
-            fire(object, List.of(pending));
+            fire(object, List.of(queued.remove()));
         } else {
-            behind.add(pending);
+            return false;
+        }
+        return true;
+    }
+
+    /** Firings that only wait make no garbage, so nothing else may bring on the collection that would show room. */
+    private void awaitRoom() {
+        startsLeft = 0;
+        if (loop.nanoTime() - movedNanos > COLLECTION_GAP_NANOS) {
+            movedNanos = loop.nanoTime();
+            host.collectGarbage();
         }
     }
 
@@ -289,6 +314,7 @@ public final class TimerScheduler {
         }
         if (next.isEmpty()) {
             firing.remove(object);
+            room.leave(object);
         } else {
             fire(object, next);
         }

@@ -30,6 +30,26 @@ class TimerSchedulerTest {
         assertThat(node.visits).hasSize(10_000);
     }
 
+    @Test
+    void largeObjectsFireOnlyAsTheHeapHasRoom() {
+        node.savedBytes = (int) (Runtime.getRuntime().maxMemory() / 200);
+        node.freeBytes = 0;
+        for (int i = 0; i < 100; i++) {
+            add("book " + i, new WakeUp(0, "", i));
+        }
+        node.pass(6_000);
+        assertThat(node.visits).as("the firings that the share allows").hasSize(1);
+        assertThat(node.collections).isOne();
+
+        node.freeBytes = 3 * 32L * node.savedBytes;
+        node.pass(1_000);
+        assertThat(node.visits).as("while none has been loaded").hasSize(3);
+
+        node.hasLoaded = true;
+        node.pass(1_000);
+        assertThat(node.visits).hasSize(100);
+    }
+
     /** stress/07 */
     @Test
     void theWatchOfALivingThreadLapses() {
@@ -56,6 +76,10 @@ class TimerSchedulerTest {
         final Set<ThreadId> watched = new HashSet<>();
         private final List<Task> tasks = new ArrayList<>();
         long millis;
+        int savedBytes = 100;
+        long freeBytes = Long.MAX_VALUE;
+        boolean hasLoaded;
+        int collections;
 
         void pass(long duration) {
             for (long end = millis + duration; millis < end; millis++) {
@@ -102,6 +126,26 @@ class TimerSchedulerTest {
         @Override
         public List<Ref> keys(int shard, int part, int parts) {
             return List.of();
+        }
+
+        @Override
+        public int savedBytes(int shard, Ref object) {
+            return savedBytes;
+        }
+
+        @Override
+        public boolean isLoaded(Ref object) {
+            return hasLoaded;
+        }
+
+        @Override
+        public boolean hasRoomFor(long bytes) {
+            return bytes <= freeBytes;
+        }
+
+        @Override
+        public void collectGarbage() {
+            collections++;
         }
 
         @Override

@@ -41,6 +41,22 @@ public final class HeapUse {
         return watched && leftByCollection() > LIMIT_BYTES / 3 * (used() > LIMIT_BYTES / 8 * 7 ? 1 : 2);
     }
 
+    /** Whether so much more would leave a third of the heap free. Garbage counts as in use. */
+    public static boolean hasRoomFor(long bytes) {
+        return !watched || used() + bytes <= LIMIT_BYTES / 3 * 2;
+    }
+
+    /** Whether the JVM's options say that a collection which is asked for is concurrent. */
+    public static boolean mayAskForCollections() {
+        return Boolean.getBoolean("weft.collectWhenDoubled");
+    }
+
+    public static void collectSoon() {
+        if (watched && mayAskForCollections()) {
+            Thread.ofPlatform().name("weft-collection").daemon().start(System::gc);
+        }
+    }
+
     private static long used() {
         Runtime jvm = Runtime.getRuntime();
         return jvm.totalMemory() - jvm.freeMemory();

@@ -18,7 +18,6 @@ import dev.weft.Weft;
 import dev.weft.tests.ObjectFailoverTest.Library;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Faults;
-import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
 import dev.weft.tests.harness.Promises;
 import java.time.Duration;
@@ -144,7 +143,6 @@ class PrivateLockFencingTest {
 
     @Test
     @Tag("long")
-    @KnownBug(value = "unlock-hides-the-failure", failsWith = "IllegalMonitorStateException")
     void anUnlockInAFinallyDoesNotHideThatItsThreadHasFailed() {
         List<Box> boxes = Box.apart(2);
         Dock dock = dockBeside(boxes.getFirst());
@@ -327,6 +325,51 @@ class PrivateLockFencingTest {
         assertThatThrownBy(holder::get).hasCauseInstanceOf(ThreadFailedError.class);
         assertThat(retrying(() -> dock.under(Guard.REENTRANT_LOCK, () -> 1))).isOne();
         pool.shutdown();
+    }
+
+    @Test
+    @Tag("long")
+    void itStaysWhileSuchAThreadCleansUp() throws Exception {
+        assertCleanUpIsAlone(false);
+    }
+
+    @Test
+    void aCallInItsCleanUpFailsAndFreesNoLock() throws Exception {
+        assertCleanUpIsAlone(true);
+    }
+
+    /** The holder's error comes out of a call. Its clean-up outlasts every limit, or else makes a call first. */
+    private static void assertCleanUpIsAlone(boolean calls) throws Exception {
+        List<Box> boxes = Box.apart(2);
+        Dock dock = dockBeside(boxes.getFirst());
+        Box gate = boxes.getLast();
+        String doomed = dock.node();
+        AtomicInteger steps = new AtomicInteger();
+        FutureTask<Long> first = new FutureTask<>(() -> {
+            dock.lock();
+            try {
+                try {
+                    return dock.under(Guard.REENTRANT_LOCK, () -> gate.awaitCount(gate.add(1) + 1));
+                } catch (ThreadFailedError failed) {
+                    if (calls) {
+                        assertThatThrownBy(gate::count).isInstanceOf(ThreadFailedError.class);
+                    }
+                    while (steps.incrementAndGet() < (calls ? 40 : 100)) {
+                        Thread.sleep(100);
+                    }
+                    throw failed;
+                }
+            } finally {
+                dock.unlock();
+            }
+        });
+        Thread.ofPlatform().daemon().start(first);
+        gate.awaitCount(1);
+        Faults.kill(doomed);
+        retrying(() -> dock.under(Guard.REENTRANT_LOCK, () -> 1));
+        int seen = steps.get();
+        assertThatThrownBy(first::get).hasCauseInstanceOf(ThreadFailedError.class);
+        assertThat(seen).as("the steps that the first holder had made").isEqualTo(steps.get());
     }
 
     private static void workAndCleanUp(AtomicInteger steps) throws InterruptedException {

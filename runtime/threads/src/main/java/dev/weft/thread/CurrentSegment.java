@@ -1,5 +1,6 @@
 package dev.weft.thread;
 
+import dev.weft.model.Ref;
 import dev.weft.RefusedError;
 import dev.weft.loop.Loop;
 import dev.weft.loop.VirtualThreads;
@@ -76,8 +77,13 @@ final class CurrentSegment {
 
     /** The calling thread's segment. An ordinary thread that has left its failure behind gets a new one. */
     ThreadSegment require() {
+        return require(null);
+    }
+
+    /** The same, perhaps for a call of that object. */
+    ThreadSegment require(@Nullable Ref target) {
         ThreadSegment segment = get();
-        if (segment != null && (segment.death() == null || !isReborn(segment, segment.death()))) {
+        if (segment != null && (segment.death() == null || !isReborn(segment, segment.death(), target))) {
             segment.checkStack();
             return segment;
         }
@@ -106,11 +112,12 @@ final class CurrentSegment {
     }
 
     /** Others may have taken a thread whose handle is out for failed, and its interrupts miss it. So it must hear of that first. */
-    private static boolean isReborn(ThreadSegment segment, Death death) {
+    private static boolean isReborn(ThreadSegment segment, Death death, @Nullable Ref target) {
         try (var _ = segment.loop().lock()) {
-            death.noteUse(segment);
+            boolean isCleaningUp = death.noteUse(segment, target);
             Lifetime lifetime = segment.lifetime();
             if (lifetime == null
+ || isCleaningUp
                     || !lifetime.ordinary
                     || segment.isInside()
                     || (lifetime.isNamed() && !death.wasThrown())) {

@@ -1,5 +1,6 @@
 package dev.weft.thread.state;
 
+import dev.weft.model.Ref;
 import dev.weft.ThreadFailedError;
 import dev.weft.jdk.JdkAccess;
 import dev.weft.model.ThreadId;
@@ -65,6 +66,9 @@ public final class Death {
     /** Its first error came out of no call, so not out of the one that gives such a lock back. */
     private volatile boolean failedBetweenCalls;
 
+    /** Made at an ordinary thread's first error, if it keeps a lock. */
+    private volatile @Nullable KeptLock keptLock;
+
     private Death(String reason, long atNanos, boolean isSilent) {
         this.isSilent = isSilent;
         this.reason = reason;
@@ -103,6 +107,12 @@ public final class Death {
 
     /** For the segment's own thread to throw. */
     public ThreadFailedError failure(ThreadSegment segment) {
+        KeptLock kept = keptLock;
+        if (kept != null) {
+            kept.failing();
+        } else if (keepsLock && !segment.isStarted()) {
+            keptLock = new KeptLock();
+        }
         boolean retried;
         try (var _ = segment.loop().lock()) {
             retried = thrown && segment.isStarted() && !segment.isInside();
@@ -164,7 +174,8 @@ public final class Death {
     /**
      * Whether the thread may still work under a private lock that it held between calls. No exit shows the end of that. A started thread
      * keeps the lock until it ends, and an ordinary one until its next call, which is mostly the unlocking. If its error came out of a
-     * call, that may have been the unlocking, and no other need follow. So then it has only the time of a handler. Under the lock.
+     * call, that may have been the unlocking, and no other need follow. So then it keeps the lock only while it handles the error, and
+     * for a moment in any case. Under the lock.
      */
     public boolean mayUseKeptLock(ThreadSegment segment) {
         if (!keepsLock || segment.lifetime == null) {
@@ -173,21 +184,26 @@ public final class Death {
         if (segment.isStarted()) {
             return segment.lifetime.runsOn();
         }
+        KeptLock kept = keptLock;
         return thrown
                 && segment.thread != null
                 && segment.thread.isAlive()
-                && (failedBetweenCalls || segment.loop().nanoTime() - thrownAtNanos < LAST_WORDS_NANOS);
+                && (failedBetweenCalls || segment.loop().nanoTime() - thrownAtNanos < LAST_WORDS_NANOS
+ || (kept != null && kept.isInCleanUp(segment.thread)));
     }
 
     public void noteFirstErrorBetweenCalls() {
         failedBetweenCalls = true;
     }
 
-    /** The thread uses the runtime again. */
-    public void noteUse(ThreadSegment segment) {
-        if (thrown && !segment.isStarted()) {
+    /** The thread uses the runtime again, perhaps to call that object. Returns whether it stays dead for that, since it is cleaning up. */
+    public boolean noteUse(ThreadSegment segment, @Nullable Ref target) {
+        KeptLock kept = keptLock;
+        KeptLock.Use use = keepsLock && kept != null ? kept.use(segment, target) : KeptLock.Use.GOES_ON;
+        if (thrown && !segment.isStarted() && use != KeptLock.Use.FAILS) {
             keepsLock = false;
         }
+        return use != KeptLock.Use.GOES_ON;
     }
 
     /** From now on its polls stop it before it reaches the outside, as if its member had no lease. */

@@ -1,5 +1,6 @@
 package dev.weft.weave.code;
 
+import dev.weft.objects.hooks.ClockHooks;
 import dev.weft.objects.hooks.AtomicHooks;
 import dev.weft.objects.hooks.BarrierHooks;
 import dev.weft.objects.hooks.CallHooks;
@@ -60,6 +61,7 @@ public final class Names {
     static {
         for (Class<?> owner : List.of(
                 ClassHooks.class,
+                ClockHooks.class,
                 IdentityHooks.class,
                 CallHooks.class,
                 AtomicHooks.class,

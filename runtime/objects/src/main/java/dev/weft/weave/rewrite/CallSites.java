@@ -37,6 +37,7 @@ final class CallSites {
                 || Substitutions.find(in.hierarchy, opcode, owner, name, type) != null
                 || SupertypeSites.mayLock(in.hierarchy, opcode, owner, name, type)
                 || blocks(owner, name)
+                || readsTheClock(in, owner, name)
                 || HandOvers.spawns(in.hierarchy, owner, name, type)
                 || HandOvers.takesTask(in.hierarchy, owner, name, type)
                 || ChangeSites.isWoven(in.hierarchy, opcode, owner, name, type)
@@ -78,6 +79,8 @@ final class CallSites {
         var ofLock = substituteForSuperLock(site, call);
         if (substitution != null) {
             substitution.call(site.code);
+        } else if (readsTheClock(site.owner, owner, name)) {
+            site.hook("nanoTime");
         } else if (ofLock != null) {
             wrapSuperLock(site, call);
             ofLock.call(site.code);
@@ -154,6 +157,13 @@ final class CallSites {
                                 && Names.matches(
                                         owner,
                                         "java/util/concurrent/\\w*(Blocking|Transfer|Synchronous|Delay|Future)\\w*"));
+    }
+
+    /** Weft's own checks and benchmarks compare their readings with those of unwoven processes, so they keep the machine's clock. */
+    private static boolean readsTheClock(WovenClass in, String owner, String name) {
+        return name.equals("nanoTime")
+                && owner.equals("java/lang/System")
+                && !in.info.name().startsWith("dev/weft/");
     }
 
     private static boolean awaitsCondition(String owner, String name) {

@@ -1,5 +1,8 @@
 package dev.weft.thread;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.Queue;
+import java.util.ArrayDeque;
 import dev.weft.ThreadFailedError;
 import dev.weft.jdk.JdkAccess;
 import dev.weft.model.Ref;
@@ -35,6 +38,14 @@ public final class Scan implements Iterator<byte[]> {
 
     private static final int MOST_PAGES_AT_ONCE = 64;
 
+    /** Past so many pages on their way to this process, no scan reads ahead. A dropped scan's pages count until they have come. */
+    private static final int MOST_PAGES_OF_ALL_SCANS = 2 * MOST_PAGES_AT_ONCE;
+
+    private static final AtomicInteger PAGES_OF_ALL_SCANS = new AtomicInteger();
+
+    /** Where a shard that has been begun is to go on. */
+    private record Place(int shard, ScanCursor from) {}
+
     private record Fetch(int shard, ScanCursor from, CompletableFuture<In> page) {
         /** The same, with a page that says only where to go on. */
         Fetch emptied() {
@@ -48,6 +59,7 @@ public final class Scan implements Iterator<byte[]> {
     private final String type;
     private final byte[] request;
     private final List<Fetch> fetches = new ArrayList<>();
+    private final Queue<Place> begun = new ArrayDeque<>();
     private In page = new In(Bytes.NONE);
     private final long width;
     private final Thread maker = Thread.currentThread();
@@ -73,16 +85,13 @@ public final class Scan implements Iterator<byte[]> {
 
     /** The share of the shards that have been read to their end. */
     public double progress() {
-        return (nextShard - fetches.size()) / (double) Math.max(1, process.shardCount());
+        return (nextShard - fetches.size() - begun.size()) / (double) Math.max(1, process.shardCount());
     }
 
     @Override
     public boolean hasNext() {
         while (page.remaining() == 0) {
-            // A cluster that has never been ready has no shards. The call on the first one waits for that.
-            for (int shards = Math.max(1, process.shardCount()); nextShard < shards && fetches.size() < width; ) {
-                fetch(nextShard++, new ScanCursor());
-            }
+            fetchMore(true);
             if (fetches.isEmpty()) {
                 return false;
             }
@@ -127,7 +136,8 @@ public final class Scan implements Iterator<byte[]> {
         In taken = fetch.page.resultNow();
         ScanCursor next = ScanCursor.read(taken);
         if (!next.isAtEnd()) {
-            fetch(fetch.shard, next);
+            begun.add(new Place(fetch.shard, next));
+            fetchMore(false);
         }
         return taken;
     }
@@ -145,11 +155,27 @@ public final class Scan implements Iterator<byte[]> {
         segment.checkAlive();
     }
 
+    /** A caller that is about to wait always gets one page. */
+    private void fetchMore(boolean isAwaited) {
+        // A cluster that has never been ready has no shards. The call on the first one waits for that.
+        int shards = isAwaited ? Math.max(1, process.shardCount()) : 0;
+        while ((!begun.isEmpty() || nextShard < shards)
+                && fetches.size() < width
+                && ((isAwaited && fetches.isEmpty()) || PAGES_OF_ALL_SCANS.get() < MOST_PAGES_OF_ALL_SCANS)) {
+            Place place = begun.isEmpty() ? new Place(nextShard++, new ScanCursor()) : begun.remove();
+            fetch(place.shard, place.from);
+        }
+    }
+
     private void fetch(int shard, ScanCursor from) {
+        PAGES_OF_ALL_SCANS.incrementAndGet();
         CompletableFuture<In> asked = CompletableFuture.supplyAsync(
                 () -> page(process, type, shard, request, from), Thread::startVirtualThread);
         fetches.add(new Fetch(shard, from, asked));
-        var _ = asked.whenComplete((_, _) -> wakeCaller());
+        var _ = asked.whenComplete((_, _) -> {
+            PAGES_OF_ALL_SCANS.decrementAndGet();
+            wakeCaller();
+        });
     }
 
     private void wakeCaller() {

@@ -25,8 +25,10 @@ metadata:
 spec:
   serviceName: weft-controller
   replicas: 3
-  # None is ready until all have started. An update still takes one at a time.
+  # None is ready until all have started.
   podManagementPolicy: Parallel
+  # With Parallel, a rolling update may delete one pod while another is down. So kubernetes-roll makes the updates.
+  updateStrategy: {type: OnDelete}
   selector:
     matchLabels: {app: weft, role: controller}
   template:
@@ -125,8 +127,10 @@ metadata:
 spec:
   serviceName: weft-node
   replicas: 3
-  # None is ready until all have started. An update still takes one at a time.
+  # None is ready until all have started.
   podManagementPolicy: Parallel
+  # With Parallel, a rolling update may delete one pod while another is down. So kubernetes-roll makes the updates.
+  updateStrategy: {type: OnDelete}
   selector:
     matchLabels: {app: weft, role: node}
   template:

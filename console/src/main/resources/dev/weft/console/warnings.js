@@ -8,6 +8,16 @@ import {threadLink} from './thread.js';
 
 const clock = at => new Date(Date.now() - performance.now() + at).toLocaleTimeString();
 
+// A failover ends by itself within this time. The controllers cannot tell it from a wait for lost copies.
+const FAILOVER_MS = 5000;
+let advisedSince;
+
+function withoutHastyAdvice(reasons) {
+  const others = reasons.filter(reason => !reason.startsWith('shards wait for the copies on '));
+  advisedSince = others.length < reasons.length ? advisedSince ?? performance.now() : undefined;
+  return performance.now() - advisedSince > FAILOVER_MS ? reasons : others;
+}
+
 // Gives a text or an element for each.
 export function warnings(lists) {
   if (overview.isStale) {
@@ -15,7 +25,8 @@ export function warnings(lists) {
     return [overview.report ? `What is shown is out of date, from ${clock(overview.askedAt)}: ${why}.` : `Nothing can be shown: ${why}.`];
   }
   if (!overview.report) return [];
-  const {whyNotReady, warnings, coverage} = overview.report;
+  const {warnings, coverage} = overview.report;
+  const whyNotReady = withoutHastyAdvice(overview.report.whyNotReady);
   const fresh = feed => feed.isStale ? undefined : feed.report;
   const missing = [overview, ...lists].flatMap(feed => fresh(feed)?.coverage.missing ?? []);
   const cycles = fresh(deadlocks)?.deadlocks ?? [];

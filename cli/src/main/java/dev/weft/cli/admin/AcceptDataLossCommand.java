@@ -42,6 +42,13 @@ public final class AcceptDataLossCommand implements Callable<Integer> {
                     return 0;
                 }
             }
+            if (status.shardsServed() < status.shards()) {
+                status = awaitFailover(admin);
+                if (status.shardsServed() == status.shards()) {
+                    System.out.println("Every shard is served again, so there is no loss to accept.");
+                    return 0;
+                }
+            }
             if (!yes) {
                 throw new UserError(status.shards() - status.shardsServed() + " of " + status.shards()
                         + " shards are not served: " + String.join("; ", status.whyNotReady())
@@ -57,6 +64,12 @@ public final class AcceptDataLossCommand implements Callable<Integer> {
         }
         System.out.println("Accepted. `weft status` shows the shards coming back.");
         return 0;
+    }
+
+    /** The controllers cannot tell a shard that is failing over from one that needs an absent copy. Only the first comes back by itself. */
+    private static ClusterStatus awaitFailover(Admin admin) {
+        long overNanos = System.nanoTime() + JOIN_TIME.toNanos();
+        return admin.await(now -> now.shardsServed() == now.shards() || System.nanoTime() - overNanos > 0, ERA_LIMIT);
     }
 
     /** Nobody could see what the shards wait for until now, so the operator has agreed to no loss of writes. */

@@ -17,3 +17,9 @@ The releases of a later `finally` of the method also count as spare ones. Those 
 **Tests.** `ReleasingFinallysTest.andIfTheReleaseIsForAnEarlierPermit`, four more forms that must still free their permits, and `orForALaterOne`, which is expected to fail.
 
 **Cost.** A few small lists for each `acquire` under a `finally`. Of the permits that a loop takes and a loop releases one by one, none is freed, as before.
+
+## Closed: a release goes to the permit that it names
+
+A release now yields to any later acquisition that it may be for. If it names that one's semaphore by the same expression, it is that one's. If it could be either's, neither permit is freed, unless they turn out to be of one semaphore.
+
+**Not chosen.** Freeing only a permit that one method takes from a final field and releases with no condition would delete most of `ReleasingFinallys`. But `if (taken) release()`, a resource and a helper are ordinary Java, and each failover would then leak their permits.

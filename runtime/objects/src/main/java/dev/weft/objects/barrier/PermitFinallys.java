@@ -44,7 +44,7 @@ final class PermitFinallys {
                 open,
                 semaphore,
                 count));
-        if (isClaimed) {
+        if (isClaimed || open.size() > call.locks().borrowings().size()) {
             FrameLocks.setBorrowings(call, open);
         }
         return isClaimed;
@@ -77,6 +77,7 @@ final class PermitFinallys {
     private static boolean claim(Stream<StackFrame> frames, List<Borrowing> open, Semaphore semaphore, int count) {
         String name = null;
         String callee = null;
+        String contestedIn = null;
         Set<String> methods = new HashSet<>();
         List<Set<String>> released = new ArrayList<>();
         for (Iterator<StackFrame> each = frames.iterator(); each.hasNext(); ) {
@@ -84,10 +85,11 @@ final class PermitFinallys {
             ReleasingFinallys finallys = finallysOf(frame, callee);
             name = name == null ? finallys.taken() : name;
             callee = frame.getMethodName();
+            String method = frame.getClassName() + '.' + callee + frame.getDescriptor();
+            contestedIn = contestedIn == null && finallys.isContested() ? method : contestedIn;
             if (finallys.released().isEmpty()) {
                 continue;
             }
-            String method = frame.getClassName() + '.' + callee + frame.getDescriptor();
             methods.add(method);
             released.addAll(finallys.released());
             for (int i = 0; i < open.size(); i++) {
@@ -99,6 +101,7 @@ final class PermitFinallys {
             }
             List<String> taken = open.stream()
                     .filter(earlier -> methods.contains(earlier.method()))
+                    .filter(earlier -> earlier.count() > 0 || earlier.semaphore() != semaphore)
                     .map(Borrowing::name)
                     .collect(Collectors.toCollection(ArrayList::new));
             int before = ReleasingFinallys.pairs(taken, released);
@@ -107,6 +110,10 @@ final class PermitFinallys {
                 open.add(new Borrowing(semaphore, name, method, count));
                 return true;
             }
+        }
+        if (name != null && contestedIn != null) {
+            // This claim is for no permit. It keeps the release from a later permit of another semaphore.
+            open.add(new Borrowing(semaphore, name, contestedIn, 0));
         }
         return false;
     }

@@ -1,5 +1,7 @@
 package dev.weft.values.bytecode;
 
+import java.lang.classfile.instruction.BranchInstruction;
+import java.util.TreeMap;
 import dev.weft.values.reflect.Classes;
 import java.lang.StackWalker.StackFrame;
 import java.lang.classfile.ClassModel;
@@ -51,12 +53,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param taken the semaphore, if that call is to one
  * @param released for each release, the names that its semaphore may have. One with a count also has its name with {@link #MANY}
+ * @param isContested whether a release is left out since it may be for this permit, and may be for a later one. Neither gets it
  */
-public record ReleasingFinallys(String taken, List<Set<String>> released) {
+public record ReleasingFinallys(String taken, List<Set<String>> released, boolean isContested) {
     private static final String ANY = "";
     private static final String MANY = "*";
     private static final String SEMAPHORE = "java/util/concurrent/Semaphore";
+    private static final String ACQUIRING = "acquire.*|tryAcquire|drainPermits";
     private static final int MOST_METHODS = 100;
+    private static final int MOST_DEPTH = 4;
     private static final int MOST_RELEASES = 100;
 
     /** For the call that the frame is making. The callee is the name of its method, or null if that is one of a semaphore. */
@@ -67,7 +72,7 @@ public record ReleasingFinallys(String taken, List<Set<String>> released) {
                 .flatMap(owner -> method(owner, frame.getMethodName(), frame.getDescriptor()))
                 .flatMap(MethodModel::code)
                 .map(code -> new Code(code, type.getClassLoader()).finallysAfter(frame.getLineNumber(), callee))
-                .orElse(new ReleasingFinallys(ANY, List.of()));
+                .orElse(new ReleasingFinallys(ANY, List.of(), false));
     }
 
     /** How many of the acquisitions of those semaphores can each have one of these releases to itself. */
@@ -111,6 +116,15 @@ public record ReleasingFinallys(String taken, List<Set<String>> released) {
                 .findAny();
     }
 
+    /** What is known of a variable once the permit has been taken. */
+    private enum Known {
+        NOTHING,
+        /** It tells whether, or from where, the permit was taken. */
+        SETTLED,
+        TRUE,
+        FALSE
+    }
+
     /** One method's instructions, each known by its index. */
     private static final class Code {
         private final List<Instruction> steps = new ArrayList<>();
@@ -150,9 +164,109 @@ public record ReleasingFinallys(String taken, List<Set<String>> released) {
                             range.handler(), releasesOf(range, call), (one, other) -> one.isEmpty() ? other : one);
                 }
             }
-            List<Set<String>> released =
-                    byHandler.values().stream().flatMap(List::stream).toList();
-            return new ReleasingFinallys(callee == null ? receiverOf(call) : ANY, released);
+            List<Set<String>> released = new ArrayList<>();
+            boolean isContested = false;
+            for (var handler : byHandler.entrySet()) {
+                List<Set<String>> own = new ArrayList<>(handler.getValue());
+                isContested |= !own.isEmpty() && yieldToLaterPermits(own, handler.getKey(), call);
+                released.addAll(own);
+            }
+            return new ReleasingFinallys(callee == null ? receiverOf(call) : ANY, released, isContested);
+        }
+
+        /**
+         * Takes out of a handler's releases those that are, or may be, for an acquisition after the call. Returns whether one only may be.
+         * A release that names the call's semaphore is the call's once the {@code try} has begun, since an exception would lead to it.
+         */
+        private boolean yieldToLaterPermits(List<Set<String>> releases, Label handler, int call) {
+            BitSet inTry = new BitSet();
+            catches.stream()
+                    .filter(range -> range.handler().equals(handler))
+                    .forEach(range -> inTry.set(place(range.tryStart()), place(range.tryEnd())));
+            boolean isOwn = isReleasedBy(handler, call);
+            IntPredicate ends = at -> isOwn ? inTry.get(at) : at >= inTry.length();
+            BitSet later = reachedFrom(afterSuccess(call), at -> ends.test(at) ? List.of() : next(at));
+            boolean isContested = false;
+            for (int at : later.stream().filter(ends.negate()).toArray()) {
+                boolean isRivals = isReleasedBy(handler, at);
+                for (String rival : isRivals || !isOwn ? acquisitionsOf(at, isRivals, new HashSet<>()) : List.<String>of()) {
+                    Optional<Set<String>> release = releases.stream()
+                            .filter(names -> names.stream().anyMatch(name -> mayBeSame(name, rival)))
+                            .filter(names -> !isOwn || names.stream().noneMatch(name -> name.endsWith(MANY)))
+                            .findFirst();
+                    release.ifPresent(releases::remove);
+                    isContested |= release.isPresent() && !isRivals;
+                }
+            }
+            return isContested;
+        }
+
+        /** A {@code tryAcquire} that has failed may be followed by another try. */
+        private int afterSuccess(int call) {
+            if (call + 1 < steps.size() && isCall(call, "tryAcquire") && steps.get(call + 1) instanceof BranchInstruction test) {
+                return test.opcode() == Opcode.IFNE ? place(test.target()) : call + 2;
+            }
+            return call + 1;
+        }
+
+        /** Whether the handler closes what the call returns, or names the call's semaphore by the very same expression. */
+        private boolean isReleasedBy(Label handler, int call) {
+            String semaphore = isAcquisition(call) ? expressionFor(call) : "";
+            return catches.stream()
+                            .anyMatch(range -> range.handler().equals(handler)
+                                    && range.catchType().isPresent()
+                                    && place(range.tryStart()) == call + 2)
+                    || (!semaphore.isEmpty()
+                            && reachedFrom(place(handler)).stream()
+                                    .anyMatch(at -> isCall(at, "release")
+                                            && expressionFor(at).equals(semaphore)));
+        }
+
+        /** The variables and fields that lead to a call's receiver. Empty unless each argument is a constant or a variable. */
+        private String expressionFor(int call) {
+            int at = call - 1;
+            for (int left = ((InvokeInstruction) steps.get(call)).typeSymbol().parameterCount(); left > 0; left--) {
+                if (at < 0 || !pushesOnly(at--)) {
+                    return "";
+                }
+            }
+            StringBuilder path = new StringBuilder();
+            for (; at >= 0 && steps.get(at) instanceof FieldInstruction field; at--) {
+                path.append(field.name().stringValue()).append('.');
+                if (field.opcode() != Opcode.GETFIELD) {
+                    return path + field.owner().asInternalName();
+                }
+            }
+            return at >= 0 && steps.get(at) instanceof LoadInstruction load ? path + "" + load.slot() : "";
+        }
+
+        private boolean isAcquisition(int at) {
+            return at < steps.size()
+                    && steps.get(at) instanceof InvokeInstruction call
+                    && call.name().stringValue().matches(ACQUIRING)
+                    && isSemaphore(call.owner().asInternalName());
+        }
+
+        /** The semaphores from which that instruction takes permits, itself or by helpers. One that has a {@code finally} of its own may be left out. */
+        private List<String> acquisitionsOf(int at, boolean countsAll, Set<String> entered) {
+            if (isAcquisition(at)) {
+                return !countsAll && hasOwnRelease(at) ? List.of() : List.of(receiverOf(at));
+            }
+            if (!(steps.get(at) instanceof InvokeInstruction call)
+                    || entered.size() >= MOST_METHODS
+                    || !entered.add(call.owner().asInternalName() + '.' + call.name() + call.type())) {
+                return List.of();
+            }
+            return body(call).stream()
+                    .flatMap(helper -> IntStream.range(0, helper.steps.size())
+                            .mapToObj(step -> helper.acquisitionsOf(step, countsAll, entered)))
+                    .flatMap(List::stream)
+                    .toList();
+        }
+
+        private boolean hasOwnRelease(int acquisition) {
+            return catches.stream()
+                    .anyMatch(range -> place(range.tryStart()) > acquisition && isReleasedBy(range.handler(), acquisition));
         }
 
         /** Weaving keeps the lines, but not the offsets. A lambda's name is not that of the call which runs it. */
@@ -161,7 +275,7 @@ public record ReleasingFinallys(String taken, List<Set<String>> released) {
             for (int i = 0; i < steps.size(); i++) {
                 if (lines.get(i) == line && steps.get(i) instanceof InvokeInstruction call) {
                     String name = call.name().stringValue();
-                    if (callee == null ? name.matches("acquire.*|tryAcquire|drainPermits") : name.equals(callee)) {
+                    if (callee == null ? name.matches(ACQUIRING) : name.equals(callee)) {
                         return i;
                     }
                     last = i;
@@ -216,12 +330,12 @@ public record ReleasingFinallys(String taken, List<Set<String>> released) {
             // A resource that the call has returned stands for the permit, though its class may not be known.
             boolean isCallsResource = place(range.tryStart()) == call + 2;
             // The only condition in a resource's handler is whether there is a resource.
-            IntPredicate isSettled = at -> (closesResource && isResource(at, range)) || isSettled(at, call);
-            return sureReleases(start, isSettled, at -> {
+            IntFunction<Known> known = at -> closesResource && isResource(at, range) ? Known.SETTLED : knownAfter(call, at);
+            return sureReleases(start, known, at -> {
                 if (isCallsResource && isCall(at, "close")) {
                     return List.of(Set.of(ANY));
                 }
-                return isCall(at, "uncancellable") ? lambdasReleases(at - 1, isSettled) : releasesOf(at, isSettled);
+                return isCall(at, "uncancellable") ? lambdasReleases(at - 1, known) : releasesOf(at, known);
             });
         }
 
@@ -236,7 +350,7 @@ public record ReleasingFinallys(String taken, List<Set<String>> released) {
          * settled condition leads away from the release.
          */
         private List<Set<String>> sureReleases(
-                int start, IntPredicate isSettled, IntFunction<List<Set<String>>> releasesOf) {
+                int start, IntFunction<Known> known, IntFunction<List<Set<String>>> releasesOf) {
             List<ReleaseSites> found = new ArrayList<>();
             reachedFrom(start).stream().forEach(at -> {
                 for (Set<String> names : releasesOf.apply(at)) {
@@ -248,7 +362,7 @@ public record ReleasingFinallys(String taken, List<Set<String>> released) {
             // semaphore.
             List<ReleaseSites> sure = new ArrayList<>();
             for (ReleaseSites release : found) {
-                release.dropNames(sites -> canMiss(start, sites, isSettled));
+                release.dropNames(sites -> canMiss(start, sites, known));
                 if (!release.names().isEmpty()) {
                     release.addTo(sure, _ -> true);
                 }
@@ -256,13 +370,21 @@ public record ReleasingFinallys(String taken, List<Set<String>> released) {
             return sure.stream().map(ReleaseSites::names).limit(MOST_RELEASES).toList();
         }
 
-        private boolean canMiss(int start, BitSet releases, IntPredicate isSettled) {
+        private boolean canMiss(int start, BitSet releases, IntFunction<Known> known) {
             BitSet before = reachedFrom(start, at -> {
                 if (releases.get(at) || failsAssertion(at)) {
                     return List.of();
                 }
                 List<Integer> next = next(at);
-                if (next.size() > 1 && (isSettled.test(subjectOf(at)) || readsFinalSemaphore(at - 1))) {
+                Known subject = next.size() > 1 ? known.apply(subjectOf(at)) : Known.NOTHING;
+                if (subject == Known.TRUE || subject == Known.FALSE) {
+                    return switch (steps.get(at).opcode()) {
+                        case IFNE, IFGT -> List.of(next.get(subject == Known.TRUE ? 0 : 1));
+                        case IFEQ, IFLE -> List.of(next.get(subject == Known.TRUE ? 1 : 0));
+                        default -> next;
+                    };
+                }
+                if (subject == Known.SETTLED || (next.size() > 1 && readsFinalSemaphore(at - 1))) {
                     List<Integer> releasing = next.stream()
                             .filter(arm -> reachedFrom(arm).intersects(releases))
                             .toList();
@@ -310,13 +432,13 @@ public record ReleasingFinallys(String taken, List<Set<String>> released) {
         }
 
         /** For a lambda that is known to run at once. */
-        private List<Set<String>> lambdasReleases(int at, IntPredicate isSettled) {
+        private List<Set<String>> lambdasReleases(int at, IntFunction<Known> known) {
             if (!(steps.get(at) instanceof InvokeDynamicInstruction lambda
                     && lambda.bootstrapArgs().size() > 1
                     && lambda.bootstrapArgs().get(1) instanceof DirectMethodHandleDesc target)) {
                 return List.of();
             }
-            BitSet settled = settledSlots(at, lambda.typeSymbol().parameterList(), 0, isSettled);
+            Map<Integer, Known> settled = settledSlots(at, lambda.typeSymbol().parameterList(), 0, known);
             String owner = target.owner().descriptorString();
             return body(owner.substring(1, owner.length() - 1), target.methodName(), target.lookupDescriptor())
                     .map(body -> body.sureReleases(settled, new HashMap<>()))
@@ -324,16 +446,16 @@ public record ReleasingFinallys(String taken, List<Set<String>> released) {
         }
 
         /** For a whole method, whose parameters in those slots are settled. It follows helpers, but no further lambda or wrapper. */
-        private List<Set<String>> sureReleases(BitSet settled, Map<String, List<Set<String>>> helpers) {
-            IntPredicate isSettled = at -> steps.get(at) instanceof LoadInstruction load
-                    && settled.get(load.slot())
-                    && lastStore(load.slot(), at) < 0;
-            return sureReleases(0, isSettled, at -> helpedReleasesOf(at, isSettled, helpers));
+        private List<Set<String>> sureReleases(Map<Integer, Known> settled, Map<String, List<Set<String>>> helpers) {
+            IntFunction<Known> known = at -> steps.get(at) instanceof LoadInstruction load && lastStore(load.slot(), at) < 0
+                    ? settled.getOrDefault(load.slot(), Known.NOTHING)
+                    : Known.NOTHING;
+            return sureReleases(0, known, at -> helpedReleasesOf(at, known, helpers));
         }
 
         /** The callee's slots that get a settled argument. It reads back over constants, variables and fields, and no further. */
-        private BitSet settledSlots(int call, List<ClassDesc> parameters, int firstSlot, IntPredicate isSettled) {
-            BitSet settled = new BitSet();
+        private Map<Integer, Known> settledSlots(int call, List<ClassDesc> parameters, int firstSlot, IntFunction<Known> known) {
+            Map<Integer, Known> settled = new TreeMap<>();
             int slot = firstSlot
                     + parameters.stream()
                             .mapToInt(type -> TypeKind.from(type).slotSize())
@@ -348,7 +470,7 @@ public record ReleasingFinallys(String taken, List<Set<String>> released) {
                     break;
                 }
                 slot -= TypeKind.from(parameter).slotSize();
-                settled.set(slot, isSettled.test(last) || readsFinalSemaphore(last));
+                settled.put(slot, readsFinalSemaphore(last) ? Known.SETTLED : known.apply(last));
                 at--;
             }
             return settled;
@@ -376,8 +498,8 @@ public record ReleasingFinallys(String taken, List<Set<String>> released) {
         }
 
         /** A wrapper has its own name for the semaphore, so its release also goes by the name of the one that it was made with. */
-        private List<Set<String>> releasesOf(int at, IntPredicate isSettled) {
-            List<Set<String>> released = helpedReleasesOf(at, isSettled, new HashMap<>());
+        private List<Set<String>> releasesOf(int at, IntFunction<Known> known) {
+            List<Set<String>> released = helpedReleasesOf(at, known, new HashMap<>());
             if (released.isEmpty()
                     || !(steps.get(at) instanceof InvokeInstruction call)
                     || body(call).isEmpty()) {
@@ -448,19 +570,43 @@ public record ReleasingFinallys(String taken, List<Set<String>> released) {
         }
 
         /**
-         * Whether the condition is a variable that tells if the call took a permit. That is one which the method sets before its next
-         * call, as it does {@code acquired}, or which it has read on its way to the call. Any other may say who is to release.
+         * For a variable that a handler reads. One that is set right after the call has that value. A helper's result tells of the
+         * permit only if the helper makes no call once it has that, since such a call could hand it on. One that was read before the call may have led to it.
          */
-        private boolean isSettled(int condition, int call) {
+        private Known knownAfter(int call, int condition) {
             if (!(steps.get(condition) instanceof LoadInstruction load)) {
-                return false;
+                return Known.NOTHING;
             }
             int stored = lastStore(load.slot(), condition);
-            return stored > call
-                    ? IntStream.range(call + 1, stored).noneMatch(at -> steps.get(at) instanceof InvokeInstruction)
-                    : IntStream.range(stored + 1, call)
-                            .anyMatch(
-                                    at -> steps.get(at) instanceof LoadInstruction read && read.slot() == load.slot());
+            if (stored <= call) {
+                return IntStream.range(stored + 1, call)
+                                .anyMatch(at -> steps.get(at) instanceof LoadInstruction read && read.slot() == load.slot())
+                        ? Known.SETTLED
+                        : Known.NOTHING;
+            }
+            if (IntStream.range(call + 1, stored).anyMatch(at -> steps.get(at) instanceof InvokeInstruction)) {
+                return Known.NOTHING;
+            }
+            Opcode source = steps.get(stored - 1).opcode();
+            if ((source == Opcode.ICONST_0 || source == Opcode.ICONST_1) && !isJumpedInto(stored, stored)) {
+                return source == Opcode.ICONST_1 ? Known.TRUE : Known.FALSE;
+            }
+            return onlyTakes(call, 0) ? Known.SETTLED : Known.NOTHING;
+        }
+
+        /** Whether the call is an acquisition, or a helper that makes none but constructors' calls after one. */
+        private boolean onlyTakes(int call, int depth) {
+            if (isAcquisition(call)) {
+                return true;
+            }
+            Code helper = depth < MOST_DEPTH && steps.get(call) instanceof InvokeInstruction invoked ? body(invoked).orElse(null) : null;
+            return helper != null
+                    && IntStream.range(0, helper.steps.size())
+                            .filter(at -> !helper.acquisitionsOf(at, true, new HashSet<>()).isEmpty())
+                            .allMatch(at -> helper.onlyTakes(at, depth + 1)
+                                    && helper.reachedFrom(helper.afterSuccess(at)).stream()
+                                            .noneMatch(next -> helper.steps.get(next) instanceof InvokeInstruction
+                                                    && !helper.isCall(next, "<init>")));
         }
 
         /**
@@ -469,7 +615,7 @@ public record ReleasingFinallys(String taken, List<Set<String>> released) {
          * @param helpers what is known of the methods met so far. One that is still being read has nothing, so a recursion ends
          */
         private List<Set<String>> helpedReleasesOf(
-                int at, IntPredicate isSettled, Map<String, List<Set<String>>> helpers) {
+                int at, IntFunction<Known> known, Map<String, List<Set<String>>> helpers) {
             if (!(steps.get(at) instanceof InvokeInstruction call)) {
                 return List.of();
             }
@@ -482,7 +628,7 @@ public record ReleasingFinallys(String taken, List<Set<String>> released) {
                 return List.of(call.typeSymbol().parameterCount() == 0 ? Set.of(name) : Set.of(name, name + MANY));
             }
             int firstSlot = call.opcode() == Opcode.INVOKESTATIC ? 0 : 1;
-            BitSet settled = settledSlots(at, call.typeSymbol().parameterList(), firstSlot, isSettled);
+            Map<Integer, Known> settled = settledSlots(at, call.typeSymbol().parameterList(), firstSlot, known);
             String key = call.owner().asInternalName() + '.' + call.name() + call.type() + settled;
             if (helpers.size() < MOST_METHODS && helpers.putIfAbsent(key, List.of()) == null) {
                 helpers.put(key, body.get().sureReleases(settled, helpers));

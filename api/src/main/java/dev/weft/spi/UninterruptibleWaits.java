@@ -1,13 +1,13 @@
 package dev.weft.spi;
 
-import java.util.stream.Collectors;
-import java.util.concurrent.locks.LockSupport;
-import java.util.Set;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** Finds a thread in one of the JDK's waits that take its interrupt status off, and set it again when they end. */
 final class UninterruptibleWaits {

@@ -120,7 +120,8 @@ final class JacksonMarks {
             case "JsonIgnore", "JsonBackReference" -> hidesWhatTheConsoleDoes(mark);
             case "JsonProperty", "JsonGetter" ->
                 mark.says("access").equals("WRITE_ONLY") ? hidesWhatTheConsoleDoes(mark) : !takesAFieldsName(mark);
-            case "JsonIgnoreProperties" -> isOnField || (isOnClass && listed(mark).allMatch(this::isPlainName));
+            case "JsonIgnoreProperties" ->
+                isOnField || (isOnClass && listed(mark).allMatch(this::isPlainName));
             case "JsonIncludeProperties" -> isOnField || isOnClass;
             case "JsonIgnoreType" -> true;
             case "JsonSerialize" ->
@@ -174,13 +175,13 @@ final class JacksonMarks {
             return true;
         }
         boolean mayBeGiven = marks.stream()
-                .anyMatch(mark -> mark.name().equals("JsonNaming")
-                        || mark.says("value").equals(name));
+                .anyMatch(mark ->
+                        mark.name().equals("JsonNaming") || mark.says("value").equals(name));
         return !mayBeGiven
                 && (showsEveryField()
                         || methods.stream()
-                                .noneMatch(method ->
-                                        HidingMarks.propertyOf(method).equalsIgnoreCase(name)));
+                                .noneMatch(
+                                        method -> HidingMarks.propertyOf(method).equalsIgnoreCase(name)));
     }
 
     private boolean isAFields(Method accessor) {

@@ -38,7 +38,8 @@ final class Masks {
             return new ByOwnJackson(usual, field.get());
         }
         return getters.stream()
-                .filter(getter -> JacksonMarks.on(getter).anyMatch(mark -> is(mark, "JsonProperty") || is(mark, "JsonGetter")))
+                .filter(getter ->
+                        JacksonMarks.on(getter).anyMatch(mark -> is(mark, "JsonProperty") || is(mark, "JsonGetter")))
                 .filter(getter ->
                         JacksonMarks.on(getter).noneMatch(mark -> is(mark, "JsonIgnore")) && getter.trySetAccessible())
                 .findFirst()

@@ -97,7 +97,8 @@ final class OwnJackson {
     }
 
     private static boolean isKnownTo(Class<?> mapper, String version, Class<?> mark) {
-        return VERSIONS.stream().allMatch(one -> one.equals(version) || !mark.getName().startsWith(one))
+        return VERSIONS.stream()
+                        .allMatch(one -> one.equals(version) || !mark.getName().startsWith(one))
                 && Class.forName(mapper.getModule(), mark.getName()) == mark;
     }
 

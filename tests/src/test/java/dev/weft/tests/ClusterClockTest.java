@@ -3,8 +3,8 @@ package dev.weft.tests;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import dev.weft.tests.harness.Command;
 import dev.weft.local.ClusterSpec;
+import dev.weft.tests.harness.Command;
 import dev.weft.tests.harness.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -41,7 +41,8 @@ class DroppedScansTest {
     void thePagesThatTheyLeaveOnTheirWayAreBounded() throws Exception {
         Order order = Weft.get(Order.class, "a");
         assertThat(order.held() + Weft.get(Order.class, "b").held()).isZero();
-        String first = Weft.scan(Order.class, _ -> true, Weft::keyOf).findFirst().orElseThrow();
+        String first =
+                Weft.scan(Order.class, _ -> true, Weft::keyOf).findFirst().orElseThrow();
         LogicalThread<List<String>> finder = Weft.start(() -> IntStream.range(0, 160)
                 .mapToObj(_ -> Weft.scan(Order.class, _ -> true, one -> view(one, first))
                         .findFirst()

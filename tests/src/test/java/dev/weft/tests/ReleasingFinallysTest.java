@@ -69,15 +69,15 @@ class ReleasingFinallysTest {
         FLAG_AFTER_A_HELPER_THAT_HANDS_ON,
         BEFORE_A_LATER_FINALLY,
         BEFORE_A_LIMIT_IN_A_VARIABLE,
-FLAG_FOR_A_HELPER_THAT_RELEASES,
-RESULT_OF_A_HELPER_THAT_HANDS_ON,
-BEFORE_A_LIMIT_THAT_A_HELPER_RELEASES,
-AFTER_A_LIMIT_THAT_A_HELPER_RELEASES,
-BEFORE_A_LIMIT_IN_THE_TRY,
-BEFORE_A_LATER_WRAPPER,
-FLAG_RIGHT_AFTER_TAKING,
-FLAG_THAT_SAYS_TAKEN,
-RESULT_OF_A_HELPER_THAT_TAKES
+        FLAG_FOR_A_HELPER_THAT_RELEASES,
+        RESULT_OF_A_HELPER_THAT_HANDS_ON,
+        BEFORE_A_LIMIT_THAT_A_HELPER_RELEASES,
+        AFTER_A_LIMIT_THAT_A_HELPER_RELEASES,
+        BEFORE_A_LIMIT_IN_THE_TRY,
+        BEFORE_A_LATER_WRAPPER,
+        FLAG_RIGHT_AFTER_TAKING,
+        FLAG_THAT_SAYS_TAKEN,
+        RESULT_OF_A_HELPER_THAT_TAKES
     }
 
     record Permit(Semaphore from) implements AutoCloseable {
@@ -167,15 +167,15 @@ RESULT_OF_A_HELPER_THAT_TAKES
                 case SECOND_RELEASE_UNLESS_HANDED_ON -> secondReleaseUnlessHandedOn(gate);
                 case BEFORE_A_LATER_FINALLY -> beforeALaterFinally(gate);
                 case FLAG_AFTER_A_HELPER_THAT_HANDS_ON -> flagAfterAHelperThatHandsOn(gate);
-case FLAG_FOR_A_HELPER_THAT_RELEASES -> flagForAHelperThatReleases(gate);
-case RESULT_OF_A_HELPER_THAT_HANDS_ON -> resultOfAHelperThatHandsOn(gate);
-case BEFORE_A_LIMIT_THAT_A_HELPER_RELEASES -> beforeALimitThatAHelperReleases(gate);
-case AFTER_A_LIMIT_THAT_A_HELPER_RELEASES -> afterALimitThatAHelperReleases(gate);
-case BEFORE_A_LIMIT_IN_THE_TRY -> beforeALimitInTheTry(gate);
-case BEFORE_A_LATER_WRAPPER -> beforeALaterWrapper(gate);
-case FLAG_RIGHT_AFTER_TAKING -> flagRightAfterTaking(gate);
-case FLAG_THAT_SAYS_TAKEN -> flagThatSaysTaken(gate);
-case RESULT_OF_A_HELPER_THAT_TAKES -> resultOfAHelperThatTakes(gate);
+                case FLAG_FOR_A_HELPER_THAT_RELEASES -> flagForAHelperThatReleases(gate);
+                case RESULT_OF_A_HELPER_THAT_HANDS_ON -> resultOfAHelperThatHandsOn(gate);
+                case BEFORE_A_LIMIT_THAT_A_HELPER_RELEASES -> beforeALimitThatAHelperReleases(gate);
+                case AFTER_A_LIMIT_THAT_A_HELPER_RELEASES -> afterALimitThatAHelperReleases(gate);
+                case BEFORE_A_LIMIT_IN_THE_TRY -> beforeALimitInTheTry(gate);
+                case BEFORE_A_LATER_WRAPPER -> beforeALaterWrapper(gate);
+                case FLAG_RIGHT_AFTER_TAKING -> flagRightAfterTaking(gate);
+                case FLAG_THAT_SAYS_TAKEN -> flagThatSaysTaken(gate);
+                case RESULT_OF_A_HELPER_THAT_TAKES -> resultOfAHelperThatTakes(gate);
                 case HELPER_IF_TAKEN -> helperIfTaken(gate);
                 case HELPER_THAT_CHOOSES -> helperThatChooses(gate, false);
                 case HELPER_THAT_TESTS_FOR_NULL -> helperThatTestsForNull(gate);
@@ -724,107 +724,110 @@ case RESULT_OF_A_HELPER_THAT_TAKES -> resultOfAHelperThatTakes(gate);
             }
         }
 
-private void flagForAHelperThatReleases(Box gate) throws InterruptedException {
-boolean handedOn = false;
-try {
-handOn(gate);
-handedOn = true;
-} finally {
-releaseUnless(handedOn);
-}
-}
+        private void flagForAHelperThatReleases(Box gate) throws InterruptedException {
+            boolean handedOn = false;
+            try {
+                handOn(gate);
+                handedOn = true;
+            } finally {
+                releaseUnless(handedOn);
+            }
+        }
 
-private void resultOfAHelperThatHandsOn(Box gate) throws InterruptedException {
-boolean keeps = keepsAfterHandingOn(gate);
-try {
-active++;
-} finally {
-if (keeps) {
-seats.release();
-} }
-}
+        private void resultOfAHelperThatHandsOn(Box gate) throws InterruptedException {
+            boolean keeps = keepsAfterHandingOn(gate);
+            try {
+                active++;
+            } finally {
+                if (keeps) {
+                    seats.release();
+                }
+            }
+        }
 
-private void beforeALimitThatAHelperReleases(Box gate) throws InterruptedException {
-Semaphore limit = ramp;
-seats.acquire();
-limit.acquire();
-try {
-pass(gate);
-} finally {
-releaseIfAny(limit);
-}
-}
+        private void beforeALimitThatAHelperReleases(Box gate) throws InterruptedException {
+            Semaphore limit = ramp;
+            seats.acquire();
+            limit.acquire();
+            try {
+                pass(gate);
+            } finally {
+                releaseIfAny(limit);
+            }
+        }
 
-private void afterALimitThatAHelperReleases(Box gate) throws InterruptedException {
-Semaphore limit = ramp;
-limit.acquire();
-seats.acquire();
-try {
-pass(gate);
-} finally {
-releaseIfAny(limit);
-}
-}
+        private void afterALimitThatAHelperReleases(Box gate) throws InterruptedException {
+            Semaphore limit = ramp;
+            limit.acquire();
+            seats.acquire();
+            try {
+                pass(gate);
+            } finally {
+                releaseIfAny(limit);
+            }
+        }
 
-private void beforeALimitInTheTry(Box gate) throws InterruptedException {
-Semaphore limit = ramp;
-seats.acquire();
-try {
-limit.acquire();
-pass(gate);
-} finally {
-limit.release();
-}
-}
+        private void beforeALimitInTheTry(Box gate) throws InterruptedException {
+            Semaphore limit = ramp;
+            seats.acquire();
+            try {
+                limit.acquire();
+                pass(gate);
+            } finally {
+                limit.release();
+            }
+        }
 
-private void beforeALaterWrapper(Box gate) throws InterruptedException {
-handOn(gate);
-try (Lease lease = new Lease(seats)) {
-active++;
-}
-}
+        private void beforeALaterWrapper(Box gate) throws InterruptedException {
+            handOn(gate);
+            try (Lease lease = new Lease(seats)) {
+                active++;
+            }
+        }
 
-private void flagRightAfterTaking(Box gate) throws InterruptedException {
-boolean handedOn = false;
-try {
-seats.acquire();
-handedOn = true;
-pass(gate);
-} finally {
-if (!handedOn) {
-seats.release();
-} }
-}
+        private void flagRightAfterTaking(Box gate) throws InterruptedException {
+            boolean handedOn = false;
+            try {
+                seats.acquire();
+                handedOn = true;
+                pass(gate);
+            } finally {
+                if (!handedOn) {
+                    seats.release();
+                }
+            }
+        }
 
-private void flagThatSaysTaken(Box gate) throws InterruptedException {
-boolean taken = false;
-try {
-seats.acquire();
-taken = true;
-pass(gate);
-} finally {
-leave(0, taken, "ferry");
-}
-}
+        private void flagThatSaysTaken(Box gate) throws InterruptedException {
+            boolean taken = false;
+            try {
+                seats.acquire();
+                taken = true;
+                pass(gate);
+            } finally {
+                leave(0, taken, "ferry");
+            }
+        }
 
-private void resultOfAHelperThatTakes(Box gate) throws InterruptedException {
-boolean taken = trySeat();
-try {
-pass(gate);
-} finally {
-if (taken) {
-seats.release();
-} }
-}
+        private void resultOfAHelperThatTakes(Box gate) throws InterruptedException {
+            boolean taken = trySeat();
+            try {
+                pass(gate);
+            } finally {
+                if (taken) {
+                    seats.release();
+                }
+            }
+        }
 
-private boolean trySeat() {
-return seats.tryAcquire();
-}
+        private boolean trySeat() {
+            return seats.tryAcquire();
+        }
 
-private boolean keepsAfterHandingOn(Box gate) throws InterruptedException {
-handOn(gate);
-return false;
-}
+        private boolean keepsAfterHandingOn(Box gate) throws InterruptedException {
+            handOn(gate);
+            return false;
+        }
 
         private void handOn(Box gate) throws InterruptedException {
             seats.acquire();

@@ -1,9 +1,9 @@
 package dev.weft.thread;
 
-import dev.weft.model.Ref;
 import dev.weft.RefusedError;
 import dev.weft.loop.Loop;
 import dev.weft.loop.VirtualThreads;
+import dev.weft.model.Ref;
 import dev.weft.thread.api.Threads;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.state.Death;
@@ -117,7 +117,7 @@ final class CurrentSegment {
             boolean isCleaningUp = death.noteUse(segment, target);
             Lifetime lifetime = segment.lifetime();
             if (lifetime == null
- || isCleaningUp
+                    || isCleaningUp
                     || !lifetime.ordinary
                     || segment.isInside()
                     || (lifetime.isNamed() && !death.wasThrown())) {

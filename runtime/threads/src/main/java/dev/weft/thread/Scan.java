@@ -1,8 +1,5 @@
 package dev.weft.thread;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.Queue;
-import java.util.ArrayDeque;
 import dev.weft.ThreadFailedError;
 import dev.weft.jdk.JdkAccess;
 import dev.weft.model.Ref;
@@ -16,13 +13,16 @@ import dev.weft.thread.state.ThreadSegments;
 import dev.weft.wire.Bytes;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinTask;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 

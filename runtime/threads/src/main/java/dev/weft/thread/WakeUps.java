@@ -1,9 +1,5 @@
 package dev.weft.thread;
 
-import dev.weft.thread.state.ResidentObject;
-import dev.weft.thread.resident.ResidentObjects;
-import dev.weft.thread.jvm.HeapUse;
-import dev.weft.wire.In;
 import dev.weft.loop.Loop;
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
@@ -15,14 +11,18 @@ import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.call.Calls;
 import dev.weft.thread.call.WakeUpOps;
+import dev.weft.thread.jvm.HeapUse;
 import dev.weft.thread.lifecycle.Joins;
 import dev.weft.thread.lifecycle.Origin;
 import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
+import dev.weft.thread.resident.ResidentObjects;
+import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.timers.TimerHost;
 import dev.weft.timers.TimerScheduler;
 import dev.weft.timers.WakeUpKey;
+import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.util.List;
 import java.util.function.Consumer;
@@ -42,7 +42,14 @@ final class WakeUps implements TimerHost {
     private final Calls calls;
     private final ResidentObjects residents;
 
-    WakeUps(LocalMember local, Application app, Origin origin, Joins joins, Calls calls, ResidentObjects residents, TimerClock clock) {
+    WakeUps(
+            LocalMember local,
+            Application app,
+            Origin origin,
+            Joins joins,
+            Calls calls,
+            ResidentObjects residents,
+            TimerClock clock) {
         this.residents = residents;
         this.local = local;
         this.app = app;

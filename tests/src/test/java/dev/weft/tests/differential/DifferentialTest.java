@@ -2,9 +2,9 @@ package dev.weft.tests.differential;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weft.tests.differential.programs.KotlinInlining;
 import dev.weft.local.ClusterSpec;
 import dev.weft.tests.differential.programs.KotlinCallbacks;
+import dev.weft.tests.differential.programs.KotlinInlining;
 import dev.weft.tests.differential.programs.ScalaCallbacks;
 import dev.weft.tests.harness.Command;
 import dev.weft.tests.harness.ExpectedFailure;

@@ -1,7 +1,5 @@
 package dev.weft.weave.analysis;
 
-import java.util.stream.Stream;
-import java.lang.classfile.instruction.StoreInstruction;
 import dev.weft.values.bytecode.Listing;
 import dev.weft.values.bytecode.Operands;
 import dev.weft.weave.hierarchy.Hierarchy;
@@ -12,9 +10,11 @@ import java.lang.classfile.instruction.ArrayStoreInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.StoreInstruction;
 import java.lang.classfile.instruction.TypeCheckInstruction;
 import java.lang.constant.ConstantDescs;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Finds the statements of Kotlin and Scala that may change another object's property, as {@code other.items += x} does. The source

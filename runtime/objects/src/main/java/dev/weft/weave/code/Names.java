@@ -1,10 +1,10 @@
 package dev.weft.weave.code;
 
-import dev.weft.objects.hooks.ClockHooks;
 import dev.weft.objects.hooks.AtomicHooks;
 import dev.weft.objects.hooks.BarrierHooks;
 import dev.weft.objects.hooks.CallHooks;
 import dev.weft.objects.hooks.ClassHooks;
+import dev.weft.objects.hooks.ClockHooks;
 import dev.weft.objects.hooks.FieldHooks;
 import dev.weft.objects.hooks.IdentityHooks;
 import dev.weft.objects.hooks.InvocationHooks;

@@ -1,6 +1,5 @@
 package dev.weft.weave.rewrite;
 
-import java.lang.classfile.instruction.StoreInstruction;
 import dev.weft.objects.shared.DefaultsStubs;
 import dev.weft.objects.shared.Operation;
 import dev.weft.weave.analysis.KotlinDefaults;
@@ -13,6 +12,7 @@ import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LoadInstruction;
+import java.lang.classfile.instruction.StoreInstruction;
 import java.lang.constant.ClassDesc;
 import java.util.LinkedHashMap;
 import java.util.List;

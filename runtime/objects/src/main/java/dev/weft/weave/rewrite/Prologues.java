@@ -1,11 +1,11 @@
 package dev.weft.weave.rewrite;
 
-import dev.weft.weave.analysis.InlinedThis;
 import dev.weft.objects.StaticLambdas;
 import dev.weft.objects.shared.Operation;
 import dev.weft.values.naming.Captures;
 import dev.weft.weave.analysis.CallsToSelf;
 import dev.weft.weave.analysis.ChangedProperties;
+import dev.weft.weave.analysis.InlinedThis;
 import dev.weft.weave.analysis.PartsOfSelf;
 import dev.weft.weave.analysis.Polls;
 import dev.weft.weave.code.Boxing;

@@ -44,8 +44,8 @@ public final class CleanUps {
     private static Stream<Block> around(StackFrame frame) {
         return codeOf(frame).stream()
                 .flatMap(code -> new HandlerLines(code).around(frame.getLineNumber()))
-                .map(handler -> new Block(
-                        frame.getClassName(), frame.getMethodName(), handler.lines(), handler.catchesAll()));
+                .map(handler ->
+                        new Block(frame.getClassName(), frame.getMethodName(), handler.lines(), handler.catchesAll()));
     }
 
     /** As it was compiled. Weaving keeps the lines. */

@@ -101,8 +101,8 @@ final class HandlerLines {
     private Stream<Integer> successors(int at) {
         return switch (code.get(at)) {
             case ReturnInstruction _, ThrowInstruction _ -> Stream.empty();
-            case BranchInstruction jump when jump.opcode() == Opcode.GOTO || jump.opcode() == Opcode.GOTO_W ->
-                Stream.of(placeOf(jump.target()));
+            case BranchInstruction jump
+            when jump.opcode() == Opcode.GOTO || jump.opcode() == Opcode.GOTO_W -> Stream.of(placeOf(jump.target()));
             case BranchInstruction branch -> Stream.of(at + 1, placeOf(branch.target()));
             case TableSwitchInstruction table -> targets(table.defaultTarget(), table.cases());
             case LookupSwitchInstruction lookup -> targets(lookup.defaultTarget(), lookup.cases());

@@ -1,8 +1,8 @@
 package dev.weft.thread.state;
 
-import dev.weft.model.Ref;
 import dev.weft.ThreadFailedError;
 import dev.weft.jdk.JdkAccess;
+import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.base.Limits;
 import java.lang.invoke.MethodHandle;
@@ -188,8 +188,9 @@ public final class Death {
         return thrown
                 && segment.thread != null
                 && segment.thread.isAlive()
-                && (failedBetweenCalls || segment.loop().nanoTime() - thrownAtNanos < LAST_WORDS_NANOS
- || (kept != null && kept.isInCleanUp(segment.thread)));
+                && (failedBetweenCalls
+                        || segment.loop().nanoTime() - thrownAtNanos < LAST_WORDS_NANOS
+                        || (kept != null && kept.isInCleanUp(segment.thread)));
     }
 
     public void noteFirstErrorBetweenCalls() {

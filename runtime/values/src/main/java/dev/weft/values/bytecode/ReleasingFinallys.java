@@ -1,7 +1,5 @@
 package dev.weft.values.bytecode;
 
-import java.lang.classfile.instruction.BranchInstruction;
-import java.util.TreeMap;
 import dev.weft.values.reflect.Classes;
 import java.lang.StackWalker.StackFrame;
 import java.lang.classfile.ClassModel;
@@ -12,6 +10,7 @@ import java.lang.classfile.Label;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
+import java.lang.classfile.instruction.BranchInstruction;
 import java.lang.classfile.instruction.ConstantInstruction;
 import java.lang.classfile.instruction.ExceptionCatch;
 import java.lang.classfile.instruction.FieldInstruction;
@@ -39,6 +38,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -189,7 +189,8 @@ public record ReleasingFinallys(String taken, List<Set<String>> released, boolea
             boolean isContested = false;
             for (int at : later.stream().filter(ends.negate()).toArray()) {
                 boolean isRivals = isReleasedBy(handler, at);
-                for (String rival : isRivals || !isOwn ? acquisitionsOf(at, isRivals, new HashSet<>()) : List.<String>of()) {
+                for (String rival :
+                        isRivals || !isOwn ? acquisitionsOf(at, isRivals, new HashSet<>()) : List.<String>of()) {
                     Optional<Set<String>> release = releases.stream()
                             .filter(names -> names.stream().anyMatch(name -> mayBeSame(name, rival)))
                             .filter(names -> !isOwn || names.stream().noneMatch(name -> name.endsWith(MANY)))
@@ -203,7 +204,9 @@ public record ReleasingFinallys(String taken, List<Set<String>> released, boolea
 
         /** A {@code tryAcquire} that has failed may be followed by another try. */
         private int afterSuccess(int call) {
-            if (call + 1 < steps.size() && isCall(call, "tryAcquire") && steps.get(call + 1) instanceof BranchInstruction test) {
+            if (call + 1 < steps.size()
+                    && isCall(call, "tryAcquire")
+                    && steps.get(call + 1) instanceof BranchInstruction test) {
                 return test.opcode() == Opcode.IFNE ? place(test.target()) : call + 2;
             }
             return call + 1;
@@ -266,7 +269,8 @@ public record ReleasingFinallys(String taken, List<Set<String>> released, boolea
 
         private boolean hasOwnRelease(int acquisition) {
             return catches.stream()
-                    .anyMatch(range -> place(range.tryStart()) > acquisition && isReleasedBy(range.handler(), acquisition));
+                    .anyMatch(range ->
+                            place(range.tryStart()) > acquisition && isReleasedBy(range.handler(), acquisition));
         }
 
         /** Weaving keeps the lines, but not the offsets. A lambda's name is not that of the call which runs it. */
@@ -330,7 +334,8 @@ public record ReleasingFinallys(String taken, List<Set<String>> released, boolea
             // A resource that the call has returned stands for the permit, though its class may not be known.
             boolean isCallsResource = place(range.tryStart()) == call + 2;
             // The only condition in a resource's handler is whether there is a resource.
-            IntFunction<Known> known = at -> closesResource && isResource(at, range) ? Known.SETTLED : knownAfter(call, at);
+            IntFunction<Known> known =
+                    at -> closesResource && isResource(at, range) ? Known.SETTLED : knownAfter(call, at);
             return sureReleases(start, known, at -> {
                 if (isCallsResource && isCall(at, "close")) {
                     return List.of(Set.of(ANY));
@@ -447,14 +452,16 @@ public record ReleasingFinallys(String taken, List<Set<String>> released, boolea
 
         /** For a whole method, whose parameters in those slots are settled. It follows helpers, but no further lambda or wrapper. */
         private List<Set<String>> sureReleases(Map<Integer, Known> settled, Map<String, List<Set<String>>> helpers) {
-            IntFunction<Known> known = at -> steps.get(at) instanceof LoadInstruction load && lastStore(load.slot(), at) < 0
-                    ? settled.getOrDefault(load.slot(), Known.NOTHING)
-                    : Known.NOTHING;
+            IntFunction<Known> known =
+                    at -> steps.get(at) instanceof LoadInstruction load && lastStore(load.slot(), at) < 0
+                            ? settled.getOrDefault(load.slot(), Known.NOTHING)
+                            : Known.NOTHING;
             return sureReleases(0, known, at -> helpedReleasesOf(at, known, helpers));
         }
 
         /** The callee's slots that get a settled argument. It reads back over constants, variables and fields, and no further. */
-        private Map<Integer, Known> settledSlots(int call, List<ClassDesc> parameters, int firstSlot, IntFunction<Known> known) {
+        private Map<Integer, Known> settledSlots(
+                int call, List<ClassDesc> parameters, int firstSlot, IntFunction<Known> known) {
             Map<Integer, Known> settled = new TreeMap<>();
             int slot = firstSlot
                     + parameters.stream()
@@ -580,7 +587,8 @@ public record ReleasingFinallys(String taken, List<Set<String>> released, boolea
             int stored = lastStore(load.slot(), condition);
             if (stored <= call) {
                 return IntStream.range(stored + 1, call)
-                                .anyMatch(at -> steps.get(at) instanceof LoadInstruction read && read.slot() == load.slot())
+                                .anyMatch(at ->
+                                        steps.get(at) instanceof LoadInstruction read && read.slot() == load.slot())
                         ? Known.SETTLED
                         : Known.NOTHING;
             }
@@ -599,10 +607,13 @@ public record ReleasingFinallys(String taken, List<Set<String>> released, boolea
             if (isAcquisition(call)) {
                 return true;
             }
-            Code helper = depth < MOST_DEPTH && steps.get(call) instanceof InvokeInstruction invoked ? body(invoked).orElse(null) : null;
+            Code helper = depth < MOST_DEPTH && steps.get(call) instanceof InvokeInstruction invoked
+                    ? body(invoked).orElse(null)
+                    : null;
             return helper != null
                     && IntStream.range(0, helper.steps.size())
-                            .filter(at -> !helper.acquisitionsOf(at, true, new HashSet<>()).isEmpty())
+                            .filter(at -> !helper.acquisitionsOf(at, true, new HashSet<>())
+                                    .isEmpty())
                             .allMatch(at -> helper.onlyTakes(at, depth + 1)
                                     && helper.reachedFrom(helper.afterSuccess(at)).stream()
                                             .noneMatch(next -> helper.steps.get(next) instanceof InvokeInstruction

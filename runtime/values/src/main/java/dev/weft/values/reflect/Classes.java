@@ -1,11 +1,11 @@
 package dev.weft.values.reflect;
 
 import dev.weft.Shared;
-import java.lang.reflect.Field;
-import java.util.List;
 import dev.weft.jdk.JdkAccess;
+import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.Stream;
 
 /** Questions about classes that reflection can answer. */

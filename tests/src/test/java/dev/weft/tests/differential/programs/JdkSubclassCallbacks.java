@@ -3,13 +3,13 @@ package dev.weft.tests.differential.programs;
 import dev.weft.Shared;
 import dev.weft.tests.differential.Differs;
 import dev.weft.tests.differential.Run;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.ArrayDeque;
 
 /** Inner objects that extend the JDK's collections. Those with code and data of their own are callbacks, and the others are data. */
 public final class JdkSubclassCallbacks {

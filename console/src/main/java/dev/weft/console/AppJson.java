@@ -97,7 +97,7 @@ final class AppJson {
     private static String write(@Nullable Object value, ObjectWriter writer) {
         BoundedText text = new BoundedText();
         writer.writeValue(text, value);
-        return text.toString();
+        return text.text();
     }
 
     /** Where in the value the error lies, such as {@code .stops[2].due}. */

@@ -14,8 +14,7 @@ final class BoundedText extends ByteArrayOutputStream {
         super.write(bytes, from, length);
     }
 
-    @Override
-    public synchronized String toString() {
+    String text() {
         return toString(StandardCharsets.UTF_8);
     }
 }

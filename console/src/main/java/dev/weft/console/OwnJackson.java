@@ -53,7 +53,7 @@ final class OwnJackson {
             } else {
                 jackson.writeField(bean, field, text);
             }
-            return text.toString();
+            return text.text();
         } catch (ReflectiveOperationException e) {
             Throwable cause = e instanceof InvocationTargetException ? e.getCause() : e;
             throw new IOException(

@@ -140,6 +140,7 @@ class MixedSignalsTest {
     }
 
     @Test
+    @SuppressWarnings("WaitNotInLoop") // the test ends the one wait
     void aDeadlineOutlastsAnInterruptWhileAWaiterTakesItsLockBack() throws Exception {
         Box bookings = Box.fresh();
         ReentrantLock lock = new ReentrantLock();

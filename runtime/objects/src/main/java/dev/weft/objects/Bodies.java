@@ -57,6 +57,7 @@ final class Bodies implements Lifecycle {
     public Object construct(Frame frame) throws Throwable {
         Identity identity = new Identity(catalog.typeOf(frame.ref()), frame.ref());
         space.knownClasses.requireNoOrphans(identity.type, space.threads);
+        identity.beginPlain();
         identity.setConstructing(true);
         halfMade.put(identity, false);
         try {
@@ -97,6 +98,7 @@ final class Bodies implements Lifecycle {
     private Object read(Ref ref, byte[] state, Consumer<Object> bind, boolean mayLoadKeys) {
         Identity identity = new Identity(catalog.typeOf(ref), ref);
         space.knownClasses.requireOneName(identity.type.type, objectCounts);
+        identity.beginPlain();
         Object body = identity.type.blank(identity);
         identity.bind(body);
         bind.accept(body);

@@ -1,16 +1,17 @@
 package dev.weft.weave;
 
 import dev.weft.claims.Claim;
+import dev.weft.objects.shared.Plainness;
 import dev.weft.values.bytecode.Weaving;
 import dev.weft.values.identity.IdentityHashes;
 import dev.weft.values.naming.FormerNames;
-import dev.weft.weave.analysis.ContestedFields;
 import dev.weft.weave.analysis.SharedRules;
-import dev.weft.weave.analysis.WritingTasks;
 import dev.weft.weave.code.Names;
 import dev.weft.weave.hierarchy.Ancestors;
 import dev.weft.weave.hierarchy.ClassPath;
 import dev.weft.weave.hierarchy.Hierarchy;
+import dev.weft.weave.plain.Proofs;
+import dev.weft.weave.plain.Verdict;
 import dev.weft.weave.rewrite.Weaver;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
@@ -31,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * Loads an application. The JDK and Weft's own names come first, then the application's jars, then the runtime's
  * libraries. So the application's version of a library wins, and it never sees the runtime's resources.
  */
-public final class AppLoader extends URLClassLoader implements Weaving.Loader {
+public final class AppLoader extends URLClassLoader implements Weaving.Loader, Plainness.Source {
     private static final ClassLoader RUNTIME = Objects.requireNonNull(AppLoader.class.getClassLoader());
 
     /** The runtime's class that is woven like an application's, with those whose names start so, to warm a process up. */
@@ -39,6 +40,9 @@ public final class AppLoader extends URLClassLoader implements Weaving.Loader {
 
     private static final String CLAIM = Claim.CLASS.replace('.', '/');
     private static final String SAMPLE = SAMPLE_CLASS.replace('.', '/');
+
+    /** Each costs every start some milliseconds of one core. */
+    private static final int MOST_PROOFS_AHEAD = 100;
 
     static {
         registerAsParallelCapable();
@@ -49,6 +53,7 @@ public final class AppLoader extends URLClassLoader implements Weaving.Loader {
     private final @Nullable Weaver weaver;
     private final List<String> sharedClasses;
     private final Ancestors ancestors;
+    private final Proofs proofs;
 
     /** The classes that are on their way from {@link #findClass} to the JVM, and so are woven already. */
     private final Set<String> defining = ConcurrentHashMap.newKeySet();
@@ -59,6 +64,7 @@ public final class AppLoader extends URLClassLoader implements Weaving.Loader {
         this.weaver = weaver;
         this.sharedClasses = sharedClasses;
         this.ancestors = ancestors;
+        this.proofs = new Proofs(this::newHierarchy, classPath.names(), sharedClasses);
     }
 
     /** A loader that weaves every class that it defines. */
@@ -87,19 +93,14 @@ public final class AppLoader extends URLClassLoader implements Weaving.Loader {
                 .toList();
     }
 
-    /** The fields at which a call without the monitor may save a holder's unreleased writes. Loads no class. */
-    public List<ContestedFields.Finding> contestedFields() {
-        ContestedFields fields =
-                new ContestedFields(new Hierarchy(classPath::read, RUNTIME, new Ancestors(), true), classPath::read);
-        return sharedClasses.stream()
-                .sorted()
-                .flatMap(name -> fields.of(name).stream())
-                .toList();
+    /** Whether each shared class is plain. Loads no class. */
+    public List<Verdict> verdicts() {
+        return proofs.verdicts();
     }
 
-    /** The methods whose tasks may change an object during a hold of it. Loads no class. */
-    public List<WritingTasks.Finding> writingTasks() {
-        return new WritingTasks(newHierarchy(), classPath::read, classPath.names(), sharedClasses).find();
+    @Override
+    public Plainness plainnessOf(Class<?> shared) {
+        return proofs.of(shared.getName().replace('.', '/'));
     }
 
     private Hierarchy newHierarchy() {
@@ -140,6 +141,14 @@ public final class AppLoader extends URLClassLoader implements Weaving.Loader {
                 // Whoever uses the class is told.
             }
         }
+    }
+
+    /** Makes the proofs that the first calls are likely to wait for, on a thread of their own. */
+    public void proveAhead() {
+        Thread.ofPlatform()
+                .name("weft-proofs")
+                .daemon()
+                .start(() -> sharedClasses.stream().limit(MOST_PROOFS_AHEAD).forEach(proofs::of));
     }
 
     @Override

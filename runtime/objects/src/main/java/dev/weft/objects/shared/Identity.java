@@ -125,9 +125,32 @@ public final class Identity {
     /** Those that this body's code has used, wherever they lie; null for none. A stamp has no owner, and is not saved. */
     private volatile @Nullable Set<StampedLock> stampedLocks;
 
+    /** Null unless it is a body that is plain. Once it is null in a body, it stays so. */
+    private volatile @Nullable Admission admission;
+
     public Identity(SharedType type, Ref ref) {
         this.type = type;
         this.ref = ref;
+    }
+
+    /** Whether it is a body of a plain class, and has met nothing that the proof does not cover. */
+    public boolean isPlain() {
+        return admission != null;
+    }
+
+    @Nullable
+    Admission admission() {
+        return admission;
+    }
+
+    /** It is to be a live body. Call this before its constructor or its load, without the loop's lock. */
+    public void beginPlain() {
+        admission = Admission.maybeOf(type.type);
+    }
+
+    /** Code that is not proved is about to run in it. Other threads may be in it, and have so far kept to the rules. */
+    void endPlain() {
+        admission = null;
     }
 
     /** Null unless the value is a shared object. */
@@ -173,6 +196,7 @@ public final class Identity {
     }
 
     public void markHasLent() {
+        endPlain(); // the borrower's changes come back as stores that no proof has seen
         hasLent = true;
     }
 

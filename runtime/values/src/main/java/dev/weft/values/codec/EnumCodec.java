@@ -22,8 +22,11 @@ public final class EnumCodec extends TypeCodec {
     /** By ordinal. */
     private final List<byte[]> heads = new ArrayList<>();
 
+    private final Class<?> type;
+
     public EnumCodec(Class<?> type) {
         super(new TypeLayout(TypeLayout.Form.ENUM, type.getName()).withSupertypes(Supertypes.of(type)), IMMUTABLE);
+        this.type = type;
         if (Classes.isJdk(type)) {
             IdentityHashes.fixJdkEnum(type);
         }
@@ -34,6 +37,11 @@ public final class EnumCodec extends TypeCodec {
             Text.write(head, ((Enum<?>) constant).name());
             heads.add(head.toBytes());
         }
+    }
+
+    @Override
+    public Class<?> maybeClassRead() {
+        return type;
     }
 
     @Override

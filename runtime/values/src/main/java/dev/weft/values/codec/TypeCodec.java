@@ -80,6 +80,11 @@ public abstract class TypeCodec {
         return layout;
     }
 
+    /** The class of all that it reads. Null if that is not known, or if it runs initialisers because the class was edited. */
+    public @Nullable Class<?> maybeClassRead() {
+        return null;
+    }
+
     /** The layout as bytes, which must not be changed. */
     public final byte[] descriptor() {
         return descriptor;

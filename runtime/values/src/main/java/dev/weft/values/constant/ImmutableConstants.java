@@ -149,6 +149,11 @@ final class ImmutableConstants {
         }
 
         @Override
+        public Class<?> maybeClassRead() {
+            return constant.getClass();
+        }
+
+        @Override
         public @Nullable Object[] write(Object value, WriteContext writer) {
             throw new IllegalStateException("its class's codec writes");
         }

@@ -3,6 +3,7 @@ package dev.weft.values.constant;
 import dev.weft.model.Ref;
 import dev.weft.values.bytecode.ConstantOrigins;
 import dev.weft.values.bytecode.IdentityComparisons;
+import dev.weft.values.codec.Entering;
 import dev.weft.values.codec.FunctionCodec;
 import dev.weft.values.codec.GraphNode;
 import dev.weft.values.codec.TypeCodec;
@@ -228,6 +229,7 @@ final class Sentinels implements ConstantFinder {
 
     private Object read(In head) {
         Object constant = Objects.requireNonNull(maybeValue(find(head.string(), head.string())));
+        Entering.note(constant.getClass());
         byte[] inFull = head.raw(head.remaining());
         return inFull.length == 0 || isEnumCase(constant) || Arrays.equals(inFull, contentsOf(constant))
                 ? constant

@@ -4,6 +4,7 @@ import static dev.weft.values.codec.TypeCodec.REFILLABLE;
 import static dev.weft.values.codec.TypeCodec.SETTLES;
 
 import dev.weft.jdk.JdkField;
+import dev.weft.values.codec.Entering;
 import dev.weft.values.codec.FunctionCodec;
 import dev.weft.values.codec.GraphNode;
 import dev.weft.values.codec.ReadContext;
@@ -143,7 +144,13 @@ final class JdkCollections {
                 name,
                 KEYED,
                 (map, writer) -> writer.out().bool(accessOrder.bits(map) != 0),
-                (head, reader) -> new LinkedHashMap<>(16, 0.75f, head.bool()));
+                (head, reader) -> {
+                    boolean isByUse = head.bool();
+                    if (isByUse) {
+                        Entering.note(Entering.ACCESS_ORDER);
+                    }
+                    return new LinkedHashMap<>(16, 0.75f, isByUse);
+                });
     }
 
     private static TypeCodec bounded(Class<?> type, JdkField bound, IntFunction<Object> empty) {

@@ -231,6 +231,11 @@ public final class ObjectCodec extends TypeCodec {
         return type;
     }
 
+    @Override
+    public Class<?> maybeClassRead() {
+        return type;
+    }
+
     /** The saved fields by their names in the layout. */
     public SortedMap<String, FieldSlot> slots() {
         return slots;

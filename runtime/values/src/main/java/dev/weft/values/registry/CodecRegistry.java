@@ -4,6 +4,7 @@ import dev.weft.LogicalThread;
 import dev.weft.Shared;
 import dev.weft.model.Ref;
 import dev.weft.values.codec.ArrayCodec;
+import dev.weft.values.codec.Entering;
 import dev.weft.values.codec.EnumCodec;
 import dev.weft.values.codec.ReadContext;
 import dev.weft.values.codec.TypeCodec;
@@ -87,7 +88,12 @@ public final class CodecRegistry {
     /** Reads the description of a type, which follows {@link Tag#NEW_TYPE}. */
     public TypeDescriptor readDescriptor(In in) {
         int length = in.count();
-        return descriptors.find(in.array(), in.skip(length), length);
+        TypeDescriptor type = descriptors.find(in.array(), in.skip(length), length);
+        Form form = type.opaque().layout().form();
+        if (form == Form.OBJECT || form == Form.ENUM || form == Form.LAMBDA) {
+            Entering.note(type);
+        }
+        return type;
     }
 
     /** For a class that cannot be written, a codec that says why when it is used. */

@@ -62,13 +62,15 @@ public final class CheckAppCommand implements Callable<Integer> {
         List<AppCode> running = beside.isEmpty() ? List.of() : List.of(UserError.ifRefused(() -> AppCode.load(beside)));
         AppCode next = app.load();
         new PlainReport(next).warn();
-        AppCheck.run(ClusterConfig.load(dir), next, running, unchecked.isAccepted).forEach(System.out::println);
+        AppCheck.run(ClusterConfig.load(dir), next, running, unchecked.isAccepted)
+                .forEach(System.out::println);
         return 0;
     }
 
     private int checkPlain() {
         if (dir != null || !beside.isEmpty() || unchecked.isAccepted) {
-            throw new ParameterException(spec.commandLine(), "--plain reads only the application, and takes no cluster");
+            throw new ParameterException(
+                    spec.commandLine(), "--plain reads only the application, and takes no cluster");
         }
         PlainReport report = new PlainReport(app.load());
         if (json) {

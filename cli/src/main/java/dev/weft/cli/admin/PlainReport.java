@@ -32,11 +32,12 @@ final class PlainReport {
         for (Verdict verdict : verdicts) {
             System.out.println(Console.plain(verdict.name()) + (verdict.isPlain() ? " is plain" : " is not plain"));
             verdict.reasons()
-                    .forEach(reason ->
-                            System.out.println(Console.plain("  " + reason.file() + ":" + reason.line() + ": " + reason.why())));
+                    .forEach(reason -> System.out.println(
+                            Console.plain("  " + reason.file() + ":" + reason.line() + ": " + reason.why())));
         }
-        System.out.println("Plain: " + verdicts.stream().filter(Verdict::isPlain).count() + " of " + verdicts.size()
-                + " shared classes. The proof does not cover edits of classes; check those with --dir and --beside.");
+        System.out.println(
+                "Plain: " + verdicts.stream().filter(Verdict::isPlain).count() + " of " + verdicts.size()
+                        + " shared classes. The proof does not cover edits of classes; check those with --dir and --beside.");
     }
 
     /** For a check that is about something else. */

@@ -41,7 +41,9 @@ public final class Admission {
 
     private Admission(Class<?> shared) {
         this.shared = shared;
-        proof = shared.getClassLoader() instanceof Plainness.Source source ? source.plainnessOf(shared) : Plainness.NONE;
+        proof = shared.getClassLoader() instanceof Plainness.Source source
+                ? source.plainnessOf(shared)
+                : Plainness.NONE;
     }
 
     /** Null unless the class is plain. The first call for a class may make its proof, so it must not have the loop's lock. */
@@ -99,10 +101,11 @@ public final class Admission {
         return switch (kind) {
             case Operation operation ->
                 operation.member() instanceof Method method ? proof.admits(method) : !operation.writes();
-            case TypeDescriptor type -> 
-                type.maybeCodec() instanceof TypeCodec codec
-                        && codec.maybeClassRead() instanceof Class<?> known
-                        && proof.admits(known);
+            case TypeDescriptor type -> {
+                TypeCodec codec = type.maybeCodec();
+                Class<?> read = codec == null ? null : codec.maybeClassRead();
+                yield read != null && proof.admits(read);
+            }
             case Class<?> type -> proof.admits(type);
             default -> proof.admitsAccessOrder();
         };

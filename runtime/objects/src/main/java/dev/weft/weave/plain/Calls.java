@@ -40,7 +40,8 @@ final class Calls {
 
     Set<Node> invoke(Site site, Target target, List<Set<Node>> operands) {
         if (target.isStatic() || target.isConstructor()) {
-            Method method = isFollowed(target.owner()) ? program.find(target.owner(), target.name(), target.type()) : null;
+            Method method =
+                    isFollowed(target.owner()) ? program.find(target.owner(), target.name(), target.type()) : null;
             return method != null ? run.call(site, method, operands) : invokeUnfollowed(site, target, operands);
         }
         Set<Node> result = new LinkedHashSet<>();
@@ -49,8 +50,8 @@ final class Calls {
         for (Node receiver : heap.narrow(operands.getFirst(), target.owner())) {
             result.addAll(dispatch(site, target, receiver, operands, unfollowed));
         }
-        unfollowed.forEach((owner, receivers) ->
-                result.addAll(invokeUnfollowed(site, target.in(owner), on(receivers, operands))));
+        unfollowed.forEach(
+                (owner, receivers) -> result.addAll(invokeUnfollowed(site, target.in(owner), on(receivers, operands))));
         return result;
     }
 
@@ -78,7 +79,9 @@ final class Calls {
             result.addAll(invokeShared(site, target, arguments));
         }
         if (mayBeTheJdks(receiver) && !isFollowed(target.owner())) {
-            unfollowed.computeIfAbsent(target.owner(), _ -> new LinkedHashSet<>()).add(receiver);
+            unfollowed
+                    .computeIfAbsent(target.owner(), _ -> new LinkedHashSet<>())
+                    .add(receiver);
         }
         return result;
     }
@@ -130,7 +133,8 @@ final class Calls {
             run.rules.refuse(site, Obstacle.TAKES_CODE, Types.simple(type));
         }
         return run.classes.lambdas().stream()
-                .filter(lambda -> program.isSubtype(lambda.face(), node.type()) && program.isSubtype(lambda.face(), type))
+                .filter(lambda ->
+                        program.isSubtype(lambda.face(), node.type()) && program.isSubtype(lambda.face(), type))
                 .toList();
     }
 
@@ -193,7 +197,8 @@ final class Calls {
     Set<Node> invokeLambda(Site site, Node holder, Lambda lambda, List<Set<Node>> arguments) {
         List<Set<Node>> operands = new ArrayList<>();
         for (int i = 0; i < lambda.captured().size(); i++) {
-            operands.add(heap.narrow(heap.read(site, holder, "captured " + i), lambda.captured().get(i)));
+            operands.add(heap.narrow(
+                    heap.read(site, holder, "captured " + i), lambda.captured().get(i)));
         }
         for (int i = 0; i < arguments.size(); i++) {
             operands.add(heap.narrow(arguments.get(i), Types.of(lambda.type().parameterType(i))));
@@ -231,7 +236,9 @@ final class Calls {
         if (!program.isOwn(target.owner())) {
             return JdkMethods.maybeOf(target.owner(), target.name(), target.type(), target.isStatic());
         }
-        return Libraries.isLogging(target.owner()) ? Effect.LOGS : Libraries.isMeter(target.owner()) ? Effect.OUTSIDE : null;
+        return Libraries.isLogging(target.owner())
+                ? Effect.LOGS
+                : Libraries.isMeter(target.owner()) ? Effect.OUTSIDE : null;
     }
 
     Set<Node> invokeDynamic(Site site, InvokeDynamicInstruction call, List<Set<Node>> operands) {

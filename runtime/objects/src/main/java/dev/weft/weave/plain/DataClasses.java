@@ -1,14 +1,13 @@
 package dev.weft.weave.plain;
 
-import java.lang.classfile.instruction.FieldInstruction;
-import java.lang.classfile.Opcode;
 import dev.weft.weave.code.Names;
 import dev.weft.weave.hierarchy.ClassInfo.FieldInfo;
 import dev.weft.weave.plain.Rules.Findings;
 import java.lang.classfile.AttributedElement;
 import java.lang.classfile.Attributes;
 import java.lang.classfile.ClassFile;
-import java.lang.classfile.FieldModel;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.constant.MethodTypeDesc;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -28,8 +27,8 @@ final class DataClasses {
     private static final Pattern CLASS_IN_SIGNATURE = Pattern.compile("(?<=[(<;:)+\\-*^\\[BCDFIJSZ]|^)L([^<;:]+)[<;]");
 
     /** The codec runs these at times that no call shows. */
-    private static final Set<String> HOOKS = Names.words(
-            "writeObject readObject readObjectNoData writeReplace readResolve writeExternal readExternal");
+    private static final Set<String> HOOKS =
+            Names.words("writeObject readObject readObjectNoData writeReplace readResolve writeExternal readExternal");
 
     private static final Set<String> DATA_INTERFACES =
             Names.words("java/io/Serializable java/lang/Cloneable java/lang/Comparable");
@@ -168,11 +167,17 @@ final class DataClasses {
     /** Adds the classes that the fields of this one name, since an earlier version may have filled them. */
     void addDeclaredIn(String type) {
         for (String signature : fieldSignatures(type)) {
-            CLASS_IN_SIGNATURE.matcher(signature).results().map(found -> found.group(1)).forEach(named -> {
-                if (!classes.contains(named) && !program.is(named, ClassFile.ACC_ABSTRACT) && addConstant(named)) {
-                    addDeclaredIn(named);
-                }
-            });
+            CLASS_IN_SIGNATURE
+                    .matcher(signature)
+                    .results()
+                    .map(found -> found.group(1))
+                    .forEach(named -> {
+                        if (!classes.contains(named)
+                                && !program.is(named, ClassFile.ACC_ABSTRACT)
+                                && addConstant(named)) {
+                            addDeclaredIn(named);
+                        }
+                    });
         }
     }
 
@@ -209,9 +214,11 @@ final class DataClasses {
                 return false;
             }
             boolean isData = program.supertypes(type).stream()
-                    .allMatch(level -> level.equals(type) || level.equals(Names.OBJECT) || DATA_INTERFACES.contains(level));
+                    .allMatch(level ->
+                            level.equals(type) || level.equals(Names.OBJECT) || DATA_INTERFACES.contains(level));
             return program.fields(type).stream()
-                    .anyMatch(field -> field.is(ClassFile.ACC_SYNTHETIC) ? mayLeadBack(field) : !isData && mayChange(field));
+                    .anyMatch(field ->
+                            field.is(ClassFile.ACC_SYNTHETIC) ? mayLeadBack(field) : !isData && mayChange(field));
         });
     }
 
@@ -237,7 +244,8 @@ final class DataClasses {
     }
 
     private boolean hasHooks(String type) {
-        return program.fields(type).stream().anyMatch(field -> field.is(ClassFile.ACC_TRANSIENT)) || hasSerialHooks(type);
+        return program.fields(type).stream().anyMatch(field -> field.is(ClassFile.ACC_TRANSIENT))
+                || hasSerialHooks(type);
     }
 
     boolean hasSerialHooks(String type) {
@@ -247,20 +255,26 @@ final class DataClasses {
 
     /** One of the JDK's methods that the class implements, and whose calls from the JDK's code the proof does not follow. */
     Optional<String> unseenOverride(String type) {
-        return unseenOverrides.computeIfAbsent(type, _ -> Stream.concat(
-                        program.supertypes(type).stream().filter(JdkMethods::isValue).map(Types::simple),
-                        program.allMethods(type).stream()
-                                .filter(Method::isOverridable)
-                                .flatMap(method -> unseenOverride(type, method.name, method.type).stream()))
-                .findFirst());
+        return unseenOverrides.computeIfAbsent(
+                type,
+                _ -> Stream.concat(
+                                program.supertypes(type).stream()
+                                        .filter(JdkMethods::isValue)
+                                        .map(Types::simple),
+                                program.allMethods(type).stream()
+                                        .filter(Method::isOverridable)
+                                        .flatMap(method -> unseenOverride(type, method.name, method.type).stream()))
+                        .findFirst());
     }
 
     /** The methods that run for this class in place of the JDK's. */
     List<Method> overrides(String type) {
-        return overrides.computeIfAbsent(type, _ -> program.allMethods(type).stream()
-                .filter(method -> method == program.select(type, method.name, method.type)
-                        && program.jdkOwner(type, method.name, method.type) != null)
-                .toList());
+        return overrides.computeIfAbsent(
+                type,
+                _ -> program.allMethods(type).stream()
+                        .filter(method -> method == program.select(type, method.name, method.type)
+                                && program.jdkOwner(type, method.name, method.type) != null)
+                        .toList());
     }
 
     Optional<String> unseenOverride(Lambda lambda, MethodTypeDesc erased) {

@@ -59,19 +59,25 @@ final class Entries {
     }
 
     private void scan(Method user) {
-        boolean isInside = !user.is(ClassFile.ACC_STATIC) && (program.isSubtype(shared, user.owner) || isInner(user.owner));
+        boolean isInside =
+                !user.is(ClassFile.ACC_STATIC) && (program.isSubtype(shared, user.owner) || isInner(user.owner));
         List<Instruction> code = user.code().instructions();
         for (int i = 0; i < code.size(); i++) {
             switch (code.get(i)) {
                 case InvokeInstruction call ->
-                    note(call.owner().asInternalName(), call.name().stringValue() + call.type().stringValue(),
+                    note(
+                            call.owner().asInternalName(),
+                            call.name().stringValue() + call.type().stringValue(),
                             isInside || (call.opcode() == Opcode.INVOKESPECIAL && program.isShared(user.owner)));
-                case InvokeDynamicInstruction site when Lambda.maybeOf(site) instanceof Lambda lambda -> {
-                    Target body = Target.of(lambda.body());
-                    note(body.owner(), body.name() + body.type().descriptorString(), isInside);
+                case InvokeDynamicInstruction site -> {
+                    Lambda lambda = Lambda.maybeOf(site);
+                    if (lambda != null) {
+                        Target body = Target.of(lambda.body());
+                        note(body.owner(), body.name() + body.type().descriptorString(), isInside);
+                    }
                 }
-                case FieldInstruction access when access.opcode() == Opcode.PUTFIELD && !isInside ->
-                    noteStore(access, user.line(i), user);
+                case FieldInstruction access
+                when access.opcode() == Opcode.PUTFIELD && !isInside -> noteStore(access, user.line(i), user);
                 default -> {}
             }
         }
@@ -82,7 +88,8 @@ final class Entries {
         return program.fields(type).stream()
                 .anyMatch(field -> field.is(ClassFile.ACC_SYNTHETIC)
                         && field.name().startsWith("this$")
-                        && (program.isSubtype(shared, Types.of(field.type())) || isInner(Types.of(field.type()), type)));
+                        && (program.isSubtype(shared, Types.of(field.type()))
+                                || isInner(Types.of(field.type()), type)));
     }
 
     private boolean isInner(String outer, String type) {

@@ -51,7 +51,8 @@ final class Fields {
                 }
             }
         }
-        if (program.hierarchy.isImmutable(field.type()) && objects.stream().anyMatch(object -> isAnothers(object, owner))) {
+        if (program.hierarchy.isImmutable(field.type())
+                && objects.stream().anyMatch(object -> isAnothers(object, owner))) {
             run.classes.addImmutable(Types.of(field.type()));
         }
         return heap.narrow(held, Types.of(field.type()));

@@ -89,7 +89,10 @@ final class Heap {
     }
 
     void link(Node from, String slot, Set<Node> held) {
-        if (from.kind() == Kind.COPY || from.kind() == Kind.MADE || from.kind() == Kind.LIBRARY || from.kind() == Kind.LAMBDA) {
+        if (from.kind() == Kind.COPY
+                || from.kind() == Kind.MADE
+                || from.kind() == Kind.LIBRARY
+                || from.kind() == Kind.LAMBDA) {
             Set<Node> before = from.place().slot(slot);
             Set<Node> after = Node.union(before, held);
             if (after != before) {

@@ -145,7 +145,8 @@ final class Interpreter {
                                 ? heap.values
                                 : run.cast(site, checked, check.type().asInternalName()));
             }
-            case NewObjectInstruction made -> frame.push(run.create(site, made.className().asInternalName()));
+            case NewObjectInstruction made ->
+                frame.push(run.create(site, made.className().asInternalName()));
             case NewPrimitiveArrayInstruction made ->
                 newArray(frame, site, made.typeKind().upperBound().arrayType(), 1);
             case NewReferenceArrayInstruction made ->
@@ -167,7 +168,10 @@ final class Interpreter {
             case InvokeInstruction call -> {
                 List<Set<Node>> operands = popOperands(frame, call.typeSymbol(), call.opcode() != Opcode.INVOKESTATIC);
                 Target target = new Target(
-                        call.opcode(), call.owner().asInternalName(), call.name().stringValue(), call.typeSymbol());
+                        call.opcode(),
+                        call.owner().asInternalName(),
+                        call.name().stringValue(),
+                        call.typeSymbol());
                 frame.push(
                         run.calls.invoke(site, target, operands),
                         TypeKind.from(call.typeSymbol().returnType()));
@@ -284,7 +288,9 @@ final class Interpreter {
             if (!run.program.isShared(node.type())) {
                 boolean isNamed = !node.type().equals(Names.OBJECT);
                 run.rules.refuse(
-                        site, Obstacle.PRIVATE_LOCK, "synchronized on " + (isNamed ? Types.simple(node.type()) : "an object"));
+                        site,
+                        Obstacle.PRIVATE_LOCK,
+                        "synchronized on " + (isNamed ? Types.simple(node.type()) : "an object"));
             }
         }
     }

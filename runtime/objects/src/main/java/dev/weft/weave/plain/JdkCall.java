@@ -207,9 +207,13 @@ final class JdkCall {
                 }
             }
         }
-        if (node.kind().isOpen() && node.kind() != Kind.OUTSIDE && !JdkMethods.isLeaf(node.type()) && !isOnlyTheApplications(node)) {
+        if (node.kind().isOpen()
+                && node.kind() != Kind.OUTSIDE
+                && !JdkMethods.isLeaf(node.type())
+                && !isOnlyTheApplications(node)) {
             callOrders(node, reached);
-        } else if (node.kind() == Kind.LAMBDA && Objects.requireNonNull(node.place().lambda).method().equals("compareTo")) {
+        } else if (node.kind() == Kind.LAMBDA
+                && Objects.requireNonNull(node.place().lambda).method().equals("compareTo")) {
             var _ = call(node, node.place().lambda, reached);
         }
     }
@@ -284,7 +288,8 @@ final class JdkCall {
             gave(call(holder, lambda, pool()), lambda.type().parameterCount());
         } else if (holder.kind() == Kind.LAMBDA) {
             // Its interface has given the JDK's method a body.
-            functionsOf(lambda.face()).forEach(method -> gave(call(holder, method, pool()), method.type.parameterCount()));
+            functionsOf(lambda.face())
+                    .forEach(method -> gave(call(holder, method, pool()), method.type.parameterCount()));
         }
     }
 
@@ -292,13 +297,16 @@ final class JdkCall {
         pool.addAll(result);
         if (effect.has(Trait.FILLS) && effect.gives() == Gives.COLLECTED && parameters == 0) {
             supplied.addAll(result);
-        } else if (effect.has(Trait.FILLS) && effect.gives() == Gives.NEW && effect.changed().isEmpty()) {
+        } else if (effect.has(Trait.FILLS)
+                && effect.gives() == Gives.NEW
+                && effect.changed().isEmpty()) {
             supplied.addAll(heap.narrow(result, "[Ljava/lang/Object;"));
         }
     }
 
     private Set<Node> call(Node holder, Lambda lambda, Set<Node> given) {
-        return run.calls.invokeLambda(site, holder, lambda, Collections.nCopies(lambda.type().parameterCount(), given));
+        return run.calls.invokeLambda(
+                site, holder, lambda, Collections.nCopies(lambda.type().parameterCount(), given));
     }
 
     private Set<Node> call(Node receiver, Method method, Set<Node> given) {
@@ -332,10 +340,14 @@ final class JdkCall {
     private void change() {
         Set<Node> changed = new LinkedHashSet<>(supplied);
         effect.changed().forEach(operand -> changed.addAll(operands.get(operand)));
-        if (effect.has(Trait.REORDERS) && run.classes.hasAccessOrder() && target.owner().endsWith("Map")) {
+        if (effect.has(Trait.REORDERS)
+                && run.classes.hasAccessOrder()
+                && target.owner().endsWith("Map")) {
             changed.addAll(operands.getFirst());
         }
-        sources.stream().filter(source -> source.place().traits.contains(Trait.DRAWS)).forEach(changed::add);
+        sources.stream()
+                .filter(source -> source.place().traits.contains(Trait.DRAWS))
+                .forEach(changed::add);
         List.copyOf(changed).forEach(view -> changed.addAll(Heap.behind(view)));
         for (Node node : changed) {
             if (node.kind() != Kind.SELF) {
@@ -369,7 +381,8 @@ final class JdkCall {
     private void keepOrder(Node copy, Set<Node> given) {
         heap.link(copy, Heap.FUNCTIONS, given);
         if (Names.matches(target.owner(), ".*(Tree|Priority|SkipList).*")) {
-            sources.forEach(source -> heap.link(copy, Heap.FUNCTIONS, source.place().slot(Heap.FUNCTIONS)));
+            sources.forEach(
+                    source -> heap.link(copy, Heap.FUNCTIONS, source.place().slot(Heap.FUNCTIONS)));
         }
     }
 
@@ -411,7 +424,9 @@ final class JdkCall {
         }
         // The clone of one of the application's objects is taken for the original.
         for (Node original : isClone ? operands.getFirst() : Set.<Node>of()) {
-            run.calls.classesOf(original, target.owner()).forEach(known -> result.add(run.calls.exactly(original, known)));
+            run.calls
+                    .classesOf(original, target.owner())
+                    .forEach(known -> result.add(run.calls.exactly(original, known)));
         }
         return result;
     }

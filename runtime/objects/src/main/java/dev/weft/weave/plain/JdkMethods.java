@@ -54,7 +54,8 @@ public final class JdkMethods {
         if (listed == null) {
             return null;
         }
-        boolean isUnnamed = listed(owner, name, type.parameterCount()) == null && JdkTable.of(owner).isValue();
+        boolean isUnnamed = listed(owner, name, type.parameterCount()) == null
+                && JdkTable.of(owner).isValue();
         Set<Integer> changed = new HashSet<>(listed.changed());
         List<String> operands = new Target(isStatic, owner, name, type).operandTypes();
         for (int i = 0; i < operands.size(); i++) {
@@ -66,7 +67,9 @@ public final class JdkMethods {
                 changed.add(i);
             }
         }
-        if (listed.has(Trait.FILLS) && type.parameterCount() == 1 && type.parameterType(0).isArray()) {
+        if (listed.has(Trait.FILLS)
+                && type.parameterCount() == 1
+                && type.parameterType(0).isArray()) {
             return new Effect(Gives.NEW, Set.of(1), Set.of(Trait.STORES, Trait.FILLS));
         }
         return new Effect(listed.gives(), changed, listed.traits());
@@ -79,7 +82,8 @@ public final class JdkMethods {
             effect = listed(family, JdkTable.ANY, 0);
         }
         boolean isOfEveryObject = !name.equals(Names.CONSTRUCTOR)
-                && (!Program.jdkMethod(isA(owner, Enum.class) ? "java/lang/Enum" : Names.OBJECT, name, type).isEmpty()
+                && (!Program.jdkMethod(isA(owner, Enum.class) ? "java/lang/Enum" : Names.OBJECT, name, type)
+                                .isEmpty()
                         || (isA(owner, Number.class) && name.endsWith("Value"))
                         || (isA(owner, Comparable.class) && name.equals("compareTo")));
         if (isOfEveryObject && (effect == null || name.startsWith("wait") || name.startsWith("notify"))) {
@@ -125,7 +129,8 @@ public final class JdkMethods {
             return true;
         }
         if (isFunction(Names.of(Names.desc(owner)))) {
-            return Modifier.isAbstract(method.getModifiers()) && !owner.getSimpleName().equals("Collector");
+            return Modifier.isAbstract(method.getModifiers())
+                    && !owner.getSimpleName().equals("Collector");
         }
         return (ITERATING.contains(name) || UNCALLED.contains(name))
                 && List.of("Object", "Iterable", "Iterator", "AutoCloseable", "Closeable")
@@ -134,12 +139,15 @@ public final class JdkMethods {
 
     /** Whether its objects cannot change, and lead to none of the application's. */
     public static boolean isValue(String type) {
-        return JdkTable.of(type).isValue() || (type.startsWith("java/") && isA(type, Enum.class) && !type.equals("java/lang/Enum"));
+        return JdkTable.of(type).isValue()
+                || (type.startsWith("java/") && isA(type, Enum.class) && !type.equals("java/lang/Enum"));
     }
 
     /** Whether its objects lead to none that can change. */
     static boolean isLeaf(String type) {
-        return Types.isArray(type) ? Types.component(type).equals(Types.PRIMITIVE) : JdkTable.of(type).isLeaf();
+        return Types.isArray(type)
+                ? Types.component(type).equals(Types.PRIMITIVE)
+                : JdkTable.of(type).isLeaf();
     }
 
     /** Whether a new object of this class belongs to the process, as a file's stream does. */
@@ -198,8 +206,9 @@ public final class JdkMethods {
     /** Null unless it is a class of the JDK's or of Weft's. It is not initialised. */
     static @Nullable Class<?> maybeClass(String type) {
         return CLASSES.computeIfAbsent(type, _ -> {
-                    ClassLoader loader =
-                            Names.isWeft(type) ? JdkMethods.class.getClassLoader() : ClassLoader.getPlatformClassLoader();
+                    ClassLoader loader = Names.isWeft(type)
+                            ? JdkMethods.class.getClassLoader()
+                            : ClassLoader.getPlatformClassLoader();
                     try {
                         return Optional.of(Class.forName(Names.dotted(type), false, loader));
                     } catch (ClassNotFoundException _) {

@@ -67,11 +67,11 @@ final class Method {
         if (code == null) {
             code = new Code(new ArrayList<>(), new ArrayList<>(), new HashMap<>(), new ArrayList<>());
             int line = 0;
-            for (CodeElement element : model.code().map(body -> body.elementList()).orElse(List.of())) {
+            for (CodeElement element :
+                    model.code().map(body -> body.elementList()).orElse(List.of())) {
                 switch (element) {
                     case LineNumber number -> line = number.line();
-                    case LabelTarget target ->
-                        code.labels.put(target.label(), code.instructions.size());
+                    case LabelTarget target -> code.labels.put(target.label(), code.instructions.size());
                     case ExceptionCatch handler -> code.handlers.add(handler);
                     case Instruction instruction -> {
                         code.instructions.add(instruction);

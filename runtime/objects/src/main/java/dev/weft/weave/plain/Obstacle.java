@@ -18,7 +18,8 @@ enum Obstacle {
             + " classes whose fields are all saved"),
     OVERRIDES("uses a class that implements %s, which the JDK may call unseen. Keep a collection of the JDK's in a"
             + " field instead"),
-    PRIVATE_LOCK("uses a lock, a permit or a signal of its own (%s). Use the object's monitor, with wait and notifyAll"),
+    PRIVATE_LOCK(
+            "uses a lock, a permit or a signal of its own (%s). Use the object's monitor, with wait and notifyAll"),
     TASK("runs code on another thread (%s). Do the work in this call, or let the caller or a timer start it"),
     REFLECTION("uses reflection or native code (%s). Call methods directly, or do this in the caller"),
     UNKNOWN("calls %s, whose effects are not known. Do this in the caller, and pass the result"),

@@ -243,7 +243,9 @@ final class Program {
     private @Nullable Method find(String type, String name, MethodTypeDesc descriptor, boolean isVirtual) {
         String signature = name + descriptor.descriptorString();
         String level = type;
-        for (; isOwn(level); level = Objects.requireNonNull(hierarchy.info(level).superclass())) {
+        for (;
+                isOwn(level);
+                level = Objects.requireNonNull(hierarchy.info(level).superclass())) {
             Method method = methods(level).get(signature);
             if (method != null && (!isVirtual || method.isOverridable())) {
                 return method;

@@ -91,7 +91,8 @@ final class Proof {
         do {
             known = classes.version() + entries.size();
             for (Method method : program.allMethods(shared)) {
-                boolean isConstructor = method.owner.equals(shared) && method.signature().equals("<init>()V");
+                boolean isConstructor =
+                        method.owner.equals(shared) && method.signature().equals("<init>()V");
                 if (isConstructor || Entries.isTimer(method)) {
                     run(method, true);
                 }
@@ -101,7 +102,8 @@ final class Proof {
         return new Verdict(
                 Names.dotted(shared),
                 reasons.entrySet().stream()
-                        .map(found -> new Reason(found.getKey().file(), found.getKey().number(), found.getValue()))
+                        .map(found ->
+                                new Reason(found.getKey().file(), found.getKey().number(), found.getValue()))
                         .sorted(Comparator.comparing(Reason::file).thenComparingInt(Reason::line))
                         .toList());
     }

@@ -19,6 +19,7 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The proofs for the shared classes of one application. They read its class files, and load and run nothing. */
@@ -98,7 +99,8 @@ public final class Proofs {
         @Override
         public boolean admits(java.lang.reflect.Method called) {
             return locked(() -> {
-                Method method = program().methods(nameOf(called.getDeclaringClass()))
+                Method method = program()
+                        .methods(nameOf(called.getDeclaringClass()))
                         .get(called.getName() + Names.type(called).descriptorString());
                 return method != null
                         && !method.is(ClassFile.ACC_STATIC)
@@ -137,15 +139,11 @@ public final class Proofs {
         private boolean admits(SerializedLambda described, int captures) {
             List<Lambda> fitting = program().methods(described.getCapturingClass()).values().stream()
                     .flatMap(method -> method.code().instructions().stream())
-                    .<Lambda>mapMulti((instruction, found) -> {
-                        if (instruction instanceof InvokeDynamicInstruction site
-                                && Lambda.maybeOf(site) instanceof Lambda lambda
-                                && lambda.face().equals(described.getFunctionalInterfaceClass())
-                                && lambda.type().descriptorString().equals(described.getInstantiatedMethodType())
-                                && lambda.captured().size() == captures) {
-                            found.accept(lambda);
-                        }
-                    })
+                    .flatMap(instruction -> Stream.ofNullable(
+                            instruction instanceof InvokeDynamicInstruction site ? Lambda.maybeOf(site) : null))
+                    .filter(lambda -> lambda.face().equals(described.getFunctionalInterfaceClass())
+                            && lambda.type().descriptorString().equals(described.getInstantiatedMethodType())
+                            && lambda.captured().size() == captures)
                     .toList();
             List<Lambda> named = fitting.stream()
                     .filter(lambda -> lambda.body().methodName().equals(described.getImplMethodName()))
@@ -153,12 +151,14 @@ public final class Proofs {
             List<Lambda> lambdas = named.isEmpty() ? fitting : named;
             return !lambdas.isEmpty()
                     && lambdas.stream().allMatch(this::capturesOnlyValues)
-                    && (lambdas.stream().allMatch(proof.classes::has) || holdsWith(next -> lambdas.forEach(next.classes::add)));
+                    && (lambdas.stream().allMatch(proof.classes::has)
+                            || holdsWith(next -> lambdas.forEach(next.classes::add)));
         }
 
         private boolean capturesOnlyValues(Lambda lambda) {
             return lambda.captured().stream()
-                    .allMatch(type -> type.equals(Types.PRIMITIVE) || (program().isImmutable(type) && !program().isShared(type)));
+                    .allMatch(type -> type.equals(Types.PRIMITIVE)
+                            || (program().isImmutable(type) && !program().isShared(type)));
         }
 
         private boolean holdsWith(Consumer<Proof> addition) {

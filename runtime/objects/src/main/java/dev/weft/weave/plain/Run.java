@@ -157,7 +157,8 @@ final class Run {
             }
             Outcome found = code.get();
             depth--;
-            Outcome both = new Outcome(Node.union(outcome.result, found.result), outcome.takesMonitor || found.takesMonitor);
+            Outcome both =
+                    new Outcome(Node.union(outcome.result, found.result), outcome.takesMonitor || found.takesMonitor);
             if (!both.equals(outcome)) {
                 outcomes.put(key, both);
                 heap.noteChange();
@@ -207,7 +208,10 @@ final class Run {
 
     /** Code that casts a copy expects objects of that type in it. */
     Set<Node> cast(Site site, Set<Node> nodes, String type) {
-        if (program.isOwn(type) && nodes.stream().anyMatch(node -> node.kind() == Kind.COPY && node.type().equals(Names.OBJECT))) {
+        if (program.isOwn(type)
+                && nodes.stream()
+                        .anyMatch(
+                                node -> node.kind() == Kind.COPY && node.type().equals(Names.OBJECT))) {
             classes.expect(type, site.line, findings);
         }
         return heap.narrow(nodes, type);

@@ -185,7 +185,8 @@ class GeneratedClassesTest {
     }
 
     private static String generate(Random random, String name, Shape shape) {
-        List<String> start = shape == Shape.ATTACHING ? List.of(BOX, "full()") : STARTS.get(random.nextInt(STARTS.size()));
+        List<String> start =
+                shape == Shape.ATTACHING ? List.of(BOX, "full()") : STARTS.get(random.nextInt(STARTS.size()));
         String type = start.getFirst();
         List<String> declarations = new ArrayList<>(List.of(type + " v0;"));
         List<String> statements = new ArrayList<>(List.of("v0 = " + start.getLast() + ";"));
@@ -238,7 +239,8 @@ class GeneratedClassesTest {
 
         int harmful = 0;
         int harmlessAndPlain = 0;
-        try (var unwoven = new URLClassLoader(new URL[] {classes.toUri().toURL()}, getClass().getClassLoader())) {
+        try (var unwoven = new URLClassLoader(
+                new URL[] {classes.toUri().toURL()}, getClass().getClassLoader())) {
             for (Verdict verdict : Sources.load(classes).verdicts()) {
                 int number = Integer.parseInt(verdict.name().replace("Generated$C", ""));
                 if (shapeOf(number) == Shape.LOCKED) {

@@ -64,6 +64,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Calls the listed methods on samples, and compares what they do with what the list says. */
+@SuppressWarnings({"JdkObsolete", "JavaUtilDate", "UnnecessaryStringBuilder"}) // users may have these
 class JdkMethodsTest {
     private static final Map<String, String> MAP = Map.of("b", "x", "a", "y", "c", "z");
     private static final List<String> LIST = List.of("b", "a", "c");
@@ -130,7 +131,8 @@ class JdkMethodsTest {
         for (Class<?> type : listedTypes()) {
             for (Method method : type.getMethods()) {
                 boolean isStatic = Modifier.isStatic(method.getModifiers());
-                Effect effect = JdkMethods.maybeOf(Names.of(Names.desc(type)), method.getName(), Names.type(method), isStatic);
+                Effect effect =
+                        JdkMethods.maybeOf(Names.of(Names.desc(type)), method.getName(), Names.type(method), isStatic);
                 if (effect != null
                         && !effect.has(Trait.TELLS)
                         && effect.gives() != Gives.OUTSIDE
@@ -179,7 +181,12 @@ class JdkMethodsTest {
                         JdkTable.types().stream()
                                 .filter(name -> name.startsWith("java/"))
                                 .flatMap(name -> Stream.ofNullable(JdkMethods.maybeClass(name))),
-                        Stream.of(BigDecimal.class, BigInteger.class, Instant.class, LocalDate.class, DateTimeFormatter.class))
+                        Stream.of(
+                                BigDecimal.class,
+                                BigInteger.class,
+                                Instant.class,
+                                LocalDate.class,
+                                DateTimeFormatter.class))
                 .toList();
     }
 
@@ -196,7 +203,8 @@ class JdkMethodsTest {
         List<String> before = snapshots(operands);
         Object result;
         try {
-            Object[] arguments = operands.subList(isStatic ? 0 : 1, operands.size()).toArray();
+            Object[] arguments =
+                    operands.subList(isStatic ? 0 : 1, operands.size()).toArray();
             result = method.invoke(isStatic ? null : operands.getFirst(), arguments);
             tried.add(type + " " + method);
         } catch (InvocationTargetException | IllegalAccessException | NullPointerException _) {
@@ -226,14 +234,19 @@ class JdkMethodsTest {
                 case Collection<?> collection when !collection.isEmpty() -> collection.clear();
                 case Map<?, ?> map when !map.isEmpty() -> map.clear();
                 case Map.Entry<?, ?> entry -> ((Map.Entry<?, Object>) entry).setValue("other");
-                case Iterator<?> iterator when iterator.hasNext() -> {
+                case Iterator<?> iterator
+                when iterator.hasNext() -> {
                     iterator.next();
                     iterator.remove();
                 }
                 case StringBuilder builder -> builder.setLength(0);
                 case BitSet bits -> bits.clear();
-                case Object array when array.getClass().isArray() && Array.getLength(array) > 0 ->
-                    Array.set(array, 0, Array.get(Array.newInstance(array.getClass().componentType(), 1), 0));
+                case Object array
+                when array.getClass().isArray() && Array.getLength(array) > 0 ->
+                    Array.set(
+                            array,
+                            0,
+                            Array.get(Array.newInstance(array.getClass().componentType(), 1), 0));
                 case null, default -> {
                     return false;
                 }
@@ -247,9 +260,12 @@ class JdkMethodsTest {
     private static Object sample(Class<?> type, int variant, int place) {
         if (type.isPrimitive()) {
             int number = variant / 3 == 0 ? 1 : variant / 3 == 1 ? place % 2 : (place + 1) % 2;
-            return type == boolean.class ? (Object) (number == 0) : type == char.class ? (Object) 'a' : (Object) (byte) number;
+            return type == boolean.class
+                    ? (Object) (number == 0)
+                    : type == char.class ? (Object) 'a' : (Object) (byte) number;
         }
-        List<Object> fitting = SAMPLES.stream().map(Supplier::get).filter(type::isInstance).toList();
+        List<Object> fitting =
+                SAMPLES.stream().map(Supplier::get).filter(type::isInstance).toList();
         if (!fitting.isEmpty()) {
             return fitting.get(variant % Math.min(3, fitting.size()));
         }
@@ -268,7 +284,9 @@ class JdkMethodsTest {
     private static List<String> snapshots(List<Object> operands) throws IOException {
         List<String> all = new ArrayList<>();
         for (Object operand : operands) {
-            if (operand instanceof StringJoiner || operand instanceof IntSummaryStatistics || operand instanceof BitSet) {
+            if (operand instanceof StringJoiner
+                    || operand instanceof IntSummaryStatistics
+                    || operand instanceof BitSet) {
                 all.add(operand.toString());
             } else if (operand instanceof Throwable thrown) {
                 all.add(thrown.getCause() + Arrays.toString(thrown.getSuppressed()) + thrown.getStackTrace().length);

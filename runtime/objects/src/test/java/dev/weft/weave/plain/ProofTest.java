@@ -15,7 +15,8 @@ class ProofTest {
     Path dir;
 
     private List<Verdict> verdicts(String sample) throws IOException {
-        return Sources.load(Sources.compile(dir, sample, Sources.sample(sample))).verdicts();
+        return Sources.load(Sources.compile(dir, sample, Sources.sample(sample)))
+                .verdicts();
     }
 
     @Test

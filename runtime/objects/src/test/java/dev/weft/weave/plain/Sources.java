@@ -30,7 +30,17 @@ final class Sources {
         Path classes = dir.resolve("classes");
         String classPath = System.getProperty("java.class.path");
         assertThat(ToolProvider.getSystemJavaCompiler()
-                        .run(null, null, null, "-proc:none", "-nowarn", "-cp", classPath, "-d", classes.toString(), file.toString()))
+                        .run(
+                                null,
+                                null,
+                                null,
+                                "-proc:none",
+                                "-nowarn",
+                                "-cp",
+                                classPath,
+                                "-d",
+                                classes.toString(),
+                                file.toString()))
                 .as("javac's exit code")
                 .isZero();
         return classes;
@@ -39,7 +49,11 @@ final class Sources {
     /** With SLF4J among its libraries. */
     static AppLoader load(Path classes) {
         try {
-            Path logging = Path.of(Logger.class.getProtectionDomain().getCodeSource().getLocation().toURI());
+            Path logging = Path.of(Logger.class
+                    .getProtectionDomain()
+                    .getCodeSource()
+                    .getLocation()
+                    .toURI());
             return (AppLoader) AppCode.load(List.of(classes, logging)).loader();
         } catch (URISyntaxException e) {
             throw new IllegalStateException(e);

@@ -141,10 +141,7 @@ final class JdkCollections {
     private static TypeCodec linkedHashMaps(String name) {
         FieldSlot accessOrder = FieldSlot.of(JdkField.LINKED_MAP_ACCESS_ORDER);
         return configured(
-                name,
-                KEYED,
-                (map, writer) -> writer.out().bool(accessOrder.bits(map) != 0),
-                (head, reader) -> {
+                name, KEYED, (map, writer) -> writer.out().bool(accessOrder.bits(map) != 0), (head, reader) -> {
                     boolean isByUse = head.bool();
                     if (isByUse) {
                         Entering.note(Entering.ACCESS_ORDER);

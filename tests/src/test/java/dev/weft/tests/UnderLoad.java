@@ -19,7 +19,7 @@ final class UnderLoad {
     private static final String LIGHT = "--nodes 4 --clients 2 --rate 150 --live 100 --seconds 0";
 
     /** Any run tries these. */
-    private static final List<String> ALWAYS = List.of("P1", "P2", "P3", "P4", "P5", "P8", "TOLD", "CAUSE", "PROGRESS");
+    private static final List<String> ALWAYS = List.of("P1", "P2", "P3", "P4", "P5", "P8", "TOLD", "CAUSE", "WITHIN", "FORK", "TRYLOCK", "PROGRESS");
     /** The rules that open bugs break now and then, with those bugs' names. */
     private static final Map<String, String> KNOWN_BUGS = Map.of("RESUMED", "late-interrupts", "QUEUED", "busy-errors");
 

@@ -13,6 +13,8 @@ import java.util.TreeMap;
 
 /** Mutual exclusion. Where the earlier holder failed, its lock was freed too soon, which is P7; otherwise P1. */
 final class LockRules {
+    private static final Set<Event.Kind> LOCKLESS = Set.of(Event.Kind.PROBE, Event.Kind.CANCEL, Event.Kind.LIMIT);
+
     private final Timeline timeline;
     private final Verdict verdict;
     private final IdSet returned = new IdSet();
@@ -28,7 +30,7 @@ final class LockRules {
     void add(Operation op) {
         if (op.ended().outcome() == Event.Outcome.RETURNED) {
             returned.add(op.began().op());
-        } else if (op.began().kind() != Event.Kind.PROBE && op.began().kind() != Event.Kind.CANCEL) {
+        } else if (!LOCKLESS.contains(op.began().kind())) {
             verdict.tested(Rule.P7);
         }
         for (Event.OfOperation event : op.events()) {

@@ -18,11 +18,13 @@ final class ThreadRules {
     private final Touches touches;
     private final Timeline timeline;
     private final Verdict verdict;
+    private final LimitRules limits;
 
     ThreadRules(Touches touches, Verdict verdict) {
         this.touches = touches;
         this.timeline = touches.timeline();
         this.verdict = verdict;
+        this.limits = new LimitRules(touches, verdict);
     }
 
     void judge(Operation op) {
@@ -36,6 +38,8 @@ final class ThreadRules {
                 case Event.Reentered reentry -> reentered(op, reentry);
                 case Event.Interrupted interrupt -> interrupted(op, interrupt);
                 case Event.Raised raised -> raised(op, raised);
+                case Event.Limited signal -> limits.limited(op, signal);
+                case Event.Tried attempt -> limits.tried(op, attempt);
                 case Event.Parked parked -> parked(op, parked);
                 case Event.Notified notified -> notified(op, notified);
                 case Event.Counted(long _, String what, long least, long most, long found) ->
@@ -139,6 +143,7 @@ final class ThreadRules {
                 .reduce(calledAt, Math::max);
         verdict.checkTime(
                 op.began().kind() == Event.Kind.CANCEL
+|| op.began().kind() == Event.Kind.LIMIT
                                 || op.find(Event.Parked.class).isPresent()
                         ? Rule.P6
                         : Rule.QUEUED,

@@ -42,9 +42,9 @@ public final class Verdict {
         return broken;
     }
 
-    /** The rules that the run never put to the test, but for the two that extend another, and the one that needs zones. */
+    /** The rules that the run never put to the test, but for the three that extend others, and the one that needs zones. */
     public Set<Rule> untried() {
-        Set<Rule> untried = EnumSet.complementOf(EnumSet.of(Rule.RESUMED, Rule.QUEUED, Rule.ZONE));
+        Set<Rule> untried = EnumSet.complementOf(EnumSet.of(Rule.RESUMED, Rule.QUEUED, Rule.LIMITS, Rule.ZONE));
         untried.removeIf(rule -> tally(rule).cases + tally(rule).violations > 0);
         return untried;
     }

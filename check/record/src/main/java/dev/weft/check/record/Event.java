@@ -38,7 +38,17 @@ public sealed interface Event {
         /** Taking one lock after everything else has ended. */
         SWEEP,
         /** A transaction: a transfer among accounts, or an audit of them all. */
-        TRANSFER
+        TRANSFER,
+        /** A chain whose head is cancelled by a deadline, or by what becomes of its parent. */
+        LIMIT
+    }
+
+    /** Why the runtime cancels the thread of a {@link Kind#LIMIT}. */
+    enum Cause {
+        DEADLINE,
+        PARENT_ENDED,
+        PARENT_CANCELLED,
+        PARENTS_DEADLINE
     }
 
     enum Outcome {
@@ -116,6 +126,14 @@ public sealed interface Event {
 
     /** The target saw its status set this many times, first on {@code head}. The times are equal if it arrived so. */
     record Raised(long op, int count, String head, long arrivedAt, long raisedAt) implements OfOperation {}
+
+    /** The cause came between {@code notBefore} and {@code dueBy}. The rest is as in {@link Raised}. */
+    record Limited(long op, Cause cause, int count, long notBefore, long dueBy, long arrivedAt, long raisedAt)
+            implements OfOperation {}
+
+    /** A {@code tryLock} has returned, having run its body that many times. Its limit was no sooner than {@code limitAt}. */
+    record Tried(long op, long limitAt, long returnedAt, boolean entered, int runs, boolean isStillHeld)
+            implements OfOperation {}
 
     /** A lock's holder found an earlier holder's head still running on this node. */
     record Overlapped(long op, String node, long at) implements OfOperation {}

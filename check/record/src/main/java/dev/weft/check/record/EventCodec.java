@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/** An event as bytes: its place in {@link #TYPES}, then its components in order. Changing either is a new format. */
+/** An event as bytes: its place in {@link #TYPES}, then its components in order. Changing either is a new format, but a type may be added at the end. */
 final class EventCodec {
     private static final List<Class<? extends Event>> TYPES = List.of(
             Event.Opened.class,
@@ -33,7 +33,9 @@ final class EventCodec {
             Event.Calls.class,
             Event.Visited.class,
             Event.InterrupterFailed.class,
-            Event.Counted.class);
+            Event.Counted.class,
+            Event.Limited.class,
+            Event.Tried.class);
     private static final List<RecordComponent[]> COMPONENTS =
             TYPES.stream().map(Class::getRecordComponents).toList();
     private static final List<Constructor<?>> CONSTRUCTORS = TYPES.stream()

@@ -43,7 +43,7 @@ final class Cancels {
     private final int hops;
     private Session.Helper interrupter = () -> {};
 
-    private enum Posture {
+    enum Posture {
         SLEEP,
         WAIT,
         SPIN,
@@ -51,7 +51,12 @@ final class Cancels {
         QUEUE
     }
 
-    private record Report(int raises, List<String> trail, Moment arrived, Moment raised) {}
+    record Report(int raises, List<String> trail, Moment arrived, Moment raised) {
+        /** Looks out for a second raise, where the thread is now. */
+        Report andFurtherRaises() {
+            return new Report(raises + furtherRaises(), trail, arrived, raised);
+        }
+    }
 
     private record Sent(String sender, Moment sent, Moment returned) {
         static Sent of(Runnable interrupt) {
@@ -65,7 +70,7 @@ final class Cancels {
         Sent run() throws InterruptedException;
     }
 
-    private record Linger(Posture posture, Relay here) implements Errand<Report> {
+    record Linger(Posture posture, Relay here) implements Errand<Report> {
         @Override
         public Report run(List<String> trail) {
             if (posture == Posture.WAIT) {
@@ -201,10 +206,7 @@ final class Cancels {
         relays.add(last);
         List<Relay> sender = session.keys.someRelays(1, random);
         session.calls(op, relays, way == Event.Way.ID ? sender : List.of());
-        Callable<Report> chain = () -> {
-            Report head = new Linger(posture, last).via(relays, List.of());
-            return new Report(head.raises + furtherRaises(), head.trail, head.arrived, head.raised);
-        };
+        Callable<Report> chain = () -> new Linger(posture, last).via(relays, List.of()).andFurtherRaises();
         Report report;
         if (way == Event.Way.THREAD) {
             FutureTask<Report> task = new FutureTask<>(chain);

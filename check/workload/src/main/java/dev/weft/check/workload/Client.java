@@ -44,6 +44,7 @@ public final class Client {
         arrivals(load.rate(), Plans::run);
         arrivals(Math.clamp(load.rate() / 20, 5, 25), Holds::run);
         arrivals(Math.clamp(load.rate() / 10, 10, 100), Cancels::run);
+        arrivals(Math.clamp(load.rate() / 40, 4, 25), Limits::run);
         arrivals(Math.clamp(load.rate() / 20, 10, 50), Client::probe);
         for (int i = 0; i < load.waiters(); i++) {
             String name = load.lane() + "-" + i;

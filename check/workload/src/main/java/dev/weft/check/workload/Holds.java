@@ -3,10 +3,12 @@ package dev.weft.check.workload;
 import dev.weft.Weft;
 import dev.weft.check.record.Event;
 import dev.weft.check.record.Ids;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
-/** A {@code synchronized} block on a remote cell, from an ordinary thread, with a fencing token and a timed callback. */
+/** A {@code synchronized} block or a {@code tryLock} on a remote cell, from an ordinary thread, with a fencing token and a timed callback. */
 final class Holds {
     private final Session session;
     private final RandomGenerator random;
@@ -46,9 +48,25 @@ final class Holds {
         Cell cell = session.keys.cell(number);
         List<Relay> relays = session.keys.someRelays(random.nextInt(1, 4), random);
         session.calls(op, List.of(cell), relays);
-        Cell.View view;
         heldAt = session.now();
-        synchronized (cell) {
+        List<Cell.View> views = new ArrayList<>();
+        if (random.nextInt(4) > 0) {
+            synchronized (cell) {
+                views.add(work(cell, relays));
+            }
+        } else {
+            int limitMicros = random.nextInt(10_000);
+            long limitAt = session.now() + limitMicros;
+            boolean entered =
+                    Weft.tryLock(cell, Duration.ofNanos(limitMicros * 1_000L), () -> views.add(work(cell, relays)));
+            session.record(new Event.Tried(op, limitAt, session.now(), entered, views.size(), Thread.holdsLock(cell)));
+        }
+        views.forEach(view -> session.record(op, view));
+    }
+
+    /** Runs under the cell's monitor. */
+    private Cell.View work(Cell cell, List<Relay> relays) {
+        try {
             token = Weft.fencingToken(cell);
             enteredBy = session.now();
             String node = cell.openAndLocate(op);
@@ -58,9 +76,11 @@ final class Holds {
             long closingAt = session.now();
             session.record(new Event.Reentered(op, answer.sawOwnWrite, closingAt - calledAt));
             session.visited(op, answer.trail);
-            view = cell.close(session.stopAt(number, Ids.write(op, 1), true), 0, 0);
+            Cell.View view = cell.close(session.stopAt(number, Ids.write(op, 1), true), 0, 0);
             heldAt = closingAt;
+            return view;
+        } catch (InterruptedException e) {
+            throw new AssertionError("nobody interrupts a holder", e);
         }
-        session.record(op, view);
     }
 }

@@ -45,6 +45,11 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <!-- Builds that run side by side each have a folder of their own. -->
+    <target.folder>target</target.folder>
+    <!-- Leaves out the tests of every module but `tests`. -->
+    <skip.units>${skipTests}</skip.units>
+    <test.options>--add-opens java.base/java.lang=ALL-UNNAMED --add-opens java.base/jdk.internal.vm=ALL-UNNAMED --add-opens java.base/java.lang.invoke=ALL-UNNAMED --add-opens java.base/java.util=ALL-UNNAMED --enable-native-access=ALL-UNNAMED -XX:SoftRefLRUPolicyMSPerMB=0 "-Djava.io.tmpdir=${java.io.tmpdir}"</test.options>
     <archunit.version>1.5.1</archunit.version>
     <netty.version>4.2.21.Final</netty.version>
     <tcnative.version>2.0.85.Final</tcnative.version>
@@ -78,6 +83,7 @@
   </dependencies>
 
   <build>
+    <directory>${project.basedir}/${target.folder}</directory>
     <plugins>
       <plugin>
         <artifactId>maven-resources-plugin</artifactId>
@@ -95,9 +101,11 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.5.4</version>
         <configuration>
-          <argLine>--add-opens java.base/java.lang=ALL-UNNAMED --add-opens java.base/jdk.internal.vm=ALL-UNNAMED --add-opens java.base/java.lang.invoke=ALL-UNNAMED --add-opens java.base/java.util=ALL-UNNAMED --enable-native-access=ALL-UNNAMED -XX:SoftRefLRUPolicyMSPerMB=0 "-Djava.io.tmpdir=${java.io.tmpdir}"</argLine>
+          <skipTests>${skip.units}</skipTests>
+          <argLine>${test.options}</argLine>
           <systemPropertyVariables>
             <weft.home>${maven.multiModuleProjectDirectory}/cli/target/dist</weft.home>
+            <target.folder>${target.folder}</target.folder>
           </systemPropertyVariables>
         </configuration>
       </plugin>
@@ -127,9 +135,11 @@
     <!-- Error Prone on all code, NullAway on the source alone. -->
     <profile>
       <id>lint</id>
-      <build>
+      <properties>
         <!-- Classes from a build without the static checks would count as up to date. -->
-        <directory>${project.basedir}/target/lint</directory>
+        <target.folder>target/lint</target.folder>
+      </properties>
+      <build>
         <plugins>
           <plugin>
             <artifactId>maven-compiler-plugin</artifactId>

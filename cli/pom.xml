@@ -97,7 +97,7 @@
         <configuration>
           <!-- The agent's jar has a second copy of the runtime, so the tests get only its own classes. -->
           <classpathDependencyExcludes>dev.weft:weft-agent</classpathDependencyExcludes>
-          <additionalClasspathElements>${project.basedir}/../agent/target/classes</additionalClasspathElements>
+          <additionalClasspathElements>${project.basedir}/../agent/${target.folder}/classes</additionalClasspathElements>
         </configuration>
       </plugin>
       <plugin>

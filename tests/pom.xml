@@ -12,8 +12,10 @@
   <properties>
     <!-- bin/test-faults runs the others. -->
     <tags>!long &amp; !root</tags>
-    <!-- A lane has eight cores, which ten cold JVMs need to keep the time limits. -->
-    <lanes.per.core>0.125</lanes.per.core>
+    <!-- bin/test sets these; see the class Lane. -->
+    <lanes>1</lanes>
+    <lanes.cores/>
+    <lanes.after/>
     <build.id>${maven.build.timestamp}</build.id>
     <logback.version>1.6.8</logback.version>
     <lombok.version>1.18.42</lombok.version>
@@ -156,38 +158,54 @@
           </annotationProcessorPaths>
         </configuration>
       </plugin>
+      <!-- The timed tests come first, one at a time in each lane. This plugin reports their failures only after the others have run. -->
+      <plugin>
+        <artifactId>maven-failsafe-plugin</artifactId>
+        <version>3.5.4</version>
+        <configuration>
+          <includes>**/*Test.java</includes>
+          <test>${test}</test>
+          <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <groups>timed &amp; (${tags})</groups>
+          <forkCount>${lanes}</forkCount>
+          <argLine>${test.options}</argLine>
+          <systemPropertyVariables>
+            <weft.home>${maven.multiModuleProjectDirectory}/cli/target/dist</weft.home>
+            <build.id>${build.id}</build.id>
+            <lanes>${lanes}</lanes>
+            <lanes.cores>${lanes.cores}</lanes.cores>
+            <lanes.after>${lanes.after}</lanes.after>
+            <lane.number>0${surefire.forkNumber}</lane.number>
+            <junit.jupiter.execution.parallel.enabled>false</junit.jupiter.execution.parallel.enabled>
+          </systemPropertyVariables>
+        </configuration>
+        <executions>
+          <execution>
+            <id>timed</id>
+            <phase>process-test-classes</phase>
+            <goals>
+              <goal>integration-test</goal>
+            </goals>
+          </execution>
+          <execution>
+            <id>verdict-of-timed</id>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>verify</goal>
+            </goals>
+          </execution>
+        </executions>
+      </plugin>
+      <!-- The others mainly wait, so they share one JVM and all cores; see junit-platform.properties. -->
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
+          <skipTests>${skipTests}</skipTests>
+          <groups>!timed &amp; (${tags})</groups>
           <systemPropertyVariables>
             <build.id>${build.id}</build.id>
           </systemPropertyVariables>
         </configuration>
-        <executions>
-          <!-- Most tests mainly wait, so they share one JVM and all cores; see junit-platform.properties. -->
-          <execution>
-            <id>default-test</id>
-            <configuration>
-              <groups>!timed &amp; (${tags})</groups>
-            </configuration>
-          </execution>
-          <!-- The timed ones follow, one at a time in each lane. -->
-          <execution>
-            <id>timed</id>
-            <goals>
-              <goal>test</goal>
-            </goals>
-            <configuration>
-              <groups>timed &amp; (${tags})</groups>
-              <forkCount>${lanes.per.core}C</forkCount>
-              <systemPropertyVariables>
-                <lanes.per.core>${lanes.per.core}</lanes.per.core>
-                <lane.number>0${surefire.forkNumber}</lane.number>
-                <junit.jupiter.execution.parallel.enabled>false</junit.jupiter.execution.parallel.enabled>
-              </systemPropertyVariables>
-            </configuration>
-          </execution>
-        </executions>
       </plugin>
       <!-- An application's own logging, coverage, launcher and Scala. They stay off the tests' class path, which has the runtime's, or stand-ins. -->
       <plugin>

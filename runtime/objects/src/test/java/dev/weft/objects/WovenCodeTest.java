@@ -24,9 +24,10 @@ public class WovenCodeTest {
     /** A class path with the scenarios alone, so that everything else stays unwoven. */
     public static Path scenarios() {
         try {
-            Path root = Files.createTempDirectory(Path.of("target"), "scenarios");
+            Path build = Path.of(System.getProperty("target.folder", "target"));
+            Path root = Files.createTempDirectory(build, "scenarios");
             Path folder = Files.createDirectories(root.resolve("dev/weft/scenarios"));
-            try (Stream<Path> files = Files.list(Path.of("target/test-classes/dev/weft/scenarios"))) {
+            try (Stream<Path> files = Files.list(build.resolve("test-classes/dev/weft/scenarios"))) {
                 for (Path file : files.toList()) {
                     Files.copy(file, folder.resolve(file.getFileName()));
                 }

@@ -18,6 +18,7 @@ import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Faults;
 import dev.weft.tests.harness.OnCluster;
+import dev.weft.tests.harness.Timed;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -462,6 +463,7 @@ class CancelsTest {
     }
 
     @Test
+    @Timed
     void aFanOutSkipsAFrozenNodeAndAKilledParentTakesItsChildren() throws Exception {
         Dock frozen = Dock.fresh();
         Dock well = Dock.apartFrom(frozen);

@@ -16,6 +16,7 @@ import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Faults;
 import dev.weft.tests.harness.OnCluster;
+import dev.weft.tests.harness.Timed;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -31,6 +32,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The node in the middle of a chain is killed, and the thread's head is left behind on another. */
+@Timed
 @OnCluster
 class CrashTest {
     /** In the memory of the head's node: counts what the dead thread does, and lets it out of library code. */

@@ -16,6 +16,7 @@ import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Faults;
 import dev.weft.tests.harness.OnCluster;
+import dev.weft.tests.harness.Timed;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
@@ -133,6 +134,7 @@ class MonitorTest {
     }
 
     @Test
+    @Timed
     void everyWaiterWakesOrFailsWhenItsNodeIsKilledAroundNotifyAll() throws Exception {
         for (int notifyAfterMillis : new int[] {0, 20, 60}) {
             List<Box> boxes = Box.apart(2);

@@ -9,7 +9,6 @@ import dev.weft.tests.harness.TestCluster;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -20,8 +19,12 @@ final class UnderLoad {
 
     /** Any run tries these. */
     private static final List<String> ALWAYS = List.of("P1", "P2", "P3", "P4", "P5", "P8", "TOLD", "CAUSE", "WITHIN", "FORK", "TRYLOCK", "PROGRESS");
-    /** The rules that open bugs break now and then, with those bugs' names. */
-    private static final Map<String, String> KNOWN_BUGS = Map.of("RESUMED", "late-interrupts", "QUEUED", "busy-errors");
+
+    /** The open bug {@code late-interrupts} can break these, on a node that is cold or has just lost a peer. */
+    private static final List<String> LATE_INTERRUPTS = List.of("RESUMED", "LIMITS");
+
+    /** It has never been later than this. A signal that waits for a failover or a lease is. */
+    private static final double LATEST_INTERRUPT_MILLIS = 1_500;
 
     private static final Pattern BROKEN = Pattern.compile("(?m)^(\\w+) +BROKEN ");
 
@@ -55,24 +58,33 @@ final class UnderLoad {
         }
     }
 
-    /** Requires that the check ran to its end, tried these promises, and broke no rule but those of the open bugs. */
+    /** Requires that the check ran to its end, tried these promises, and broke no rule but as the open bug does. */
     static String awaitVerdict(Command check, String... tried) throws InterruptedException {
         int exit = check.awaitExit(Duration.ofHours(1));
         String output = check.output();
         assertThat(output)
                 .containsPattern("(?m)^(PASSED|PARTIAL|FAILED) with seed")
                 .doesNotContain("was cut short");
-        assertThat(broken(output)).as(output).isSubsetOf(KNOWN_BUGS.keySet());
+        assertThat(broken(output)).as(output).isSubsetOf(LATE_INTERRUPTS);
+        broken(output).forEach(rule -> assertThat(slowestMillis(rule, output)).as(output).isLessThan(LATEST_INTERRUPT_MILLIS));
         assertThat(exit).as(output).isIn(broken(output).isEmpty() ? List.of(0, 3) : List.of(1));
         Stream.concat(ALWAYS.stream(), Stream.of(tried))
                 .forEach(rule -> assertThat(output).containsPattern("(?m)^" + rule + " +ok "));
         return output;
     }
 
-    /** Has the test reported as skipped if an open bug showed, as {@code @KnownBug} does. */
+    /** Has the test reported as skipped if the open bug showed, as {@code @KnownBug} does. */
     static void reportKnownBugs(String output) {
-        List<String> bugs = broken(output).stream().map(KNOWN_BUGS::get).toList();
-        assumeTrue(bugs.isEmpty(), () -> "the known bugs " + bugs + " show: " + output);
+        assumeTrue(broken(output).isEmpty(), () -> "the known bug late-interrupts shows: " + output);
+    }
+
+    private static double slowestMillis(String rule, String output) {
+        return Pattern.compile("(?m)^" + rule + " .* ([0-9.]+) ms$")
+                .matcher(output)
+                .results()
+                .mapToDouble(line -> Double.parseDouble(line.group(1)))
+                .max()
+                .orElseThrow();
     }
 
     private static List<String> broken(String output) {

@@ -10,6 +10,7 @@ import dev.weft.check.workload.Cancels.Report;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
@@ -67,7 +68,13 @@ final class Limits {
     }
 
     private Report chain() throws InterruptedException {
-        return head.via(relays, List.of()).andFurtherRaises();
+        try {
+            return head.via(relays, List.of()).andFurtherRaises();
+        } catch (CancellationException _) {
+            // A call on the way was waiting for its object.
+            Moment now = Moment.now();
+            return new Report(1, List.of(), now, now).andFurtherRaises();
+        }
     }
 
     /** The head has used the deadline's signal up, so the body's exception must become a timeout. No signal may be left. */

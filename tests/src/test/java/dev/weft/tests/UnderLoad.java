@@ -18,7 +18,8 @@ final class UnderLoad {
     private static final String LIGHT = "--nodes 4 --clients 2 --rate 150 --live 100 --seconds 0";
 
     /** Any run tries these. */
-    private static final List<String> ALWAYS = List.of("P1", "P2", "P3", "P4", "P5", "P8", "TOLD", "CAUSE", "WITHIN", "FORK", "TRYLOCK", "PROGRESS");
+    private static final List<String> ALWAYS =
+            List.of("P1", "P2", "P3", "P4", "P5", "P8", "TOLD", "CAUSE", "WITHIN", "FORK", "TRYLOCK", "PROGRESS");
 
     /** The open bug {@code late-interrupts} can break these, on a node that is cold or has just lost a peer. */
     private static final List<String> LATE_INTERRUPTS = List.of("RESUMED", "LIMITS");
@@ -66,7 +67,9 @@ final class UnderLoad {
                 .containsPattern("(?m)^(PASSED|PARTIAL|FAILED) with seed")
                 .doesNotContain("was cut short");
         assertThat(broken(output)).as(output).isSubsetOf(LATE_INTERRUPTS);
-        broken(output).forEach(rule -> assertThat(slowestMillis(rule, output)).as(output).isLessThan(LATEST_INTERRUPT_MILLIS));
+        broken(output)
+                .forEach(rule ->
+                        assertThat(slowestMillis(rule, output)).as(output).isLessThan(LATEST_INTERRUPT_MILLIS));
         assertThat(exit).as(output).isIn(broken(output).isEmpty() ? List.of(0, 3) : List.of(1));
         Stream.concat(ALWAYS.stream(), Stream.of(tried))
                 .forEach(rule -> assertThat(output).containsPattern("(?m)^" + rule + " +ok "));

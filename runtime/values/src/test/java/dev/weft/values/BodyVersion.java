@@ -18,7 +18,14 @@ class BodyVersion {
                         + " public class Body { interface Op extends IntSupplier, java.io.Serializable {} "
                         + members + " }");
         assertThat(javax.tools.ToolProvider.getSystemJavaCompiler()
-                        .run(null, null, null, "-proc:none", "-cp", System.getProperty("java.class.path"), source.toString()))
+                        .run(
+                                null,
+                                null,
+                                null,
+                                "-proc:none",
+                                "-cp",
+                                System.getProperty("java.class.path"),
+                                source.toString()))
                 .isZero();
         ClassLoader loader = new java.net.URLClassLoader(
                 new java.net.URL[] {dir.toUri().toURL()}, getClass().getClassLoader());

@@ -143,7 +143,7 @@ final class ThreadRules {
                 .reduce(calledAt, Math::max);
         verdict.checkTime(
                 op.began().kind() == Event.Kind.CANCEL
-|| op.began().kind() == Event.Kind.LIMIT
+                                || op.began().kind() == Event.Kind.LIMIT
                                 || op.find(Event.Parked.class).isPresent()
                         ? Rule.P6
                         : Rule.QUEUED,

@@ -206,7 +206,8 @@ final class Cancels {
         relays.add(last);
         List<Relay> sender = session.keys.someRelays(1, random);
         session.calls(op, relays, way == Event.Way.ID ? sender : List.of());
-        Callable<Report> chain = () -> new Linger(posture, last).via(relays, List.of()).andFurtherRaises();
+        Callable<Report> chain =
+                () -> new Linger(posture, last).via(relays, List.of()).andFurtherRaises();
         Report report;
         if (way == Event.Way.THREAD) {
             FutureTask<Report> task = new FutureTask<>(chain);

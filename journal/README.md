@@ -40,6 +40,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 - [One log that holds its own snapshots](storage.md)
 - [The node's log, format 4](log-format-4.md)
+- [The write path, replaced](write-path.md)
 - [Tables outside the heap](tables.md)
 - [Replication: the map names the voters, the copies settle the contents](replication.md)
 - [Taking the save off the lock's path](overlapped-saves.md)

@@ -20,6 +20,15 @@ These terms were agreed before any of the three was built. The write path's work
 7. **A state's bytes stay those of the value format 3.** However a cell lays them out, it gives exactly what the codec writes. Backups and migrations do not change.
 8. **Formats 1 to 3 are read by code that is kept apart,** and are never written. The fixtures of each release must open.
 
+## Amended when it was built
+
+| term | change | why |
+| --- | --- | --- |
+| 3 | An entry from an older format gets the version 1 in every copy, and not the stamp that its copy had. | Copies then never differ in a version. So a version can name an entry and check a patch, in place of a checksum of the value. No cursor is older than the upgrade, so nothing needs the true stamp |
+| 3 | A rescued record gives its own stamp as the version, and not the opening's. | The next rescued record of its key was made against that version |
+
+[The write path](write-path.md) has the measurements.
+
 ## Not chosen
 
 | option | why |

@@ -1,57 +1,111 @@
 package dev.weft.model;
 
 import dev.weft.wire.Bytes;
-import dev.weft.wire.In;
 import dev.weft.wire.Out;
 
 /**
- * The encoding of records, and a reusable cursor over a set of them. A record is a change to one key, with its place in its
- * shard's log. It has the same bytes on the wire, in memory and in other logs, so passing one on is a copy.
+ * The layout of a <em>record</em>, which is one step of a shard's log, and a reusable cursor over a run of them. A record has the same
+ * bytes in a thread's set, on the wire and in every log. So it is encoded once, and passing it on is a copy.
  *
  * <pre>
- * record = length shard term index gap epoch count change     varints but for the change; the length is of all that follows it
- * set    = (record | note)*                                   in any order
- * note   = 0 length bytes
+ * record = length:i32 kind:u8 shard:u24 stamp:i64 round:i64 body     the length is of the whole record
+ * body   = after:i64 change                                          if it changes a key, as all in a set do
+ * set    = (record | note)*                                          in any order
+ * note   = -length:i32 bytes                                         something else that travels with records
  * </pre>
+ *
+ * The store knows the kinds. The static methods take the array, and where the record starts in it.
  */
 public final class Records {
-    /** Begins something else that travels with records. The cursor passes over it. */
-    public static final int NOTE = 0;
+    public static final int HEADER_BYTES = 24;
 
-    private final In in = new In(Bytes.NONE);
+    /** Where the change starts in a record that has one. */
+    public static final int CHANGE = HEADER_BYTES + Long.BYTES;
 
+    public static final int NOTE_HEADER_BYTES = Integer.BYTES;
+
+    private static final int KIND = 4;
+    private static final int STAMP = 8;
+    private static final int ROUND = 16;
+
+    private byte[] bytes = Bytes.NONE;
     private int offset;
-    private int shard;
-    private long stamp;
-    private long after;
-    private long round;
-    private int changeOffset;
+    private int next;
+    private int end;
+
+    public static void setHeader(byte[] to, int at, int length, int kind, int shard, long stamp, long round) {
+        Bytes.setI64(to, at, length | (long) (kind | shard << Byte.SIZE) << Integer.SIZE);
+        Bytes.setI64(to, at + STAMP, stamp);
+        Bytes.setI64(to, at + ROUND, round);
+    }
+
+    public static void setAfter(byte[] to, int at, long after) {
+        Bytes.setI64(to, at + HEADER_BYTES, after);
+    }
+
+    /** A record in an array of its exact size. If its change has a rest, which is a huge value, the record is these bytes and then that. */
+    public static byte[] encode(int kind, int shard, long stamp, long after, long round, Out change, int restLength) {
+        byte[] record = new byte[CHANGE + change.size()];
+        setHeader(record, 0, Math.addExact(record.length, restLength), kind, shard, stamp, round);
+        setAfter(record, 0, after);
+        System.arraycopy(change.array(), 0, record, CHANGE, change.size());
+        return record;
+    }
+
+    /** It is negative for a note. */
+    public static int length(byte[] run, int at) {
+        return Bytes.i32(run, at);
+    }
+
+    /** Where the record ends. One that does not lie before the limit is an IllegalArgumentException. */
+    public static int end(byte[] run, int at, int limit) {
+        int length = limit - at < HEADER_BYTES ? 0 : Bytes.i32(run, at);
+        if (length < HEADER_BYTES || length > limit - at) {
+            throw malformed();
+        }
+        return at + length;
+    }
+
+    /** Where the note that starts there ends, or that very place if none does. */
+    public static int skipNote(byte[] set, int at, int limit) {
+        int length = limit - at < NOTE_HEADER_BYTES ? 0 : Bytes.i32(set, at);
+        if (length < at - limit) {
+            throw malformed();
+        }
+        return at - Math.min(length, 0);
+    }
+
+    /** The length is of the whole note. */
+    public static void setNoteHeader(byte[] to, int at, int length) {
+        Bytes.setI32(to, at, -length);
+    }
+
+    private static IllegalArgumentException malformed() {
+        return new IllegalArgumentException("malformed input: a record is cut short");
+    }
+
+    public static int kind(byte[] run, int at) {
+        return run[at + KIND];
+    }
+
+    public static int shard(byte[] run, int at) {
+        return Bytes.i32(run, at + KIND) >>> Byte.SIZE;
+    }
+
+    public static long stamp(byte[] run, int at) {
+        return Bytes.i64(run, at + STAMP);
+    }
+
+    public static long round(byte[] run, int at) {
+        return Bytes.i64(run, at + ROUND);
+    }
 
     /**
-     * Makes a record in one array of its exact size. If the change has a rest, which is a {@linkplain Bytes#HUGE huge}
-     * value, the record is these bytes and then that rest.
+     * The record that a log must have before this one. For a change to a part of a value, that is the value's version. For any other it
+     * is the key's previous record, or what its log had saved if that is higher.
      */
-    public static byte[] encode(int shard, long stamp, long after, long round, Out changeHead, int restLength) {
-        int term = Stamp.term(stamp);
-        long index = Stamp.index(stamp);
-        long gap = stamp - after;
-        long epoch = Round.epoch(round);
-        long count = round & Round.MAX_COUNT;
-        if (gap <= 0 || gap > index) {
-            throw new IllegalArgumentException("record " + stamp + " cannot come after " + after);
-        }
-        int body = size(shard) + size(term) + size(index) + size(gap) + size(epoch) + size(count) + changeHead.size();
-        int length = Math.addExact(body, restLength);
-        byte[] record = new byte[size(length) + body];
-        int at = put(record, 0, length);
-        at = put(record, at, shard);
-        at = put(record, at, term);
-        at = put(record, at, index);
-        at = put(record, at, gap);
-        at = put(record, at, epoch);
-        at = put(record, at, count);
-        System.arraycopy(changeHead.array(), 0, record, at, changeHead.size());
-        return record;
+    public static long after(byte[] run, int at) {
+        return Bytes.i64(run, at + HEADER_BYTES);
     }
 
     /** Puts the cursor before the set's first record. */
@@ -60,50 +114,44 @@ public final class Records {
     }
 
     public Records over(byte[] array, int setOffset, int setLength) {
-        in.reset(array, setOffset, setLength);
+        bytes = array;
+        next = setOffset;
+        end = setOffset + setLength;
         return this;
     }
 
-    /** Moves to the next record. False if there is none. A malformed one is an IllegalArgumentException. */
+    /** Moves to the next record, past any notes. False if there is none. A malformed one is an IllegalArgumentException. */
     public boolean next() {
-        if (in.remaining() == 0) {
+        do {
+            offset = next;
+            next = skipNote(bytes, offset, end);
+        } while (next > offset);
+        if (offset == end) {
             return false;
         }
-        offset = in.position();
-        int length = in.count();
-        if (length == NOTE) {
-            in.skip(in.count());
-            return next();
-        }
-        int start = in.position();
-        shard = in.count();
-        stamp = Stamp.of(in.count(), in.varint());
-        after = stamp - in.varint();
-        round = Round.of(in.varint(), in.count());
-        changeOffset = in.skip(length - (in.position() - start));
+        next = end(bytes, offset, end);
         return true;
     }
 
     public int shard() {
-        return shard;
+        return shard(bytes, offset);
     }
 
     public long stamp() {
-        return stamp;
+        return stamp(bytes, offset);
     }
 
-    /** The stamp of its key's previous record, or what its shard's log had saved if that is higher. It is of the same term. */
     public long after() {
-        return after;
+        return after(bytes, offset);
     }
 
     public long round() {
-        return round;
+        return round(bytes, offset);
     }
 
     /** The array that the offsets are in. */
     public byte[] array() {
-        return in.array();
+        return bytes;
     }
 
     /** Where the whole record starts. */
@@ -113,29 +161,6 @@ public final class Records {
 
     /** The bytes of the whole record, so that copying them adds it to another set. */
     public int length() {
-        return in.position() - offset;
-    }
-
-    public int changeOffset() {
-        return changeOffset;
-    }
-
-    public int changeLength() {
-        return in.position() - changeOffset;
-    }
-
-    private static int size(long varint) {
-        return (70 - Long.numberOfLeadingZeros(varint | 1)) / 7;
-    }
-
-    /** As {@link Out#varint}, which needs room to spare, and so would cost a second array. */
-    private static int put(byte[] record, int from, long varint) {
-        int at = from;
-        long rest = varint;
-        for (; rest > 0x7F; rest >>>= 7) {
-            record[at++] = (byte) (rest | 0x80);
-        }
-        record[at] = (byte) rest;
-        return at + 1;
+        return next - offset;
     }
 }

@@ -51,18 +51,12 @@ final class MemoryShard implements Shards {
         return values.get(ref);
     }
 
-    @Override
-    public long write(int shard, Ref ref, byte @Nullable [] value) {
-        values.compute(ref, (_, _) -> value);
-        change.truncate(0);
-        change.bytes(ref.bytes());
-        return append(shard);
-    }
-
     /** Nothing is ever replayed here, so the change is only a key. */
     @Override
-    public byte[] lastRecord(long after, long round) {
-        return Records.encode(number, written, after, round, change, 0);
+    public byte[] write(int shard, Ref ref, byte @Nullable [] value, long after, long round) {
+        values.compute(ref, (_, _) -> value);
+        change.truncate(0);
+        return Records.encode(0, number, append(shard), after, round, change.bytes(ref.bytes()), 0);
     }
 
     @Override

@@ -2,7 +2,6 @@ package dev.weft.replication;
 
 import dev.weft.model.Stamp;
 import dev.weft.store.Store;
-import dev.weft.store.table.Change;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * PAUSED  --a tick finds the link clear--&gt;           PROBING   in a new session
  * </pre>
  */
-final class Feed {
+final class Feed extends Quorum.Disk {
     private static final int CHUNK_BYTES = 128 << 10;
 
     /** Chunks not yet on the receiver's disk. This paces a copy by that disk, and keeps its group commits short. */
@@ -53,8 +52,6 @@ final class Feed {
     private long lastWrite;
     private boolean intact;
     private boolean hasRoom;
-
-    private long acked;
 
     /** The leader's stamp when this copy had been sent everything. */
     private long syncedAt;
@@ -99,12 +96,12 @@ final class Feed {
 
     /** The stamp up to which the copy has this term on disk; 0 if it has none of it. */
     long acked() {
-        return acked;
+        return durable;
     }
 
     /** Whether the copy is intact on disk, and gets each new record. */
     boolean caughtUp() {
-        return state == State.LIVE && acked >= syncedAt;
+        return state == State.LIVE && durable >= syncedAt;
     }
 
     private void probe() {
@@ -148,10 +145,10 @@ final class Feed {
         if (Stamp.term(stamp) != term) {
             return;
         }
-        acked = Math.max(acked, stamp);
+        durable = Math.max(durable, stamp);
         if (timedStamp != 0 && stamp >= timedStamp) {
             timedStamp = 0;
-            long now = site.loop.nanoTime();
+            long now = site.loop.heldNanos();
             peer.speed().took(now - timedAtNanos, now);
         }
         if (state == State.LIVE && lane != peer.live() && stamp >= syncedAt && replayLive(stamp)) {
@@ -161,6 +158,7 @@ final class Feed {
 
     /** Brings a probed copy up to the leader's. */
     void start() {
+        replica.copy().passOn();
         // Controllers that forgot may have given out a term again that was started but never served.
         boolean sameValues = lastWrite == replica.cuts().lastWrite(position);
         if (!hasRoom) {
@@ -185,12 +183,13 @@ final class Feed {
         return replica.copy()
                 .replay(
                         after,
-                        (stamp, change, offset, length) ->
-                                peer.live().add(Item.RECORD, replica.shard, session, stamp, change, offset, length));
+                        (record, offset, length) ->
+                                peer.live().add(Item.RECORDS, replica.shard, session, 0, record, offset, length));
     }
 
     /** Does nothing once the last has gone. */
     void sendChunk() {
+        replica.copy().passOn(); // that may pause this feed
         if (scan == null) {
             return;
         }
@@ -213,11 +212,11 @@ final class Feed {
 
     /** Has the copy sync and acknowledge what it has been sent, without delay. */
     void flush() {
-        if (state == State.LIVE && acked < replica.stamp()) {
+        if (state == State.LIVE && durable < replica.stamp()) {
             lane.askForSync();
             if (timedStamp == 0 && caughtUp()) {
                 timedStamp = replica.stamp();
-                timedAtNanos = site.loop.nanoTime();
+                timedAtNanos = site.loop.heldNanos();
             }
         }
     }
@@ -231,20 +230,21 @@ final class Feed {
      * A copy that saves depend on is never given up: the leader's congestion bounds what is queued for it. Nor is one
      * given up for the bytes that are still unsaved, as a huge value's are for a while.
      */
-    void send(long stamp, Change change, long saved, long unsavedBytes) {
+    void send(byte[] run, int length, byte[] rest, long saved, long unsavedBytes) {
         if (state != State.LIVE && state != State.COPYING) {
             return;
         }
         long limit = BACKLOG_BYTES + unsavedBytes;
-        if (lane.lastBacklog() > limit && acked < saved && lane.backlog() > limit) {
+        if (lane.lastBacklog() > limit && durable < saved && lane.backlog() > limit) {
             pause();
         } else {
-            lane.addRecord(replica.shard, session, stamp, change);
+            lane.addRecords(replica.shard, session, run, length, rest);
         }
     }
 
     /** False if the copy has not been sent every record. */
     boolean sendNote(byte[] note) {
+        replica.copy().passOn();
         if (state == State.LIVE) {
             lane.add(Item.NOTE, replica.shard, session, replica.stamp(), note, 0, note.length);
         }

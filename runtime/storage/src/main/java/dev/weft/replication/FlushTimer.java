@@ -1,6 +1,7 @@
 package dev.weft.replication;
 
 import dev.weft.loop.Loop;
+import dev.weft.store.Store;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,7 @@ final class FlushTimer {
     private static final long SLACK_NANOS = 4_000_000;
 
     private final Loop loop;
+    private final Store store;
     private final List<Flusher> flushers = new ArrayList<>();
     private final Runnable reset = this::reset;
     private final Runnable ring = this::ring;
@@ -22,12 +24,13 @@ final class FlushTimer {
     private long timerNanos;
     private long meanFlushNanos;
 
-    FlushTimer(Loop loop) {
+    FlushTimer(Loop loop, Store store) {
+        this.store = store;
         this.loop = loop;
     }
 
     long nanoTime() {
-        return loop.nanoTime();
+        return loop.heldNanos();
     }
 
     /** How long a flush may take before it counts as slow. On a slow or full machine all are, and hedging would only add load. */
@@ -44,7 +47,8 @@ final class FlushTimer {
             flusher.listed = true;
             flushers.add(flusher);
         }
-        if (!resetDue) {
+        // A busy node is awake anyway, so there the timer is left to ring early.
+        if (!resetDue && !(timer != null && flusher.deadlineNanos() - timerNanos >= 0 && store.isBusy())) {
             resetDue = true;
             loop.atBatchEnd(reset);
         }

@@ -1,5 +1,6 @@
 package dev.weft.replication;
 
+import dev.weft.model.Records;
 import dev.weft.store.Store;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
@@ -37,8 +38,8 @@ final class Follower {
             replica.copy()
                     .replay(
                             leadersStamp,
-                            (stamp, change, offset, length) -> leader.live()
-                                    .add(Item.MISSED, replica.shard, session, stamp, change, offset, length));
+                            (record, offset, length) ->
+                                    leader.live().add(Item.MISSED, replica.shard, session, 0, record, offset, length));
         }
     }
 
@@ -62,7 +63,7 @@ final class Follower {
             return;
         }
         switch (item) {
-            case RECORD -> record(number, body, offset, length);
+            case RECORDS -> take(body, offset, length);
             case CAUGHT_UP -> {
                 replica.intact = true;
                 acknowledge();
@@ -88,11 +89,19 @@ final class Follower {
         }
     }
 
-    private void record(long stamp, byte[] change, int offset, int length) {
+    private void take(byte[] run, int offset, int length) {
         if (staged != null) {
-            staged.apply(stamp, change, offset, length);
-        } else if (stamp > replica.stamp()) { // records come twice while a feed changes lanes
-            replica.append(stamp, change, offset, length);
+            staged.apply(run, offset, length);
+            return;
+        }
+        // Records come twice while a feed changes lanes.
+        int at = offset;
+        int end = offset + length;
+        while (at < end && Records.stamp(run, at) <= replica.stamp()) {
+            at = Records.end(run, at, end);
+        }
+        if (at < end) {
+            replica.append(run, at, end - at);
         }
     }
 

@@ -1,6 +1,6 @@
 package dev.weft.replication;
 
-import dev.weft.wire.In;
+import dev.weft.wire.Bytes;
 import dev.weft.wire.Out;
 
 /**
@@ -19,8 +19,8 @@ enum Item {
     CUT,
     /** Opens a session. Number: the term. Body: the leader's stamp, and its last write. */
     PROBE,
-    /** Number: its stamp. Body: the change, empty for the start of a term. */
-    RECORD,
+    /** Body: records in a row. The start of a term comes alone. */
+    RECORDS,
     /** The records before this brought the copy up to all that the leader had. */
     CAUGHT_UP,
     /** A full copy follows. */
@@ -34,7 +34,7 @@ enum Item {
     /** The voters have changed. Number: the new replica-set version. */
     REPLICA_SET,
 
-    /** As {@link #RECORD}, for one that the probe showed the leader to lack. These come just before the position. */
+    /** As {@link #RECORDS}, for one that the probe showed the leader to lack. These come just before the position. */
     MISSED,
     /** Answers a probe. Number: the copy's stamp. Body: whether it is intact, whether it has room, and its last write. */
     POSITION,
@@ -49,22 +49,53 @@ enum Item {
 
     static final byte[] NO_BODY = {};
 
+    static final int HEAD_BYTES = 24;
+
+    private static final int LENGTH = 4;
+    private static final int SESSION = 8;
+    private static final int NUMBER = 16;
     private static final Item[] ALL = values();
 
-    static Item read(In in) {
-        return ALL[in.u8()];
+    // An item is kind:u8 shard:u24 length:i32 session:i64 number:i64 body. These methods take where it starts.
+
+    static Item kind(byte[] items, int at) {
+        return ALL[items[at]];
     }
 
+    static int shard(byte[] items, int at) {
+        return Bytes.i32(items, at) >>> Byte.SIZE;
+    }
+
+    static int bodyLength(byte[] items, int at) {
+        return Bytes.i32(items, at + LENGTH);
+    }
+
+    static long session(byte[] items, int at) {
+        return Bytes.i64(items, at + SESSION);
+    }
+
+    static long number(byte[] items, int at) {
+        return Bytes.i64(items, at + NUMBER);
+    }
+
+    /** The body must follow. */
     @SuppressWarnings("EnumOrdinal")
     Out writeHead(Out out, int shard, long session, long number, int bodyLength) {
-        return out.u8(ordinal()).varint(shard).varint(session).i64(number).varint(bodyLength);
+        out.reserve(HEAD_BYTES);
+        byte[] items = out.array();
+        int at = out.size();
+        Bytes.setI64(items, at, ordinal() | (long) shard << Byte.SIZE | (long) bodyLength << Integer.SIZE);
+        Bytes.setI64(items, at + SESSION, session);
+        Bytes.setI64(items, at + NUMBER, number);
+        out.truncate(at + HEAD_BYTES);
+        return out;
     }
 
     boolean isLazy() {
-        return this == RECORD || this == ACK;
+        return this == RECORDS || this == ACK;
     }
 
     boolean isForLeader() {
-        return compareTo(MISSED) >= 0;
+        return this == ACK || (this != RECORDS && compareTo(MISSED) >= 0);
     }
 }

@@ -6,7 +6,7 @@ import dev.weft.loop.Loop;
 import dev.weft.membership.Membership;
 import dev.weft.membership.View;
 import dev.weft.placement.Report;
-import dev.weft.store.table.Change;
+import dev.weft.store.Store;
 import dev.weft.wire.Out;
 import dev.weft.wire.Writable;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -29,6 +29,7 @@ final class ItemBatcher {
     private final Loop loop;
     private final Links links;
     private final Membership membership;
+    private final Store store;
     private final Long2ObjectOpenHashMap<Peer> peers = new Long2ObjectOpenHashMap<>();
     private final List<Batch> due = new ArrayList<>();
     private final Out reports = new Out();
@@ -40,7 +41,8 @@ final class ItemBatcher {
     /** The two ways to another node. */
     record Peer(long incarnation, Batch live, Batch bulk, BackupSpeed speed) {}
 
-    ItemBatcher(Loop loop, Links links, Membership membership) {
+    ItemBatcher(Loop loop, Links links, Membership membership, Store store) {
+        this.store = store;
         this.loop = loop;
         this.links = links;
         this.membership = membership;
@@ -83,6 +85,7 @@ final class ItemBatcher {
     }
 
     private void flush() {
+        store.passOn(); // so that a sync covers the whole batch's records
         flushDue = false;
         for (int i = 0; i < due.size(); i++) {
             due.get(i).flush();
@@ -136,18 +139,23 @@ final class ItemBatcher {
         }
 
         void add(Item item, int shard, long session, long number, byte[] body, int offset, int length) {
-            begin(item, shard, session, number, length).raw(body, offset, length);
+            begin(item, shard, session, number, length);
+            if (length > 0) {
+                items.raw(body, offset, length);
+            }
             if (items.size() > MESSAGE_BYTES) {
                 send();
             }
         }
 
         /** A huge value is kept, not copied. */
-        void addRecord(int shard, long session, long stamp, Change change) {
-            Out head = change.head();
-            begin(Item.RECORD, shard, session, stamp, change.length()).raw(head.array(), 0, head.size());
-            if (change.rest().length > 0) {
-                links.sendHuge(to, lane, this, Out.holding(change.rest()));
+        void addRecords(int shard, long session, byte[] run, int length, byte[] rest) {
+            setTimer();
+            Item.RECORDS
+                    .writeHead(items, shard, session, 0, length + rest.length)
+                    .raw(run, 0, length);
+            if (rest.length > 0) {
+                links.sendHuge(to, lane, this, Out.holding(rest));
                 sent();
             } else if (items.size() > MESSAGE_BYTES) {
                 send();

@@ -1,12 +1,12 @@
 package dev.weft.replication;
 
+import dev.weft.model.Records;
 import dev.weft.model.Stamp;
 import dev.weft.store.Store;
-import dev.weft.store.table.Change;
 import org.jspecify.annotations.Nullable;
 
 /** This node's copy of one shard, whatever its role. */
-final class Replica {
+final class Replica extends Quorum.Disk implements Store.Sender {
     final int shard;
 
     /** At most one of these is set, but for a new primary that still takes the outgoing primary's last records. */
@@ -25,7 +25,7 @@ final class Replica {
     private final Site site;
     private Store.Copy copy;
     private Cuts cuts;
-    private long durable;
+
     private boolean durableRose;
 
     Replica(int shard, Site site) {
@@ -35,6 +35,7 @@ final class Replica {
         copy = found == null ? site.store.create(shard) : found;
         cuts = new Cuts(copy.meta(), copy.stamp());
         durable = copy.stamp();
+        copy.sendTo(this);
     }
 
     Store.Copy copy() {
@@ -54,27 +55,31 @@ final class Replica {
         return durable;
     }
 
-    /** Adds the next record. One with index 0 starts a term, and so cuts the one before. */
-    void append(long stamp, byte[] change, int offset, int length) {
-        long last = copy.stamp();
-        if (stamp > last && Stamp.index(stamp) == 0) {
-            cuts.add(last);
+    /** Adds the next records. One that starts a term comes alone, and cuts the term before. */
+    void append(byte[] run, int offset, int length) {
+        long first = Records.stamp(run, offset);
+        if (Stamp.index(first) == 0 && first > copy.stamp()) {
+            cuts.add(copy.stamp());
             copy.setMeta(cuts.toBytes());
-        } else if (stamp != last + 1) {
-            throw new IllegalStateException("shard " + shard + " is at stamp " + last + " and was given " + stamp);
         }
-        copy.apply(stamp, change, offset, length);
-        site.diskQueue.add(site.store.appended(), this, stamp);
+        copy.apply(run, offset, length);
+        site.diskQueue.add(site.store.appended(), this, copy.stamp());
     }
 
-    /** As {@link #append}, for a record that the copy has just made itself. */
-    void wrote(Change change) {
-        site.diskQueue.add(site.store.appended(), this, copy.stamp());
+    /** The copy has made these records itself. */
+    @Override
+    public void send(byte[] run, int length, byte[] rest, long position) {
+        site.diskQueue.add(position, this, copy.stamp());
+        if (leader != null) {
+            leader.send(run, length, rest);
+        }
+        site.applied(length + rest.length);
     }
 
     /** Puts a full copy in this one's place. */
     void replace(Store.Staged staged, byte[] itsCuts) {
         copy = staged.commit(itsCuts);
+        copy.sendTo(this);
         cuts = new Cuts(itsCuts, copy.stamp());
         site.diskQueue.add(site.store.appended(), this, copy.stamp());
     }
@@ -99,6 +104,7 @@ final class Replica {
     void resign() {
         Leader former = leader;
         if (former != null) {
+            copy.passOn();
             leader = null;
             former.stop();
         }

@@ -4,7 +4,6 @@ import dev.weft.link.Links;
 import dev.weft.loop.Loop;
 import dev.weft.membership.Membership;
 import dev.weft.membership.View;
-import dev.weft.model.Records;
 import dev.weft.model.Ref;
 import dev.weft.placement.Entry;
 import dev.weft.placement.JoinHistory;
@@ -12,12 +11,11 @@ import dev.weft.placement.Layout;
 import dev.weft.placement.Node;
 import dev.weft.placement.Report;
 import dev.weft.store.Store;
-import dev.weft.store.table.Change;
+import dev.weft.store.delta.Edits;
 import dev.weft.wire.In;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,16 +27,9 @@ public final class Replicator implements Shards {
     private final Membership membership;
     private final StoredMemory memory;
     private final Site site;
-    private final RoomReports room;
 
     /** By shard; null where there is no copy. Empty until the first join. */
     private @Nullable Replica[] replicas = new Replica[0];
-
-    /** The last write, and where it went. */
-    private final Change change = new Change();
-
-    private int changeShard;
-    private long changeStamp;
 
     private final List<Replica> held = new ArrayList<>();
     private final List<Giving> givings = new ArrayList<>();
@@ -53,9 +44,9 @@ public final class Replicator implements Shards {
     public Replicator(Loop loop, Links links, Membership membership, Store store, StoredMemory memory) {
         this.membership = membership;
         this.memory = memory;
-        site = new Site(loop, store, membership, new ItemBatcher(loop, links, membership), this::tick);
-        room = new RoomReports(site);
-        store.budget().count("guests", this::guestBytes);
+        site = new Site(loop, store, membership, new ItemBatcher(loop, links, membership, store), this::tick);
+
+        store.budget().count("guests", store::guestBytes);
         links.handle(Links.Lane.REPLICATION, this::receive);
         links.handle(Links.Lane.BULK, this::receive);
         store.listen(this::durable);
@@ -86,14 +77,12 @@ public final class Replicator implements Shards {
 
     @Override
     public boolean serves(int shard) {
-        Replica replica = shard < replicas.length ? replicas[shard] : null;
-        return replica != null && replica.leader != null && replica.leader.service.isServing();
+        return shard < site.serving.length && site.serving[shard] != null;
     }
 
     @Override
     public boolean isRead(int shard) {
-        Replica replica = shard < replicas.length ? replicas[shard] : null;
-        return replica != null && replica.leader != null && replica.leader.service.isRead();
+        return shard < site.read.length && site.read[shard] != null;
     }
 
     @Override
@@ -111,50 +100,30 @@ public final class Replicator implements Shards {
 
     @Override
     public byte @Nullable [] read(int shard, Ref ref) {
-        return served(shard).copy().read(ref);
+        return serving(shard).replica.copy().read(ref);
     }
 
     @Override
     public @Nullable In view(int shard, Ref ref) {
-        return served(shard).copy().view(ref);
+        return serving(shard).replica.copy().view(ref);
     }
 
     @Override
-    public long write(int shard, Ref ref, byte @Nullable [] value) {
-        Replica replica = served(shard);
-        replica.copy().write(replica.stamp() + 1, ref, value, change);
-        return replicate(replica);
+    public byte[] write(int shard, Ref ref, byte @Nullable [] value, long after, long round) {
+        Leader leader = serving(shard);
+        return leader.wrote(leader.replica.copy().write(ref, value, after, round));
     }
 
     @Override
-    public long patch(int shard, Ref ref, byte[] patch) {
-        Replica replica = served(shard);
-        replica.copy().patch(replica.stamp() + 1, ref, patch, change);
-        return replicate(replica);
+    public byte[] edit(int shard, Ref ref, Edits edits, long round) {
+        Leader leader = serving(shard);
+        return leader.wrote(leader.replica.copy().edit(ref, edits, round));
     }
 
     @Override
-    public long put(int shard, Ref ref, byte[] value) {
-        Replica replica = served(shard);
-        replica.copy().put(replica.stamp() + 1, ref, value, change);
-        return replicate(replica);
-    }
-
-    private long replicate(Replica replica) {
-        changeShard = replica.shard;
-        changeStamp = Objects.requireNonNull(replica.leader).wrote(change);
-        room.applied(change.length());
-        return changeStamp;
-    }
-
-    @Override
-    public byte[] lastRecord(long after, long round) {
-        return Records.encode(changeShard, changeStamp, after, round, change.head(), change.rest().length);
-    }
-
-    @Override
-    public byte[] lastRest() {
-        return change.rest();
+    public byte[] put(int shard, Ref ref, byte[] value, long after, long round) {
+        Leader leader = serving(shard);
+        return leader.wrote(leader.replica.copy().put(ref, value, after, round));
     }
 
     @Override
@@ -192,7 +161,7 @@ public final class Replicator implements Shards {
 
     @Override
     public long guestBytes() {
-        return held.stream().mapToLong(replica -> replica.copy().guestBytes()).sum();
+        return site.store.guestBytes();
     }
 
     @Override
@@ -207,22 +176,22 @@ public final class Replicator implements Shards {
 
     @Override
     public List<Ref> refs(int shard, byte[] prefix) {
-        return served(shard).copy().refs(prefix);
+        return serving(shard).replica.copy().refs(prefix);
     }
 
     @Override
     public List<Ref> refs(int shard, byte[] prefix, int part, int parts) {
-        return served(shard).copy().refs(prefix, part, parts);
+        return serving(shard).replica.copy().refs(prefix, part, parts);
     }
 
     @Override
     public long size(int shard) {
-        return served(shard).copy().size();
+        return serving(shard).replica.copy().size();
     }
 
     @Override
     public Room room() {
-        return room;
+        return site.room;
     }
 
     @Override
@@ -235,18 +204,24 @@ public final class Replicator implements Shards {
         site.listen(listener);
     }
 
-    private Replica served(int shard) {
-        if (!serves(shard)) {
-            throw new IllegalStateException("shard " + shard + " is not served here");
-        }
-        return Objects.requireNonNull(replicas[shard]);
+    private Leader serving(int shard) {
+        return leaderIn(site.serving, shard, "served");
     }
 
     private Leader leader(int shard) {
-        if (!isRead(shard)) {
-            throw new IllegalStateException("the log of shard " + shard + " is not read here");
+        return leaderIn(site.read, shard, "read");
+    }
+
+    private static Leader leaderIn(@Nullable Leader[] leaders, int shard, String state) {
+        Leader leader = shard < leaders.length ? leaders[shard] : null;
+        if (leader == null) {
+            throw isNot(shard, state);
         }
-        return Objects.requireNonNull(Objects.requireNonNull(replicas[shard]).leader);
+        return leader;
+    }
+
+    private static IllegalStateException isNot(int shard, String state) {
+        return new IllegalStateException("shard " + shard + " is not " + state + " here");
     }
 
     private void trim(Replica replica) {
@@ -267,6 +242,8 @@ public final class Replicator implements Shards {
         }
         if (replicas.length == 0) {
             replicas = new Replica[first.count()];
+            site.read = new Leader[first.count()];
+            site.serving = new Leader[first.count()];
             Arrays.stream(site.store.shards()).forEach(this::hold);
         }
         follow(view);
@@ -283,7 +260,7 @@ public final class Replicator implements Shards {
         givings.clear();
         site.condition.mapSays(null);
         site.outbox.clear();
-        room.follow(layout, self);
+        site.room.follow(layout, self);
     }
 
     private void hold(int shard) {
@@ -310,7 +287,7 @@ public final class Replicator implements Shards {
         }
         memory.noted(view.epoch());
         site.outbox.forgetEvicted(view);
-        room.follow(layout, self);
+        site.room.follow(layout, self);
         // Old roles all end first, so that no listener hears of one shard while another is still wrongly served.
         for (Replica replica : held) {
             if (replica.leader != null && leadsABrokenTerm(replica)) {
@@ -385,28 +362,29 @@ public final class Replicator implements Shards {
     private void receive(long from, In message) {
         int bytes = message.remaining();
         deliver(from, message);
-        room.applied(bytes);
-        site.condition.lookSoon();
+        site.applied(bytes);
     }
 
     private void deliver(long from, In message) {
         while (message.remaining() > 0) {
-            Item item = Item.read(message);
-            int shard = message.count();
+            byte[] items = message.array();
+            int at = message.skip(Item.HEAD_BYTES);
+            Item item = Item.kind(items, at);
+            int shard = Item.shard(items, at);
             Replica replica = replicas[shard];
-            long session = message.varint();
-            long number = message.i64();
-            int length = message.count();
+            long session = Item.session(items, at);
+            long number = Item.number(items, at);
+            int length = Item.bodyLength(items, at);
             int offset = message.skip(length);
             if (item == Item.ROOM) {
-                room.reported(from, number);
+                site.room.reported(from, number);
             } else if (item == Item.SYNC) {
                 // Records on disk have put their acknowledgements in the batch by the time that this runs.
                 site.whenDurable(site.outbox.peer(from).live().sendSoon);
             } else if (item == Item.CUT) {
                 site.oldVersions.learnCut(shard, number);
             } else if (replica != null) {
-                deliver(replica, from, session, item, number, message.array(), offset, length);
+                deliver(replica, from, session, item, number, items, offset, length);
             }
         }
     }

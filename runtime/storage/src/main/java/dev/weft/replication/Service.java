@@ -69,6 +69,7 @@ final class Service {
         }
         if (stage == Stage.OPENING && leader.saved() >= openingStamp && stable) {
             stage = Stage.SERVING;
+            site.serving[replica.shard] = leader;
             byte[] giversNote = note;
             note = null;
             site.listener().serving(replica.shard, giversNote);
@@ -76,6 +77,7 @@ final class Service {
     }
 
     private void read() {
+        site.read[replica.shard] = leader;
         if (note != null) {
             stage = Stage.OPENING;
         } else if (replica.copy().guests().mark() == 0 && replica.copy().size() > 0) {
@@ -95,8 +97,7 @@ final class Service {
     private void open() {
         stage = Stage.OPENING;
         Opening opening = new Opening(replica.shard, replica.copy().guests().mark(), replica.cuts());
-        replica.copy().open(replica.stamp() + 1, opening, site.change);
-        openingStamp = leader.wrote(site.change);
+        openingStamp = leader.open(opening);
         leader.hurry();
     }
 
@@ -120,11 +121,13 @@ final class Service {
     /** The log takes guests until {@link #ended}, since the listener may choose it while it hears of another's end. */
     void stopServing() {
         stage = isRead() ? Stage.ENDING : stage;
+        site.serving[replica.shard] = null;
     }
 
     void ended() {
         if (isRead()) {
             stopServing();
+            site.read[replica.shard] = null;
             site.listener().ended(replica.shard);
         }
     }

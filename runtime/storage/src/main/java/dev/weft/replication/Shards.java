@@ -2,8 +2,7 @@ package dev.weft.replication;
 
 import dev.weft.model.Records;
 import dev.weft.model.Ref;
-import dev.weft.store.delta.Patch;
-import dev.weft.wire.Bytes;
+import dev.weft.store.delta.Edits;
 import dev.weft.wire.In;
 import java.util.List;
 import java.util.Objects;
@@ -37,31 +36,29 @@ public interface Shards {
     }
 
     /**
-     * Sets the value, or with null deletes it, and returns the record's stamp. Records are saved in stamp order.
-     * The bytes sent and written follow the difference from the value before. The value may be kept, so it must never change.
-     */
-    long write(int shard, Ref ref, byte @Nullable [] value);
-
-    /** As {@link #write}, for the value that a {@link Patch} makes of the present one. Its cost follows the patch. */
-    default long patch(int shard, Ref ref, byte[] patch) {
-        return write(shard, ref, Patch.apply(Objects.requireNonNull(read(shard, ref)), patch));
-    }
-
-    /** As {@link #write}, but the change is the whole value, so it fits whatever the key had before. */
-    default long put(int shard, Ref ref, byte[] value) {
-        return write(shard, ref, value);
-    }
-
-    /**
-     * The {@linkplain Records record} that the last write, patch or put made, less {@link #lastRest}. The array is new.
+     * Sets the value, or with null deletes it, and returns the {@linkplain Records record} in a new array. Records are saved in stamp
+     * order. Their size follows the difference from the value before. The value may be kept, so it must never change. A huge one is not
+     * copied: if the array is shorter than its record, the value is the rest.
      *
      * @param after a stamp of this term; see {@link Records#after}
      */
-    byte[] lastRecord(long after, long round);
+    byte[] write(int shard, Ref ref, byte @Nullable [] value, long after, long round);
 
-    /** The bytes that complete {@link #lastRecord}: none, or else a huge value, which is not copied and never changes. */
-    default byte[] lastRest() {
-        return Bytes.NONE;
+    /** As {@link #write}, for a value that changes in place. Its cost follows the edits. */
+    default byte[] edit(int shard, Ref ref, Edits edits, long round) {
+        byte[] value = Objects.requireNonNull(read(shard, ref)).clone();
+        edits.applyTo(value);
+        return write(shard, ref, value, saved(shard), round);
+    }
+
+    /** As {@link #write}, but the change is the whole value, so it fits whatever the key had before. */
+    default byte[] put(int shard, Ref ref, byte[] value, long after, long round) {
+        return write(shard, ref, value, after, round);
+    }
+
+    /** As {@link #write}, for a record that never leaves its own log. */
+    default void writePrivately(int shard, Ref ref, byte[] value) {
+        var _ = write(shard, ref, value, 0, 0);
     }
 
     /**

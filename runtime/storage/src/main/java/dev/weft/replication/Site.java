@@ -3,7 +3,6 @@ package dev.weft.replication;
 import dev.weft.loop.Loop;
 import dev.weft.membership.Membership;
 import dev.weft.store.Store;
-import dev.weft.store.table.Change;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -18,9 +17,14 @@ final class Site {
     final ConditionWatch condition;
     final DiskQueue diskQueue = new DiskQueue();
     final OldVersions oldVersions;
+    final RoomReports room;
 
-    /** The buffer for entries that no record is made of. */
-    final Change change = new Change();
+    /** By shard: the leaders whose logs are read, and those of them that serve. Each {@link Service} keeps its own places. */
+    @Nullable
+    Leader[] read = new Leader[0];
+
+    @Nullable
+    Leader[] serving = new Leader[0];
 
     private Shards.@Nullable Listener listener;
     private final Membership membership;
@@ -32,11 +36,12 @@ final class Site {
         this.loop = loop;
         this.store = store;
         this.outbox = outbox;
-        this.flushTimer = new FlushTimer(loop);
+        this.flushTimer = new FlushTimer(loop, store);
         this.condition = new ConditionWatch(loop, store, outbox::report);
         this.oldVersions = new OldVersions(this, membership);
         this.membership = membership;
         this.tick = tick;
+        this.room = new RoomReports(this);
     }
 
     /** By the controllers' clocks, of which a member has heard a majority. */
@@ -64,6 +69,12 @@ final class Site {
             diskQueue.add(store.appended(), action);
             store.sync();
         }
+    }
+
+    /** Records of that size have been added to the store. */
+    void applied(int bytes) {
+        room.applied(bytes);
+        condition.lookSoon();
     }
 
     boolean isShortOfCores() {

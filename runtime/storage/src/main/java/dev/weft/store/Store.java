@@ -1,6 +1,7 @@
 package dev.weft.store;
 
 import dev.weft.model.Ref;
+import dev.weft.store.delta.Edits;
 import dev.weft.store.memory.MemoryBudget;
 import dev.weft.store.table.Change;
 import dev.weft.store.table.GuestBlocks;
@@ -41,6 +42,9 @@ public interface Store {
     /** Starts to write all changes up to the end of the loop's batch. Listeners may hear of that late, to spare a wake-up. */
     void commit();
 
+    /** As {@link Copy#passOn}, for every copy. */
+    void passOn();
+
     /** Has listeners hear of the commits so far as soon as they are on disk. */
     void awaitCommits();
 
@@ -53,7 +57,7 @@ public interface Store {
     /** Whether changes come so fast that commits are spaced out, and so have to wait for their turn. */
     boolean isBusy();
 
-    /** The log position after the newest change. */
+    /** The log position after the newest change. It {@linkplain Copy#passOn passes} all records on. */
     long appended();
 
     /** The log position up to which changes are on disk. All that was found at the start is. */
@@ -75,6 +79,9 @@ public interface Store {
 
     /** What it has taken outside the heap, for its small values. */
     long offHeapBytes();
+
+    /** What the guests of all its copies take. It may leave out the newest few kilobytes. */
+    long guestBytes();
 
     /** The node's budget, in which its copies count. */
     MemoryBudget budget();
@@ -113,6 +120,9 @@ public interface Store {
         @Nullable
         In view(Ref ref);
 
+        /** The stamp of the record that last wrote the value, which is the same in every copy. It is 0 if there is none. */
+        long version(Ref ref);
+
         List<Ref> refs(byte[] prefix);
 
         /** One of that many shares of {@link #refs}. A key is always in the same share, however the copy changes. */
@@ -128,55 +138,70 @@ public interface Store {
         long bytes();
 
         /**
-         * Sets the value, or with null deletes it, and takes the stamp. The buffer then holds the change, for other copies
-         * to apply. The value may be kept, so it must never change.
+         * Sets the value, or with null deletes it, and returns the {@linkplain dev.weft.model.Records record}, which has the next stamp. The
+         * value may be kept, so it must never change. If the array is shorter than its record, the value is the rest.
          */
-        void write(long stamp, Ref ref, byte @Nullable [] value, Change change);
+        byte[] write(Ref ref, byte @Nullable [] value, long after, long round);
 
-        /** As {@link #write}, with a {@code Patch} of the value. One that does not fit is an IllegalArgumentException. */
-        void patch(long stamp, Ref ref, byte[] patch, Change change);
+        /** As {@link #write}, for a value that changes in place. Edits that do not fit are an IllegalArgumentException. */
+        byte[] edit(Ref ref, Edits edits, long round);
 
-        /** As {@link #write}, but the change is the whole value. */
-        void put(long stamp, Ref ref, byte[] value, Change change);
+        /** As {@link #write}, but the record has the whole value. */
+        byte[] put(Ref ref, byte[] value, long after, long round);
 
         /** For reading only. */
         GuestBlocks guests();
 
-        /** What they take. It is cheaper than asking them, and may leave out the newest few kilobytes. */
-        long guestBytes();
+        /** Makes a record that adds a copy of the set to the guests. */
+        void keep(byte[] set, int length, long highestRound);
 
-        /** As {@link #write}, for {@link Change#keep}. */
-        void keep(long stamp, byte[] set, int length, long highestRound, Change change);
+        /** Makes the record of a {@link Change#trim}. */
+        void trim(long last);
 
-        /** As {@link #write}, for {@link Change#trim}. */
-        void trim(long stamp, long last, Change change);
+        /** Makes the record of a {@link Change#open}. */
+        void open(Change.Replayer replayer);
 
-        /** As {@link #write}, for {@link Change#open}. */
-        void open(long stamp, Change.Replayer replayer, Change change);
+        /** The sender is given each record that this copy makes from now on, in order, by the end of the loop's batch. */
+        void sendTo(Sender sender);
+
+        /** Gives the sender every record so far. So do {@link #apply}, {@link #replay} and each step of a scan, before all else. */
+        void passOn();
 
         /** Says that this value is about to be read or changed. Only speed depends on it. */
         void expect(Ref ref);
 
         /**
-         * Applies a change that was written against the same value as this copy has, and takes the stamp. A change of
-         * length 0 only sets the stamp. One that does not fit is an IllegalArgumentException, from this call or a later one.
-         * One of over {@link dev.weft.wire.Bytes#HUGE} bytes is kept, here and in {@link Staged}, so it must never change.
+         * Applies a run of another copy's records, each of which has the next stamp or starts a later term. One that does not fit is an
+         * IllegalArgumentException, from this call or a later one. One of over {@link dev.weft.wire.Bytes#HUGE} bytes is kept, here and
+         * in {@link Staged}, so it must never change.
          */
-        void apply(long stamp, byte[] change, int offset, int length);
+        void apply(byte[] run, int offset, int length);
 
         /**
-         * Gives the reader every change after that stamp, from the <em>tail</em> of the latest that the copy keeps. False,
+         * Gives the reader every record after that stamp, from the <em>tail</em> of the latest that the copy keeps. False,
          * having given nothing, if the stamp is too old or not in this copy's history.
          */
-        boolean replay(long after, ChangeReader reader);
+        boolean replay(long after, RecordReader reader);
 
         /** Starts to read the whole copy while changes go on. It holds nothing, so it may just be abandoned. */
         Scan scan();
     }
 
-    /** Takes changes in order. The bytes are valid only during the call. */
-    interface ChangeReader {
-        void change(long stamp, byte[] change, int offset, int length);
+    /** Takes records in order. The bytes are valid only during the call. */
+    interface RecordReader {
+        void record(byte[] bytes, int offset, int length);
+    }
+
+    /** Takes the records that a copy has made. */
+    interface Sender {
+        /**
+         * Takes one run.
+         *
+         * @param run it begins with the records, which end at the copy's stamp. It is valid only during the call
+         * @param rest empty, or {@linkplain dev.weft.wire.Bytes#HUGE huge} bytes that complete the last record and never change
+         * @param position they are on disk once {@link Store#durable} has reached this
+         */
+        void send(byte[] run, int length, byte[] rest, long position);
     }
 
     /**
@@ -194,7 +219,7 @@ public interface Store {
         void install(byte[] chunk, int offset, int length);
 
         /** As {@link Copy#apply}. A change before the first chunk is ignored, as the chunks include it. */
-        void apply(long stamp, byte[] change, int offset, int length);
+        void apply(byte[] run, int offset, int length);
 
         /** The source's stamp as of the last chunk or change. */
         long stamp();

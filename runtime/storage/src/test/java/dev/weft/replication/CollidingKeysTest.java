@@ -2,12 +2,11 @@ package dev.weft.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weft.model.Records;
 import dev.weft.model.Ref;
 import dev.weft.model.Stamp;
 import dev.weft.store.delta.Slice;
 import dev.weft.store.table.Change;
-import dev.weft.store.table.Cursor;
+import dev.weft.store.table.ChangeMaker;
 import dev.weft.store.table.Pages;
 import dev.weft.store.table.Table;
 import dev.weft.store.table.TableBuilder;
@@ -42,32 +41,36 @@ class CollidingKeysTest {
 
     private final Pages pages = new Pages();
     private final Table primary = new Table(pages);
-    private final Change change = new Change();
+    private final ChangeMaker maker = new ChangeMaker();
+    private final Map<Ref, Long> previous = new HashMap<>();
+    private byte[] record;
     private final Random random = new Random(1);
     private long stamp = Stamp.of(1, 0);
 
     private static byte[] read(Table table, Ref key) {
-        Cursor cursor = table.cursor.seek(key);
-        return cursor.found() ? cursor.copyOfValue() : null;
+        return table.cursor.seek(table, key) ? table.cursor.copyOfValue() : null;
     }
 
     private Ref writeAny() {
         int number = random.nextInt(KEYS.size());
         Ref key = KEYS.get(number);
-        change.write(
+        record = maker.write(
                 primary,
+                0,
+                ++stamp,
+                previous.getOrDefault(key, 0L),
+                0,
                 key,
                 switch (random.nextInt(8)) {
                     case 0 -> null;
                     case 1 -> read(primary, KEYS.get(number ^ 1));
                     default -> TableTest.mutate(random, read(primary, key));
                 });
-        stamp++;
         return key;
     }
 
     private void applyTo(Table table) {
-        Change.apply(table, stamp, change.head().array(), 0, change.length(), false);
+        Change.apply(table, record, 0, false);
     }
 
     @Test
@@ -82,7 +85,7 @@ class CollidingKeysTest {
                     copy.install(Slice.of(chunk));
                 }
                 var _ = writeAny();
-                copy.apply(stamp, Slice.of(change.head()), false);
+                copy.apply(Slice.of(record), false);
             }
             KEYS.forEach(key -> assertThat(read(copy.table, key)).isEqualTo(read(primary, key)));
             copy.table.clear();
@@ -99,7 +102,7 @@ class CollidingKeysTest {
             Table successor = new Table(pages);
             Table backup = new Table(pages);
             Map<Ref, byte[]> expected = new HashMap<>();
-            Map<Ref, Long> previous = new HashMap<>();
+            previous.clear();
             Set<Ref> lost = new HashSet<>();
             Out rescued = new Out();
             for (int step = 0; step < STEPS; step++) {
@@ -111,7 +114,7 @@ class CollidingKeysTest {
                     lost.add(key);
                     continue;
                 } else {
-                    byte[] record = Records.encode(0, stamp, previous.getOrDefault(key, cut), 0, change.head(), 0);
+
                     rescued.raw(record, 0, record.length);
                 }
                 previous.put(key, stamp);
@@ -119,11 +122,12 @@ class CollidingKeysTest {
             }
 
             stamp = Stamp.of(2, 1);
-            change.keep(successor, stamp, rescued.array(), rescued.size(), 0);
-            applyTo(backup);
+            for (Table table : List.of(successor, backup)) {
+                table.guests.add(stamp, 0, rescued.array(), 0, rescued.size());
+            }
             Cuts cuts = new Cuts(Bytes.NONE, 0);
             cuts.add(cut);
-            change.open(successor, 0, ++stamp, new Opening(0, 0, cuts));
+            record = Change.open(successor, 0, ++stamp, new Opening(0, 0, cuts));
             applyTo(backup);
             for (Table table : List.of(successor, backup)) {
                 KEYS.forEach(key -> assertThat(read(table, key)).isEqualTo(expected.get(key)));

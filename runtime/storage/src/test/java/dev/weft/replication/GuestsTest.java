@@ -7,6 +7,7 @@ import dev.weft.model.Horizon;
 import dev.weft.model.Records;
 import dev.weft.model.Ref;
 import dev.weft.store.disk.MemoryDisk;
+import dev.weft.store.log.Rig;
 import dev.weft.wire.Bytes;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
@@ -31,7 +32,7 @@ class GuestsTest {
         cluster.time.run(2_000 * MILLI);
     }
 
-    /** These differ only beyond the bytes that a delta's check covers. */
+    /** These are so alike that each write is a patch. */
     private static byte[] value(int number) {
         byte[] value = new byte[5_000];
         value[4_500 + number] = 1;
@@ -106,6 +107,21 @@ class GuestsTest {
         write(A, value(2));
         failOver(write(A, value(3)), write(A, value(4)), write(B, value(2)));
         assertOpensWith(value(1), value(2));
+    }
+
+    /** Such a record fits any version, so only the opening's own rules keep it out. */
+    @Test
+    void aWholeValueIsReplayedNeitherWithoutItsPredecessorNorTwice() {
+        byte[] replayed = Rig.bytes(cluster.time.random, 100);
+        write(A, Rig.bytes(cluster.time.random, 101));
+        failOver(write(A, Rig.bytes(cluster.time.random, 102)), write(B, replayed));
+        assertOpensWith(value(1), replayed);
+        write(B, value(3));
+        cluster.time.run(2_000 * MILLI);
+
+        failOver();
+
+        assertOpensWith(value(1), value(3));
     }
 
     /** The last record comes after a saved one of another key. That one is rescued, and its own key's is not. */

@@ -6,7 +6,7 @@ import dev.weft.model.Records;
 import dev.weft.model.Ref;
 import dev.weft.model.Stamp;
 import dev.weft.placement.Layout;
-import dev.weft.store.log.Rig;
+import dev.weft.store.delta.Edits;
 import dev.weft.wire.Out;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -74,15 +74,16 @@ final class Ledger {
         Term term = term(node);
         long next = node.shards.written(shard) + 1;
         byte[] old = node.shards.read(shard, ref);
-        long stamp = old == null || value == null || value.length % 2 == 0
-                ? node.shards.write(shard, ref, value)
-                : node.shards.patch(shard, ref, Rig.patch(old, value));
-        assertThat(stamp).isEqualTo(next);
         long after = Math.max(node.shards.saved(shard), term.lastWrites.getOrDefault(ref, 0L));
-        byte[] rest = node.shards.lastRest();
-        byte[] record = Out.holding(node.shards.lastRecord(after, 0))
-                .raw(rest, 0, rest.length)
-                .toBytes();
+        Edits edits = new Edits();
+        byte[] head = old != null && value != null && value.length % 2 == 1 && edits.between(old, value)
+                ? node.shards.edit(shard, ref, edits, 0)
+                : node.shards.write(shard, ref, value, after, 0);
+        long stamp = Records.stamp(head, 0);
+        assertThat(stamp).isEqualTo(next);
+        byte[] record = head.length == Records.length(head, 0)
+                ? head
+                : Out.holding(head).raw(value, 0, value.length).toBytes();
         term.writes.put(stamp, new Write(ref, value, record));
         term.lastWrites.put(ref, stamp);
         return record;
@@ -91,7 +92,7 @@ final class Ledger {
     /** Adds a made-up guest, which has the stamp of its entry. */
     void keep(FakeNode node, boolean blocked, long round) {
         long stamp = node.shards.written(shard) + 1;
-        byte[] record = Records.encode(blocked ? BLOCKED_SHARD : OTHER_SHARD, stamp, stamp - 1, round, new Out(), 0);
+        byte[] record = Records.encode(0, blocked ? BLOCKED_SHARD : OTHER_SHARD, stamp, stamp - 1, round, new Out(), 0);
         assertThat(node.shards.keep(shard, record, record.length, round)).isEqualTo(stamp);
         term(node).guests.put(stamp, blocked ? Long.MAX_VALUE : round);
     }

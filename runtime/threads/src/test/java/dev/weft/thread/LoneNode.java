@@ -20,7 +20,7 @@ import dev.weft.model.ThreadId;
 import dev.weft.placement.ShardMap;
 import dev.weft.replication.Room;
 import dev.weft.replication.Shards;
-import dev.weft.store.delta.Patch;
+import dev.weft.store.delta.Edits;
 import dev.weft.store.memory.MemoryBudget;
 import dev.weft.thread.api.Application;
 import dev.weft.thread.api.Encoding;
@@ -259,17 +259,24 @@ final class LoneNode implements AutoCloseable {
             case "refs" -> listed;
             case "size" -> 1L;
             case "view" -> stored == null ? null : new In(stored);
-            case "write", "patch" -> {
-                byte[] given = (byte[]) arguments[2];
-                stored = name.equals("patch") ? Patch.apply(Objects.requireNonNull(stored), given) : given;
+            case "write" -> {
+                stored = (byte[]) arguments[2];
+                yield record(0, Stamp.index(append()), (Long) arguments[3], (Long) arguments[4], 1);
+            }
+            case "edit" -> {
+                stored = Objects.requireNonNull(stored).clone();
+                ((Edits) arguments[2]).applyTo(stored);
+                yield record(0, Stamp.index(append()), 0, (Long) arguments[3], 1);
+            }
+            case "writePrivately" -> {
+                stored = (byte[]) arguments[2];
                 yield append();
             }
-            case "lastRecord" -> record(0, written, (Long) arguments[0], (Long) arguments[1], 1);
             case "keep" -> {
                 guests.addAll(stamps(Arrays.copyOf((byte[]) arguments[1], (Integer) arguments[2])));
                 yield append();
             }
-            case "lastRest" -> Bytes.NONE;
+
             case "saved" -> Stamp.of(1, Math.min(written, lastSavable));
             case "written" -> Stamp.of(1, written);
             default -> false;
@@ -294,7 +301,7 @@ final class LoneNode implements AutoCloseable {
 
     private static byte[] record(int shard, long index, long after, long round, int changeBytes) {
         return Records.encode(
-                shard, Stamp.of(1, index), after, round, new Out().raw(new byte[changeBytes], 0, changeBytes), 0);
+                0, shard, Stamp.of(1, index), after, round, new Out().raw(new byte[changeBytes], 0, changeBytes), 0);
     }
 
     static List<Long> stamps(byte[] set) {

@@ -93,7 +93,7 @@ class OverlappedSavesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, 900, false", "0, 1100, true", "1, 16000, false", "1, 17000, true"})
+    @CsvSource({"0, 1300, false", "0, 1500, true", "1, 16000, false", "1, 17000, true"})
     void aLargeSetIsSavedBeforeItLeavesAndALargerOneIfOthersQueue(int contended, int bytes, boolean waits)
             throws Exception {
         try (LoneNode node = new LoneNode()) {
@@ -117,7 +117,7 @@ class OverlappedSavesTest {
             var chain = LoneNode.fromPeer();
             chain.push(LoneNode.PEER, 7);
             chain.push(LoneNode.PEER, secondMonitor);
-            Baggage baggage = LoneNode.baggage(0, LoneNode.foreignRecord(1100));
+            Baggage baggage = LoneNode.baggage(0, LoneNode.foreignRecord(1500));
             node.hear(new Call(VISITOR, 1, 0, chain, baggage, Op.INVOKE, COUNTER, Reply.EMPTY));
             if (waits) {
                 assertReturnsOnlyAfterTheSave(node);

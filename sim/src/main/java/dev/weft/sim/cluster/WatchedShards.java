@@ -1,12 +1,13 @@
 package dev.weft.sim.cluster;
 
+import dev.weft.model.Records;
 import dev.weft.model.Ref;
 import dev.weft.replication.Shards;
+import dev.weft.store.delta.Edits;
 import dev.weft.wire.In;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Lets the invariants hear what the thread runtime does, since shards have room for one listener. */
@@ -25,11 +26,8 @@ public final class WatchedShards implements Shards {
         void saved(int shard);
     }
 
-    private record Write(int shard, Ref ref, long stamp) {}
-
     private final Shards shards;
     private final List<Watcher> watchers = new ArrayList<>();
-    private @Nullable Write last;
 
     WatchedShards(Shards shards) {
         this.shards = shards;
@@ -98,36 +96,28 @@ public final class WatchedShards implements Shards {
     }
 
     @Override
-    public long write(int shard, Ref ref, byte @Nullable [] value) {
-        return wrote(shard, ref, shards.write(shard, ref, value));
+    public byte[] write(int shard, Ref ref, byte @Nullable [] value, long after, long round) {
+        return wrote(shard, ref, shards.write(shard, ref, value, after, round));
     }
 
     @Override
-    public long patch(int shard, Ref ref, byte[] patch) {
-        return wrote(shard, ref, shards.patch(shard, ref, patch));
+    public byte[] edit(int shard, Ref ref, Edits edits, long round) {
+        return wrote(shard, ref, shards.edit(shard, ref, edits, round));
     }
 
     @Override
-    public long put(int shard, Ref ref, byte[] value) {
-        return wrote(shard, ref, shards.put(shard, ref, value));
-    }
-
-    private long wrote(int shard, Ref ref, long stamp) {
-        last = new Write(shard, ref, stamp);
-        return stamp;
+    public byte[] put(int shard, Ref ref, byte[] value, long after, long round) {
+        return wrote(shard, ref, shards.put(shard, ref, value, after, round));
     }
 
     @Override
-    public byte[] lastRecord(long after, long round) {
-        byte[] record = shards.lastRecord(after, round);
-        Write write = Objects.requireNonNull(last);
-        watchers.forEach(watcher -> watcher.wrote(write.shard, write.ref, write.stamp));
+    public void writePrivately(int shard, Ref ref, byte[] value) {
+        shards.writePrivately(shard, ref, value);
+    }
+
+    private byte[] wrote(int shard, Ref ref, byte[] record) {
+        watchers.forEach(watcher -> watcher.wrote(shard, ref, Records.stamp(record, 0)));
         return record;
-    }
-
-    @Override
-    public byte[] lastRest() {
-        return shards.lastRest();
     }
 
     @Override

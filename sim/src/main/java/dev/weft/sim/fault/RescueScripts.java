@@ -116,7 +116,7 @@ public final class RescueScripts {
             WatchedShards shards = Objects.requireNonNull(primary.shards);
             byte[] mark =
                     FencingTokens.markAt(Stamp.of(shards.term(shard) + 1, 0)).state();
-            primary.process.execute(() -> shards.write(shard, FencingTokens.MARK, StoredValue.of(mark)));
+            primary.process.execute(() -> shards.writePrivately(shard, FencingTokens.MARK, StoredValue.of(mark)));
             faults.after(SECOND, () -> cluster.machines.forEach(machine -> cutPower(machine, SECOND)));
             Map<MemberHost, MemoryDisk> oldDisks = new LinkedHashMap<>();
             beforeEachService(shard, () -> {

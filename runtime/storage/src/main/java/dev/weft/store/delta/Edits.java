@@ -18,6 +18,9 @@ public final class Edits {
     /** No edit reaches past this offset. */
     public static final int MAX_BYTES = 4096;
 
+    /** Bytes that have moved are not looked for up to this length, since sending them all costs less than the search. */
+    private static final int SMALL_BYTES = 1024;
+
     private static final int HEAD_BYTES = 2;
     private static final int COUNT_BITS = 3;
     private static final int COUNT_MASK = (1 << COUNT_BITS) - 1;
@@ -45,7 +48,10 @@ public final class Edits {
         }
     }
 
-    /** Becomes what turns one value into the other. False if their lengths differ, or are over {@link #MAX_BYTES}. */
+    /**
+     * Becomes what turns one value into the other. False if their lengths differ or are over {@link #MAX_BYTES}, or if so much differs
+     * that bytes have probably moved.
+     */
     public boolean between(byte[] before, byte[] after) {
         return between(before, before.length, after);
     }
@@ -67,12 +73,15 @@ public final class Edits {
             // A record is logged about ten times, and a changed number mostly keeps its high bytes.
             int end = at + Long.BYTES - Long.numberOfLeadingZeros(word ^ word(before, length, at)) / Byte.SIZE;
             add(first, word >>> ((first - at) * Byte.SIZE), end - first);
+            if (length > SMALL_BYTES && size > length / 8) {
+                return false;
+            }
         }
         return true;
     }
 
-    /** The word at that offset, with zeros past the value's end. */
-    private static long word(byte[] value, int length, int at) {
+    /** The word at that offset of a value that ends at {@code length}, with zeros past that. */
+    public static long word(byte[] value, int length, int at) {
         if (at <= length - Long.BYTES) {
             return Bytes.i64(value, at);
         }
@@ -100,6 +109,10 @@ public final class Edits {
 
     public void write(Out out) {
         out.raw(bytes, 0, size);
+    }
+
+    public void copyTo(byte[] to, int at) {
+        System.arraycopy(bytes, 0, to, at, size);
     }
 
     /** Changes the value in place. */

@@ -40,6 +40,7 @@ final class Compactor {
     private static final long REST_NANOS = 250_000_000;
 
     private final Loop loop;
+    private final Copies copies;
     private final Log log;
     private final Contents contents;
     private final int chunkBytes;
@@ -70,9 +71,10 @@ final class Compactor {
 
     private record Snapshot(int shard, CopyState copy, Store.Scan scan, long base) {}
 
-    Compactor(Loop loop, Log log, Contents contents, int chunkBytes) {
+    Compactor(Loop loop, Copies copies, Contents contents, int chunkBytes) {
         this.loop = loop;
-        this.log = log;
+        this.copies = copies;
+        this.log = copies.log;
         this.contents = contents;
         this.chunkBytes = chunkBytes;
         this.seen = log.appended();
@@ -118,7 +120,7 @@ final class Compactor {
         if (!stepDue) {
             step();
         }
-        log.commit();
+        log.commit(false);
         log.awaitCommits();
     }
 
@@ -157,6 +159,8 @@ final class Compactor {
     }
 
     private void advance() {
+        copies.passOn(); // a chunk must follow every record that it reflects
+
         long before = log.appended();
         if (snapshot != null && contents.copies().get(snapshot.shard) != snapshot.copy) {
             snapshot = null;
@@ -183,13 +187,13 @@ final class Compactor {
             return null;
         }
         if (contents.metaBase() == floor) {
-            contents.setMeta(contents.meta(), log.append(RecordType.NODE_META, 0, 0, Slice.of(contents.meta())));
+            contents.setMeta(contents.meta(), log.append(RecordType.NODE_META, 0, Slice.of(contents.meta())));
             return maybeBegin();
         }
         for (var entry : contents.copies().entrySet()) {
             CopyState copy = entry.getValue();
             if (copy.base == floor) {
-                long base = log.append(RecordType.SNAPSHOT, entry.getKey(), 0, Slice.of(Bytes.NONE));
+                long base = log.append(RecordType.SNAPSHOT, entry.getKey(), Slice.of(Bytes.NONE));
                 snapshotBytes = 0;
                 return new Snapshot(entry.getKey(), copy, copy.scan(), base);
             }
@@ -202,10 +206,10 @@ final class Compactor {
     private boolean writeChunk(Snapshot running) {
         chunk.truncate(0);
         boolean more = running.scan.next(chunk, chunkBytes);
-        log.append(RecordType.SNAPSHOT_CHUNK, running.shard, 0, Slice.of(chunk));
+        log.append(RecordType.SNAPSHOT_CHUNK, running.shard, Slice.of(chunk));
         snapshotBytes += chunk.size();
         if (!more) {
-            log.append(RecordType.SNAPSHOT_END, running.shard, 0, Slice.of(running.copy.meta));
+            log.append(RecordType.SNAPSHOT_END, running.shard, Slice.of(running.copy.meta));
             contents.rebase(running.copy, running.base);
         }
         return more;

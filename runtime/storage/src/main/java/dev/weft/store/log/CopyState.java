@@ -1,7 +1,9 @@
 package dev.weft.store.log;
 
-import dev.weft.store.Store.ChangeReader;
+import dev.weft.model.Records;
+import dev.weft.store.Store.RecordReader;
 import dev.weft.store.Store.Scan;
+import dev.weft.store.delta.Slice;
 import dev.weft.store.table.Change;
 import dev.weft.store.table.Lookahead;
 import dev.weft.store.table.Pages;
@@ -9,7 +11,6 @@ import dev.weft.store.table.Table;
 import dev.weft.store.table.TableBuilder;
 import dev.weft.store.table.TableScan;
 import dev.weft.wire.Bytes;
-import dev.weft.wire.In;
 
 /**
  * What the log says of one shard copy.
@@ -52,17 +53,13 @@ final class CopyState {
     /** With every change so far. */
     Table table() {
         if (putOffBytes > 0) {
-            catchUp();
+            catchUp(new Lookahead());
         }
         return table;
     }
 
     boolean isCaughtUp() {
         return putOffBytes == 0;
-    }
-
-    long guestBytes() {
-        return table.guests.bytes();
     }
 
     /** About what a snapshot takes in the log. */
@@ -81,70 +78,80 @@ final class CopyState {
         tail = new Tail(stamp);
     }
 
-    /** For a restart, which keeps no tail. */
-    void apply(long changeStamp, byte[] change, int offset, int length, boolean keep) {
-        Change.apply(table(), changeStamp, change, offset, length, keep);
-        stamp = changeStamp;
-    }
-
-    /** Takes another copy's change. The tail keeps between one and two times the limit. */
-    void follow(long changeStamp, byte[] change, int offset, int length, int tailLimit) {
-        if (length > tailLimit || !Change.isRoutine(table, change, offset, length)) {
-            apply(changeStamp, change, offset, length, length > Bytes.HUGE);
-            addToTail(change, offset, length, tailLimit);
-            return;
-        }
-        stamp = changeStamp;
-        int before = tail.size();
-        tail.add(stamp, change, offset, length, tailLimit);
-        putOffBytes += tail.size() - before;
-        if (putOffBytes >= PUT_OFF_BYTES) {
-            catchUp();
-        }
-        limitTail(tailLimit);
-    }
-
-    /** The change has just been made to the {@link #table}. */
-    void wrote(long changeStamp, Change change, int tailLimit) {
-        stamp = changeStamp;
-        if (change.rest().length == 0) {
-            addToTail(change.head().array(), 0, change.length(), tailLimit);
-        } else {
-            startTail();
+    /** Applies a run of records at a restart, which keeps no tail. */
+    void apply(Slice run, boolean keep) {
+        for (Records records = new Records().over(run.array(), run.offset(), run.length()); records.next(); ) {
+            Change.apply(table, run.array(), records.offset(), keep);
+            stamp = records.stamp();
         }
     }
 
-    private void addToTail(byte[] change, int offset, int length, int limit) {
+    /** Takes one or more of another copy's records from that range, and returns where they end. */
+    int follow(byte[] run, int from, int limit, int tailLimit, Lookahead lookahead) {
+        int at = from;
+        long last = stamp;
+        while (at < limit) {
+            int end = Records.end(run, at, limit);
+            if (end - at > tailLimit || Records.stamp(run, at) != last + 1 || !Change.isRoutine(table, run, at, end)) {
+                break;
+            }
+            last++;
+            at = end;
+        }
+        if (at == from) {
+            return applyNow(run, from, Records.end(run, from, limit), tailLimit);
+        }
+        stamp = last;
+        int size = tail.add(run, from, at - from, tailLimit);
+        putOffBytes += at - from;
+        if (putOffBytes >= PUT_OFF_BYTES || size > tailLimit) {
+            catchUp(lookahead);
+            limitTail(size, tailLimit);
+        }
+        return at;
+    }
+
+    private int applyNow(byte[] run, int at, int end, int tailLimit) {
+        long next = Records.stamp(run, at);
+        if (next != stamp + 1 && !(next > stamp && Records.kind(run, at) == Change.START)) {
+            throw new IllegalArgumentException("a copy at stamp " + stamp + " was given " + next);
+        }
+        Change.apply(table(), run, at, end - at > Bytes.HUGE);
+        stamp = next;
+        addToTail(run, at, end - at, tailLimit);
+        return end;
+    }
+
+    /** The table has these records, and they end at the stamp. The tail keeps between one and two times the limit. */
+    void addToTail(byte[] run, int offset, int length, int limit) {
         if (Tail.isTooLong(length, limit)) {
             startTail();
         } else {
-            tail.add(stamp, change, offset, length, limit);
-            limitTail(limit);
+            limitTail(tail.add(run, offset, length, limit), limit);
         }
     }
 
-    private void limitTail(int limit) {
-        if (tail.size() > limit) {
-            var _ = table();
+    private void limitTail(int size, int limit) {
+        if (size > limit) {
             tail.rotate(stamp, limit);
         }
     }
 
-    private void catchUp() {
-        int from = tail.size() - putOffBytes;
-        Lookahead lookahead = new Lookahead();
-        In in = new In(Bytes.NONE);
-        tail.readFrom(from, (_, change, offset, length) -> {
-            if (Change.hasKey(change, offset, length)) {
-                lookahead.add(table, Change.hashOfKey(in.reset(change, offset, length)));
+    private void catchUp(Lookahead lookahead) {
+        byte[] run = tail.array();
+        int end = tail.size();
+        for (int at = end - putOffBytes; at < end; at += Records.length(run, at)) {
+            if (Change.hasKey(run, at)) {
+                lookahead.add(table, Change.hashOfKey(run, at));
             }
-        });
+        }
         lookahead.fetch();
-        tail.readFrom(from, (its, change, offset, length) -> Change.apply(table, its, change, offset, length, false));
-        putOffBytes = 0;
+        for (; putOffBytes > 0; putOffBytes -= Records.length(run, end - putOffBytes)) {
+            Change.apply(table, run, end - putOffBytes, false);
+        }
     }
 
-    boolean replay(long after, ChangeReader reader) {
+    boolean replay(long after, RecordReader reader) {
         return tail.replay(after, reader);
     }
 

@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
  * lost the file still opens, and is not mistaken.
  */
 record FolderOwner(String cluster, String node) {
-    static final int FORMAT = 3;
+    static final int FORMAT = 4;
 
     private static final String FILE = "identity";
     private static final String FORMAT_LINE = "weft-store ";

@@ -24,13 +24,13 @@ final class FrameBuffer {
         clear();
     }
 
-    void add(RecordType type, int shard, long stamp, Slice body) {
-        add(type, shard, stamp, body.array(), body.offset(), body.length(), Bytes.NONE);
+    void add(RecordType type, int shard, Slice body) {
+        add(type, shard, body.array(), body.offset(), body.length(), Bytes.NONE);
     }
 
     /** The record's body is that range, and then the rest. */
-    void add(RecordType type, int shard, long stamp, byte[] head, int offset, int length, byte[] rest) {
-        type.writeHead(latest, shard, stamp, length + rest.length);
+    void add(RecordType type, int shard, byte[] head, int offset, int length, byte[] rest) {
+        type.writeHead(latest, shard, length + rest.length);
         add(head, offset, length);
         if (rest.length > 0) {
             add(rest, 0, rest.length);

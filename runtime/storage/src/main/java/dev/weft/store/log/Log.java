@@ -55,8 +55,10 @@ final class Log {
     private final Background.Work writeFrame = this::writeFrame;
     private final Consumer<@Nullable Throwable> written = this::written;
     private final int ampleBytes;
+    private final long stalledLimit;
     final Segments segments;
 
+    private Runnable beforeCut = () -> {};
     private FrameBuffer gathering = new FrameBuffer();
 
     /** The frame from {@link #durable} on, from when it is cut until it is on disk. Otherwise it has no records. */
@@ -113,6 +115,7 @@ final class Log {
         this.writer = writer;
         this.sizes = sizes;
         this.ampleBytes = Math.min(AMPLE_BYTES, sizes.congested() / 4);
+        this.stalledLimit = 4L * sizes.congested();
         this.owner = recovered.identity.mark();
         this.salt = recovered.salt();
         this.contents = recovered.contents;
@@ -124,28 +127,39 @@ final class Log {
         this.segments = new Segments(loop, disk, janitor, sizes, recovered, this::janitorDone);
     }
 
+    /** The action appends what others still hold back, so that each frame ends a prefix of all changes. */
+    void beforeEachCut(Runnable action) {
+        beforeCut = action;
+    }
+
     /** Returns the record's position. */
-    long append(RecordType type, int shard, long stamp, Slice body) {
-        return append(type, shard, stamp, body.array(), body.offset(), body.length(), Bytes.NONE);
+    long append(RecordType type, int shard, Slice body) {
+        return append(type, shard, body.array(), body.offset(), body.length(), Bytes.NONE);
     }
 
     /** The record's body is that range, and then the rest. */
-    long append(RecordType type, int shard, long stamp, byte[] head, int offset, int length, byte[] rest) {
+    long append(RecordType type, int shard, byte[] head, int offset, int length, byte[] rest) {
         long position = appended;
         int before = gathering.size();
-        gathering.add(type, shard, stamp, head, offset, length, rest);
+        gathering.add(type, shard, head, offset, length, rest);
         appended += gathering.size() - before;
-        windowRecords++;
+
         if (gathering.size() >= ampleBytes) {
-            commit();
+            commit(false);
             awaitCommits();
         }
         setTimer();
         return position;
     }
 
-    void commit() {
-        if (wanted || gathering.recordBytes() == 0) {
+    /** Counts changes towards {@link #isBusy}. */
+    void count(int records) {
+        windowRecords += records;
+    }
+
+    /** @param hasMore whether records are held back */
+    void commit(boolean hasMore) {
+        if (wanted || (gathering.recordBytes() == 0 && !hasMore)) {
             return;
         }
         wanted = true;
@@ -173,7 +187,7 @@ final class Log {
     private void syncOld() {
         timerSet = false;
         if (durable + writing.recordBytes() < timerPosition) {
-            commit();
+            commit(false);
         }
         if (durable < timerPosition) {
             awaitCommits();
@@ -218,10 +232,13 @@ final class Log {
     /** One huge value on a healthy disk is not a reason to stop, so the lower limit applies only to a stall. */
     boolean full() {
         long waiting = appended - durable;
-        boolean stalled = writing.recordBytes() > 0
+        return waiting > stalledLimit && (waiting > 16 * stalledLimit || isStalled());
+    }
+
+    private boolean isStalled() {
+        return writing.recordBytes() > 0
                 && (state != State.WRITING || writer.running())
                 && loop.nanoTime() - cutAtNanos > STALL_NANOS;
-        return waiting > (stalled ? 4L : 64L) * sizes.congested();
     }
 
     private void flush() {
@@ -235,6 +252,7 @@ final class Log {
     }
 
     private void cut() {
+        beforeCut.run();
         FrameBuffer empty = writing;
         writing = gathering;
         gathering = empty;

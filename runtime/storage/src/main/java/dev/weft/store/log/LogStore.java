@@ -2,7 +2,6 @@ package dev.weft.store.log;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
 import dev.weft.loop.Loop;
-import dev.weft.model.Ref;
 import dev.weft.store.Store;
 import dev.weft.store.delta.Slice;
 import dev.weft.store.disk.Background;
@@ -10,15 +9,8 @@ import dev.weft.store.disk.Disk;
 import dev.weft.store.disk.FolderDisk;
 import dev.weft.store.memory.MemoryBudget;
 import dev.weft.store.memory.MemoryBudget.Amount;
-import dev.weft.store.table.Change;
-import dev.weft.store.table.Cursor;
-import dev.weft.store.table.GuestBlocks;
-import dev.weft.store.table.Lookahead;
-import dev.weft.store.table.Table;
 import dev.weft.store.table.TableBuilder;
 import dev.weft.wire.Bytes;
-import dev.weft.wire.In;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -35,7 +27,6 @@ import org.jspecify.annotations.Nullable;
 public final class LogStore implements Store, Closeable {
     private static final Slice EMPTY = Slice.of(Bytes.NONE);
     private static final int CLOSE_WAIT_SECONDS = 2;
-    private static final int ALL_TAILS_BYTES = 8 << 20;
 
     /** Outside the heap, the network and the files need buffers, and pages are taken a block at a time. */
     private static final int OFF_HEAP_RESERVE = 6 << 20;
@@ -55,11 +46,9 @@ public final class LogStore implements Store, Closeable {
     private final Log log;
     private final Compactor compactor;
     private final @Nullable Damage damage;
-    private final Int2ObjectOpenHashMap<LoggedCopy> copies = new Int2ObjectOpenHashMap<>();
+    private final Copies copies;
     private final List<Listener> listeners = new ArrayList<>();
-    private final Lookahead lookahead = new Lookahead();
-    private final Cursor cursor = new Cursor();
-    private int tailLimit;
+
     private Closeable resources = () -> {};
 
     private LogStore(Loop loop, Disk disk, Recovery recovered, Executor writer, Executor janitor, Sizes sizes) {
@@ -71,8 +60,9 @@ public final class LogStore implements Store, Closeable {
         this.budget = new MemoryBudget(() -> contents.memory().minus(contents.stagedMemory()));
         this.damage = recovered.damage;
         this.log = new Log(loop, disk, this.writer, this.janitor, sizes, recovered, this::committed);
-        this.compactor = new Compactor(loop, log, contents, sizes.chunk());
-        contents.copies().forEach(this::adopt);
+        this.copies = new Copies(loop, log);
+        this.compactor = new Compactor(loop, copies, contents, sizes.chunk());
+        contents.copies().forEach(copies::add);
     }
 
     /** Locks the folder, making it if need be, and reads it. That blocks, so the caller must not hold the loop lock. */
@@ -142,29 +132,28 @@ public final class LogStore implements Store, Closeable {
 
     @Override
     public @Nullable Copy copy(int shard) {
-        return copies.get(shard);
+        return copies.of(shard);
     }
 
     @Override
     public Copy create(int shard) {
-        CopyState state = new CopyState(contents.pages, log.append(RecordType.CREATE, shard, 0, EMPTY));
+        CopyState state = new CopyState(contents.pages, copies.append(RecordType.CREATE, shard, EMPTY));
         contents.setCopy(shard, state);
-        return adopt(shard, state);
+        return copies.add(shard, state);
     }
 
     @Override
     public void drop(int shard) {
-        if (copies.containsKey(shard)) {
+        if (copies.of(shard) != null) {
+            copies.append(RecordType.DROP, shard, EMPTY);
             contents.setCopy(shard, null);
-            copies.remove(shard).gone = true;
-            shareTails();
-            log.append(RecordType.DROP, shard, 0, EMPTY);
+            copies.remove(shard);
         }
     }
 
     @Override
     public Staged stage(int shard) {
-        TableBuilder image = new TableBuilder(contents.pages, log.append(RecordType.STAGE, shard, 0, EMPTY));
+        TableBuilder image = new TableBuilder(contents.pages, copies.append(RecordType.STAGE, shard, EMPTY));
         contents.setStaged(shard, image);
         return new LoggedStage(shard, image);
     }
@@ -176,12 +165,17 @@ public final class LogStore implements Store, Closeable {
 
     @Override
     public void setMeta(byte[] meta) {
-        contents.setMeta(meta.clone(), log.append(RecordType.NODE_META, 0, 0, Slice.of(meta)));
+        contents.setMeta(meta.clone(), copies.append(RecordType.NODE_META, 0, Slice.of(meta)));
     }
 
     @Override
     public void commit() {
-        log.commit();
+        log.commit(copies.hasFreshRecords());
+    }
+
+    @Override
+    public void passOn() {
+        copies.passOn();
     }
 
     @Override
@@ -196,6 +190,7 @@ public final class LogStore implements Store, Closeable {
 
     @Override
     public long appended() {
+        copies.passOn();
         return log.appended();
     }
 
@@ -254,6 +249,11 @@ public final class LogStore implements Store, Closeable {
     }
 
     @Override
+    public long guestBytes() {
+        return contents.pages.guestBytes();
+    }
+
+    @Override
     public void listen(Listener listener) {
         listeners.add(listener);
     }
@@ -263,21 +263,6 @@ public final class LogStore implements Store, Closeable {
             listener.durable(position);
         }
         compactor.committed();
-    }
-
-    private Copy adopt(int shard, CopyState state) {
-        LoggedCopy copy = new LoggedCopy(shard, state);
-        LoggedCopy replaced = copies.put(shard, copy);
-        if (replaced != null) {
-            replaced.gone = true;
-        }
-        state.startTail();
-        shareTails();
-        return copy;
-    }
-
-    private void shareTails() {
-        tailLimit = Math.clamp(ALL_TAILS_BYTES / Math.max(1, copies.size()), 4 << 10, 500 << 10);
     }
 
     private static ExecutorService thread(String name) {
@@ -295,175 +280,6 @@ public final class LogStore implements Store, Closeable {
         }
     }
 
-    private final class LoggedCopy implements Copy {
-        private final int shard;
-        private final CopyState state;
-        boolean gone;
-
-        LoggedCopy(int shard, CopyState state) {
-            this.shard = shard;
-            this.state = state;
-        }
-
-        @Override
-        public long stamp() {
-            return state.stamp;
-        }
-
-        @Override
-        public byte[] meta() {
-            return state.meta;
-        }
-
-        @Override
-        public void setMeta(byte[] meta) {
-            checkPresent();
-            state.meta = meta.clone();
-            log.append(RecordType.META, shard, 0, Slice.of(meta));
-        }
-
-        @Override
-        public byte @Nullable [] read(Ref ref) {
-            lookahead.fetch();
-            Cursor entry = cursor.in(state.table()).seek(ref);
-            return entry.found() ? entry.copyOfValue() : null;
-        }
-
-        @Override
-        public @Nullable In view(Ref ref) {
-            lookahead.fetch();
-            Cursor entry = cursor.in(state.table()).seek(ref);
-            return entry.found() ? entry.viewOfValue() : null;
-        }
-
-        @Override
-        public List<Ref> refs(byte[] prefix) {
-            return state.table().refs(prefix);
-        }
-
-        @Override
-        public List<Ref> refs(byte[] prefix, int part, int parts) {
-            return state.table().refs(prefix, part, parts);
-        }
-
-        @Override
-        public List<Ref> refsWithTrailer(int part, int parts) {
-            return state.table().refsWithTrailer(part, parts);
-        }
-
-        @Override
-        public long size() {
-            return state.table().size();
-        }
-
-        @Override
-        public long bytes() {
-            return state.table().bytes();
-        }
-
-        @Override
-        public void write(long stamp, Ref ref, byte @Nullable [] value, Change change) {
-            checkPresent();
-            lookahead.fetch();
-            change.write(state.table(), ref, value);
-            wrote(stamp, change);
-        }
-
-        @Override
-        public void patch(long stamp, Ref ref, byte[] patch, Change change) {
-            checkPresent();
-            lookahead.fetch();
-            change.patch(state.table(), ref, patch);
-            wrote(stamp, change);
-        }
-
-        @Override
-        public void put(long stamp, Ref ref, byte[] value, Change change) {
-            checkPresent();
-            change.put(state.table(), ref, value);
-            wrote(stamp, change);
-        }
-
-        @Override
-        public GuestBlocks guests() {
-            return state.table().guests;
-        }
-
-        @Override
-        public long guestBytes() {
-            return state.guestBytes();
-        }
-
-        @Override
-        public void keep(long stamp, byte[] set, int length, long highestRound, Change change) {
-            checkPresent();
-            change.keep(state.table(), stamp, set, length, highestRound);
-            wrote(stamp, change);
-        }
-
-        @Override
-        public void trim(long stamp, long last, Change change) {
-            checkPresent();
-            change.trim(state.table(), last);
-            wrote(stamp, change);
-        }
-
-        @Override
-        public void open(long stamp, Change.Replayer replayer, Change change) {
-            checkPresent();
-            change.open(state.table(), shard, stamp, replayer);
-            wrote(stamp, change);
-        }
-
-        private void wrote(long stamp, Change change) {
-            long logged = toLog(stamp);
-            state.wrote(stamp, change, tailLimit);
-            log.append(
-                    RecordType.CHANGE,
-                    shard,
-                    logged,
-                    change.head().array(),
-                    0,
-                    change.head().size(),
-                    change.rest());
-        }
-
-        @Override
-        public void expect(Ref ref) {
-            if (state.isCaughtUp()) {
-                lookahead.add(state.table(), Table.hash(ref.hash()));
-            }
-        }
-
-        @Override
-        public void apply(long stamp, byte[] change, int offset, int length) {
-            checkPresent();
-            long logged = toLog(stamp);
-            state.follow(stamp, change, offset, length, tailLimit);
-            log.append(RecordType.CHANGE, shard, logged, change, offset, length, Bytes.NONE);
-        }
-
-        private long toLog(long nextStamp) {
-            return nextStamp == state.stamp + 1 ? RecordType.NEXT_STAMP : nextStamp;
-        }
-
-        @Override
-        public boolean replay(long after, ChangeReader reader) {
-            return state.replay(after, reader);
-        }
-
-        @Override
-        public Scan scan() {
-            return state.scan();
-        }
-
-        private void checkPresent() {
-            if (gone) {
-                throw new IllegalStateException("this copy of shard " + shard + " was dropped or replaced");
-            }
-        }
-    }
-
     private final class LoggedStage implements Staged {
         private final int shard;
         private final TableBuilder image;
@@ -478,15 +294,15 @@ public final class LogStore implements Store, Closeable {
             checkPresent();
             Slice body = new Slice(chunk, offset, length);
             image.install(body);
-            log.append(RecordType.STAGED_CHUNK, shard, 0, body);
+            copies.append(RecordType.STAGED_CHUNK, shard, body);
         }
 
         @Override
-        public void apply(long stamp, byte[] change, int offset, int length) {
+        public void apply(byte[] run, int offset, int length) {
             checkPresent();
-            Slice body = new Slice(change, offset, length);
-            image.apply(stamp, body, length > Bytes.HUGE);
-            log.append(RecordType.STAGED_CHANGE, shard, stamp, body);
+            Slice body = new Slice(run, offset, length);
+            image.apply(body, length > Bytes.HUGE);
+            copies.append(RecordType.STAGED_CHANGE, shard, body);
         }
 
         @Override
@@ -510,9 +326,10 @@ public final class LogStore implements Store, Closeable {
         @Override
         public Copy commit(byte[] meta) {
             checkPresent();
+            copies.passOn();
             CopyState state = contents.commitStaged(shard, image, meta.clone());
-            log.append(RecordType.COMMIT, shard, 0, Slice.of(meta));
-            return adopt(shard, state);
+            copies.append(RecordType.COMMIT, shard, Slice.of(meta));
+            return copies.add(shard, state);
         }
 
         @Override

@@ -1,12 +1,11 @@
 package dev.weft.store.log;
 
-import dev.weft.store.table.Change;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 
 /**
- * What a log record does. Each is its type's ordinal, a shard, a stamp (0 unless it is a change) and a body, so the
- * order here is part of the stored format.
+ * What a log record does. Each is its type's ordinal, a shard, a length and a body, so the order here is part of the
+ * stored format. Up to format 3 a stamp came before the length.
  */
 enum RecordType {
     /** The body is the node's metadata. */
@@ -16,7 +15,7 @@ enum RecordType {
     DROP,
     /** The body is the copy's metadata. */
     META,
-    /** The body is a {@link Change} to the copy. */
+    /** The body is a run of the copy's {@linkplain dev.weft.model.Records records}. Up to format 3 it was one change. */
     CHANGE,
     /** A snapshot of the copy begins. Its chunks are mixed with the copy's changes. */
     SNAPSHOT,
@@ -30,14 +29,11 @@ enum RecordType {
     /** The staged copy replaces the shard's. The body is its metadata. */
     COMMIT;
 
-    /** As the stamp of a {@link #CHANGE}, it stands for one more than the copy has. A whole stamp takes six bytes or more. */
-    static final long NEXT_STAMP = 0;
-
     private static final RecordType[] ALL = values();
 
     /** The body must follow. */
-    void writeHead(Out out, int shard, long stamp, int bodyLength) {
-        out.u8(ordinal()).varint(shard).varint(stamp).varint(bodyLength);
+    void writeHead(Out out, int shard, int bodyLength) {
+        out.u8(ordinal()).varint(shard).varint(bodyLength);
     }
 
     static RecordType read(In in) {

@@ -126,7 +126,8 @@ final class Recovery {
             nextSegment = number + 1;
         }
         if (tailUnreadable) {
-            replays.forEach(replay -> replay.apply(new Replay.Batch(Slice.of(Bytes.NONE), end, true)));
+            replays.forEach(
+                    replay -> replay.apply(new Replay.Batch(Slice.of(Bytes.NONE), FolderOwner.FORMAT, end, true)));
         }
         Store.Damage behind = Replay.finish(replays, contents);
         if (broken
@@ -212,7 +213,7 @@ final class Recovery {
         if (start < 0) {
             start = frame.start();
         }
-        batches.add(new Replay.Batch(records, frame.start(), gap));
+        batches.add(new Replay.Batch(records, frame.format(), frame.start(), gap));
         end = frame.start() + records.length();
         floor = frame.floor();
     }

@@ -2,6 +2,7 @@ package dev.weft.store.log;
 
 import dev.weft.store.Store;
 import dev.weft.store.delta.Slice;
+import dev.weft.store.table.OldFormats;
 import dev.weft.store.table.Pages;
 import dev.weft.store.table.TableBuilder;
 import dev.weft.wire.In;
@@ -26,6 +27,7 @@ final class Replay {
     private static final Logger LOG = LoggerFactory.getLogger(Replay.class);
 
     private static final int LANES = 4;
+    private static final int FIRST_FORMAT_WITH_RUNS = 4;
 
     private final int lane;
     private final Contents contents;
@@ -38,8 +40,12 @@ final class Replay {
 
     private final Int2ObjectOpenHashMap<TableBuilder> snapshots = new Int2ObjectOpenHashMap<>();
 
-    /** One frame's records, the position of the first, and whether any are missing before them. */
-    record Batch(Slice records, long start, boolean afterGap) {}
+    /** One frame's records, its format, the position of the first, and whether any are missing before them. */
+    record Batch(Slice records, int format, long start, boolean afterGap) {
+        boolean isOld() {
+            return format < FIRST_FORMAT_WITH_RUNS;
+        }
+    }
 
     private Replay(int lane, Pages pages) {
         this.contents = new Contents(pages);
@@ -62,13 +68,18 @@ final class Replay {
             long position = batch.start + in.position() - frame.offset();
             RecordType type = RecordType.read(in);
             int shard = in.count();
-            long stamp = in.varint();
+            long oldStamp = batch.isOld() ? in.varint() : 0;
             Slice body = Slice.read(in);
             if (Math.floorMod(HashCommon.mix(shard), LANES) != lane) {
                 continue;
             }
             try {
-                apply(type, shard, stamp, body, position);
+                apply(
+                        type,
+                        shard,
+                        batch.isOld() ? renewed(type, shard, oldStamp, body) : body,
+                        position,
+                        batch.isOld());
             } catch (IllegalArgumentException | IllegalStateException e) {
                 LOG.error("The log's record at {} does not fit shard {}", position, shard, e);
                 freeze(shard);
@@ -95,7 +106,19 @@ final class Replay {
                         .toList());
     }
 
-    private void apply(RecordType type, int shard, long stamp, Slice body, long position) {
+    /** Today's body for one of an older format. There a change had the stamp 0 if it came straight after the copy's last. */
+    private Slice renewed(RecordType type, int shard, long stamp, Slice body) {
+        if (type != RecordType.CHANGE && type != RecordType.STAGED_CHANGE) {
+            return body;
+        }
+        CopyState copy = following.get(shard);
+        TableBuilder snapshot = snapshots.get(shard);
+        long last = copy != null ? copy.stamp : snapshot != null ? snapshot.stamp() : 0;
+        return Slice.of(OldFormats.record(shard, stamp == 0 ? last + 1 : stamp, body));
+    }
+
+    /** The body of an old change is in an array of its own, which a large value may keep. */
+    private void apply(RecordType type, int shard, Slice body, long position, boolean isOld) {
         CopyState copy = following.get(shard);
         switch (type) {
             case NODE_META -> contents.setMeta(body.toBytes(), position);
@@ -114,17 +137,16 @@ final class Replay {
             }
             case CHANGE -> {
                 if (copy != null) {
-                    copy.apply(after(copy.stamp, stamp), body.array(), body.offset(), body.length(), false);
+                    copy.apply(body, isOld);
                 } else if (snapshots.containsKey(shard)) {
-                    TableBuilder snapshot = snapshots.get(shard);
-                    snapshot.apply(after(snapshot.stamp(), stamp), body, false);
+                    snapshots.get(shard).apply(body, isOld);
                 } else {
                     behind.add(shard);
                 }
             }
             case SNAPSHOT -> {
                 dropSnapshot(shard);
-                snapshots.put(shard, new TableBuilder(contents.pages, position));
+                snapshots.put(shard, new TableBuilder(contents.pages, position, isOld));
                 if (copy == null) {
                     behind.add(shard);
                 }
@@ -144,16 +166,12 @@ final class Replay {
                     behind.add(shard);
                 }
             }
-            case STAGE -> contents.setStaged(shard, new TableBuilder(contents.pages, position));
-            case STAGED_CHUNK, STAGED_CHANGE, COMMIT -> staged(type, shard, stamp, body);
+            case STAGE -> contents.setStaged(shard, new TableBuilder(contents.pages, position, isOld));
+            case STAGED_CHUNK, STAGED_CHANGE, COMMIT -> staged(type, shard, body, isOld);
         }
     }
 
-    private static long after(long last, long logged) {
-        return logged == RecordType.NEXT_STAMP ? last + 1 : logged;
-    }
-
-    private void staged(RecordType type, int shard, long stamp, Slice body) {
+    private void staged(RecordType type, int shard, Slice body, boolean isOld) {
         TableBuilder image = contents.staged(shard);
         if (image == null) {
             if (type == RecordType.COMMIT) {
@@ -162,7 +180,7 @@ final class Replay {
         } else if (type == RecordType.STAGED_CHUNK) {
             image.install(body);
         } else if (type == RecordType.STAGED_CHANGE) {
-            image.apply(stamp, body, false);
+            image.apply(body, isOld);
         } else {
             follow(shard, contents.commitStaged(shard, image, body.toBytes()));
         }

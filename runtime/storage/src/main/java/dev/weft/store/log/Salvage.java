@@ -44,10 +44,10 @@ final class Salvage {
     }
 
     private void writeContents() throws IOException {
-        frame.add(RecordType.NODE_META, 0, 0, Slice.of(found.contents.meta()));
+        frame.add(RecordType.NODE_META, 0, Slice.of(found.contents.meta()));
         for (var entry : found.contents.copies().entrySet()) {
             int shard = entry.getKey();
-            frame.add(RecordType.SNAPSHOT, shard, 0, Slice.of(Bytes.NONE));
+            frame.add(RecordType.SNAPSHOT, shard, Slice.of(Bytes.NONE));
             Store.Scan scan = entry.getValue().scan();
             for (boolean more = true; more; ) {
                 if (frame.size() >= sizes.maxSegment()) {
@@ -55,9 +55,9 @@ final class Salvage {
                 }
                 Out chunk = new Out();
                 more = scan.next(chunk, sizes.chunk());
-                frame.add(RecordType.SNAPSHOT_CHUNK, shard, 0, Slice.of(chunk));
+                frame.add(RecordType.SNAPSHOT_CHUNK, shard, Slice.of(chunk));
             }
-            frame.add(RecordType.SNAPSHOT_END, shard, 0, Slice.of(entry.getValue().meta));
+            frame.add(RecordType.SNAPSHOT_END, shard, Slice.of(entry.getValue().meta));
         }
         writeFile();
     }

@@ -1,7 +1,7 @@
 package dev.weft.store.log;
 
-import dev.weft.store.Store.ChangeReader;
-import dev.weft.wire.In;
+import dev.weft.model.Records;
+import dev.weft.store.Store.RecordReader;
 import dev.weft.wire.Out;
 
 /**
@@ -9,9 +9,6 @@ import dev.weft.wire.Out;
  * older is emptied when the newer is full.
  */
 final class Tail {
-    /** The stamp, and the room that {@link Out} wants for a varint. */
-    private static final int HEAD_BYTES = Long.BYTES + 10;
-
     private Out older = new Out(0);
     private Out newer = new Out(0);
 
@@ -25,19 +22,20 @@ final class Tail {
         newerBase = stamp;
     }
 
-    /** A record that is not worth keeping, since it would push all others out. */
+    /** A run that is not worth keeping, since it would push all others out. */
     static boolean isTooLong(int length, int limit) {
         return length > 4 * limit;
     }
 
-    /** The buffer grows no further than the limit and one record need. */
-    void add(long stamp, byte[] change, int offset, int length, int limit) {
-        int needed = newer.size() + HEAD_BYTES + length;
+    /** Returns the new {@link #size}. The buffer grows no further than the limit and one run need. */
+    int add(byte[] run, int offset, int length, int limit) {
+        int needed = newer.size() + length;
         if (needed > newer.array().length) {
             int capacity = Math.max(needed, Math.min(2 * needed, limit + limit / 16));
             newer = new Out(capacity).raw(newer.array(), 0, newer.size());
         }
-        newer.i64(stamp).varint(length).raw(change, offset, length);
+        newer.raw(run, offset, length);
+        return needed;
     }
 
     /** The bytes that the records since the last rotation take. */
@@ -45,9 +43,9 @@ final class Tail {
         return newer.size();
     }
 
-    /** Gives the reader the records that were added since it had that {@link #size}. */
-    void readFrom(int earlierSize, ChangeReader reader) {
-        var _ = replay(newer, earlierSize, 0, true, reader);
+    /** It begins with those records. */
+    byte[] array() {
+        return newer.array();
     }
 
     /** Forgets the older buffer's records. The stamp is that of the newest record. */
@@ -64,25 +62,21 @@ final class Tail {
      * Gives the reader every record after that stamp. False, having given nothing, if the stamp is too old or not in this
      * copy's history.
      */
-    boolean replay(long after, ChangeReader reader) {
+    boolean replay(long after, RecordReader reader) {
         if (after < olderBase) {
             return false;
         }
-        boolean found = after == newerBase || replay(older, 0, after, after == olderBase, reader);
-        return replay(newer, 0, after, found, reader);
+        boolean found = after == newerBase || replay(older, after, after == olderBase, reader);
+        return replay(newer, after, found, reader);
     }
 
-    private static boolean replay(Out buffer, int from, long after, boolean foundBefore, ChangeReader reader) {
+    private static boolean replay(Out buffer, long after, boolean foundBefore, RecordReader reader) {
         boolean found = foundBefore;
-        In in = new In(buffer.array(), from, buffer.size() - from);
-        while (in.remaining() > 0) {
-            long stamp = in.i64();
-            int length = in.count();
-            int offset = in.skip(length);
+        for (Records records = new Records().over(buffer.array(), 0, buffer.size()); records.next(); ) {
             if (found) {
-                reader.change(stamp, buffer.array(), offset, length);
+                reader.record(records.array(), records.offset(), records.length());
             }
-            found |= stamp == after;
+            found |= records.stamp() == after;
         }
         return found;
     }

@@ -3,24 +3,17 @@ package dev.weft.store.table;
 import dev.weft.store.delta.Rope;
 import dev.weft.store.delta.Slice;
 import dev.weft.store.memory.MemoryBudget;
-import dev.weft.wire.Bytes;
-import dev.weft.wire.In;
-import dev.weft.wire.Out;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Holds one table's entries, each at an <em>address</em>: its size class above its index in that class.
  *
- * <p>A small entry is its key and its value, each after its length, in a cell of its class's {@link Slab}, and is
- * {@linkplain Patterns packed} there if that is shorter. A large one is on the heap, in a class of its own.
+ * <p>A small entry is a {@link Cell} in its class's {@link Slab}. A large one is on the heap, in a class of its own.
  * The last entry of a class moves into any hole, so memory follows the live data.
  */
 final class CellHeap {
-    /** What a key and a value may take together, and still be small. */
-    static final int MAX_SMALL = 4092;
 
     private static final int INDEX_BITS = 26;
     private static final int INDEX_MASK = (1 << INDEX_BITS) - 1;
@@ -33,21 +26,24 @@ final class CellHeap {
     /** The cells' sizes by class, from 1. Neighbours differ by a grain, or by at most an eighth. */
     private static final int[] SIZES = new int[LARGE];
 
+    private static final int[] FOOTPRINTS = new int[LARGE];
+
     /** The class for each number of grains. */
-    private static final byte[] CLASSES = new byte[4096 / GRAIN + 1];
+    private static final byte[] CLASSES = new byte[Cell.MAX_BYTES / GRAIN + 1];
 
     static {
         for (int grains = 1, kind = 0; grains < CLASSES.length; grains++) {
             if (grains * GRAIN > SIZES[kind]) {
                 SIZES[kind + 1] = SIZES[kind] + Math.max(GRAIN, Integer.highestOneBit(SIZES[kind]) / 8);
                 kind++;
+                FOOTPRINTS[kind] = Slab.footprint(SIZES[kind]);
             }
             CLASSES[grains] = (byte) kind;
         }
     }
 
     /** An entry that is too large for a cell, or that came while the pages were {@linkplain Pages#isCrowded crowded}. */
-    record Large(Slice key, Rope value) {
+    record Large(Slice key, Rope value, long version) {
         long bytes() {
             return MemoryBudget.footprint(value.length()) + key.length() + LARGE_OVERHEAD;
         }
@@ -58,15 +54,16 @@ final class CellHeap {
         void moved(int hash, int from, int to);
     }
 
+    final Patterns patterns;
+
     private final Pages pages;
     private final Mover mover;
     private final @Nullable Slab[] slabs = new Slab[LARGE];
     private final List<Large> large = new ArrayList<>();
-    private final Out moving = new Out(0);
-    private final In reader = new In(Bytes.NONE);
+    private final Cell moving = new Cell();
     private long heapBytes;
 
-    /** How much more its packed cells would take if they were plain. */
+    /** How much more its cells would take at their full sizes. */
     private long sparedBytes;
 
     /** What the pages know of that. They hear only of large changes, since that takes a lock. */
@@ -74,6 +71,7 @@ final class CellHeap {
 
     CellHeap(Pages pages, Mover mover) {
         this.pages = pages;
+        this.patterns = pages.patterns;
         this.mover = mover;
     }
 
@@ -99,11 +97,10 @@ final class CellHeap {
         return large.get(address & INDEX_MASK);
     }
 
-    /** Appends a small entry to the buffer, and perhaps the rest of its cell. */
-    void read(int address, Out into) {
-        int start = into.size();
+    /** Copies a small entry into the working cell, and returns its pattern. */
+    Patterns.Pattern load(int address, Cell into) {
         slab(address).read(address & INDEX_MASK, into);
-        pages.patterns.unpack(into, start);
+        return patterns.get(into.patternNumber());
     }
 
     void expect(int address, CellFetch fetch) {
@@ -112,34 +109,41 @@ final class CellHeap {
         }
     }
 
-    /**
-     * Writes a small entry at the address if that suits it, or else at a new one, and returns which. An address of 0
-     * suits none. A cell may be a little too large, since a length that has changed will change again.
-     */
-    int write(int address, Out entry) {
-        int room = address == 0 || isLarge(address) ? 0 : SIZES[address >>> INDEX_BITS];
-        int packed = pages.patterns.pack(entry);
-        int size = packed == 0 ? entry.size() : packed;
-        int roomy = size + size / 4 + GRAIN;
-        boolean stays = size <= room && room <= roomy + GRAIN;
-        int chosen = stays ? address : newCell(address == 0 ? size : Math.min(roomy, entry.size()));
-        recount(chosen, stays ? unpackedLength(address) : 0, packed == 0 ? 0 : entry.size());
-        slab(chosen).write(chosen & INDEX_MASK, entry.array(), packed == 0 ? 0 : entry.size(), size);
-        return chosen;
+    /** Writes a cell back that an edit has changed. False, with nothing written, if it has outgrown its place. */
+    boolean overwrite(int address, byte[] cell, int size) {
+        Slab slab = slab(address);
+        boolean fits = size <= slab.cellBytes;
+        if (fits) {
+            slab.write(address & INDEX_MASK, cell, size);
+        }
+        return fits;
     }
 
-    /** 0 unless the cell is packed. */
-    private int unpackedLength(int address) {
-        return Patterns.unpackedLength(slab(address).head(address & INDEX_MASK));
+    /** The same for a cell that has a new value. Its place may be a little too large, since a length that has changed will change again. */
+    boolean replace(int address, int fullBefore, Cell cell, int size) {
+        boolean stays = slab(address).cellBytes <= roomy(size) + GRAIN && overwrite(address, cell.bytes, size);
+        if (stays && cell.fullSize() != fullBefore) {
+            countSpared(spared(address, cell.fullSize()) - spared(address, fullBefore));
+        }
+        return stays;
     }
 
-    /** The cell's {@link #unpackedLength} changes. */
-    private void recount(int address, int before, int after) {
-        if (before != after) {
-            sparedBytes += spared(address, after) - spared(address, before);
-            if (Math.abs(sparedBytes - toldBytes) > MAX_SMALL) {
-                tellSpared();
-            }
+    /** Returns its address. A cell that has changed before gets room to grow. */
+    int add(Cell cell, int size, boolean hasChanged) {
+        int address = newCell(hasChanged ? Math.min(roomy(size), cell.fullSize()) : size);
+        slab(address).write(address & INDEX_MASK, cell.bytes, size);
+        countSpared(spared(address, cell.fullSize()));
+        return address;
+    }
+
+    private static int roomy(int size) {
+        return size + size / 4 + GRAIN;
+    }
+
+    private void countSpared(int more) {
+        sparedBytes += more;
+        if (Math.abs(sparedBytes - toldBytes) > Cell.MAX_BYTES) {
+            tellSpared();
         }
     }
 
@@ -148,29 +152,28 @@ final class CellHeap {
         toldBytes = sparedBytes;
     }
 
-    private static int spared(int address, int unpackedLength) {
+    private static int spared(int address, int fullSize) {
         int kind = address >>> INDEX_BITS;
-        return Slab.footprint(SIZES[Math.max(kind, classOf(unpackedLength))]) - Slab.footprint(SIZES[kind]);
+        return FOOTPRINTS[Math.max(kind, classOf(fullSize))] - FOOTPRINTS[kind];
     }
 
     private static int classOf(int size) {
         return CLASSES[(size + GRAIN - 1) / GRAIN];
     }
 
-    /** Likewise, for a large entry. */
-    int write(int address, Large entry) {
-        if (isLarge(address)) {
-            countInHeap(entry.bytes() - large.set(address & INDEX_MASK, entry).bytes());
-            return address;
-        }
-        int chosen = address(LARGE, large.size());
-        large.add(entry);
-        countInHeap(entry.bytes());
-        return chosen;
+    void replace(int address, Large entry) {
+        countInHeap(entry.bytes() - large.set(address & INDEX_MASK, entry).bytes());
     }
 
-    /** Another entry may take the address, so nothing may still point to it. */
-    void free(int address) {
+    int add(Large entry) {
+        int address = address(LARGE, large.size());
+        large.add(entry);
+        countInHeap(entry.bytes());
+        return address;
+    }
+
+    /** Another entry may take the address, so nothing may still point to it. A cell had that {@link Cell#fullSize}. */
+    void free(int address, int fullSize) {
         int index = address & INDEX_MASK;
         if (isLarge(address)) {
             countInHeap(-large.get(index).bytes());
@@ -181,15 +184,13 @@ final class CellHeap {
             }
             return;
         }
-        recount(address, unpackedLength(address), 0);
+        countSpared(-spared(address, fullSize));
         Slab slab = slab(address);
         int last = slab.size() - 1;
         if (index < last) {
-            moving.truncate(0);
             slab.read(last, moving);
-            slab.write(index, moving.array(), 0, moving.size());
-            pages.patterns.unpack(moving, 0);
-            mover.moved(Table.hash(reader.reset(moving.array(), 0, moving.size())), address - index + last, address);
+            slab.write(index, moving.bytes, slab.cellBytes);
+            mover.moved(moving.hash(), address - index + last, address);
         }
         slab.pop();
     }
@@ -216,8 +217,9 @@ final class CellHeap {
         return address(kind, slab.push());
     }
 
+    @SuppressWarnings("NullAway") // an address is of a class that has its slab
     private Slab slab(int address) {
-        return Objects.requireNonNull(slabs[address >>> INDEX_BITS]);
+        return slabs[address >>> INDEX_BITS];
     }
 
     private static int address(int kind, int index) {

@@ -1,10 +1,7 @@
 package dev.weft.store.table;
 
-import dev.weft.model.Ref;
+import dev.weft.model.Records;
 import dev.weft.model.Stamp;
-import dev.weft.store.delta.Delta;
-import dev.weft.store.delta.Patch;
-import dev.weft.store.delta.Rope;
 import dev.weft.store.delta.Slice;
 import dev.weft.store.table.GuestBlocks.Guest;
 import dev.weft.wire.Bytes;
@@ -18,48 +15,47 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The bytes that turn one key's value into the next: the key, a kind, and then nothing, the whole value, or a patch. A
- * patch is a check of the value that it was made against, the new length, and {@link Delta} steps.
+ * The kinds of {@linkplain Records record}, their bodies, and what each does to a table. {@link ChangeMaker} makes those that change a key.
  *
- * <p>Three kinds have an empty key, and concern the copy's {@linkplain GuestBlocks guests}. A fourth names its key by a hash.
+ * <pre>
+ * change = hash:i32 keyLength key rest     the key's hash in a table; the rest is by the kind
+ * </pre>
  *
- * <p>An instance is a buffer that holds the change that a copy last made. The bytes are its head and then its rest.
+ * An edit or a patch fits only the version that its record comes after. That and the hash name the entry, so it mostly has no key,
+ * which would be half of its bytes.
  */
 public final class Change {
-    private static final int DELETE = 0;
-    private static final int PUT = 1;
-    private static final int PATCH = 2;
+    /** Begins a term, and has no body. */
+    public static final int START = 1;
 
-    /** Adds a block of guests. Body: their highest round, and their set. */
-    private static final int GUESTS = 3;
+    /** Adds a block of guests, whose set is the body. Its round is their highest. */
+    public static final int GUESTS = 2;
 
     /** Drops the blocks up to a stamp, which is the body. */
-    private static final int TRIM = 4;
+    static final int TRIM = 3;
 
-    /** Applies guests in turn, and raises the mark to its own term's start. Body: the guests' shard, and their stamps. */
-    private static final int OPEN = 5;
+    /** Applies the shard's guests whose stamps are the body, in turn, and raises the mark to its own term's start. */
+    static final int OPEN = 4;
 
-    /**
-     * Patches a small entry that shares its hash with no other. The key would be half of such a change, and each of its bytes is
-     * logged many times. Body: the hash, a check of the key and the old value, the new length, and steps.
-     */
-    private static final int PATCH_BY_HASH = 6;
+    /** This kind and those after it change a key. It has no rest. */
+    static final int DELETE = 5;
 
-    /** The empty key and the kind. */
-    private static final int KEYLESS_HEAD_BYTES = 2;
+    /** The rest is the value. */
+    static final int PUT = 6;
 
-    private static final int MAX_KEPT_BYTES = 1 << 20;
+    /** The rest is {@link dev.weft.store.delta.Edits}. */
+    static final int EDIT = 7;
 
-    /** Longer steps would take long to find, and a whole value is passed on without a copy. */
-    private static final int MAX_STEPS_BYTES = Bytes.HUGE / 2;
+    /** The rest is a {@link dev.weft.store.delta.Patch}. */
+    static final int PATCH = 8;
 
-    /** Copying more than this, only to compare it, would hold the loop for too long. */
-    private static final int MAX_FLATTENED_BYTES = 4 * Bytes.HUGE;
+    /** It has no key, and the rest is a change of an {@linkplain OldFormats older format}. Only a guest from before an upgrade is stored so. */
+    static final int OLDER = 9;
 
-    private final Delta delta = new Delta();
-    private final Cursor cursor = new Cursor();
-    private Out head = new Out();
-    private byte[] rest = Bytes.NONE;
+    static final int KEY_LENGTH = Records.CHANGE + Integer.BYTES;
+
+    /** Where the rest starts if there is no key. */
+    static final int KEYLESS_REST = KEY_LENGTH + 1;
 
     /** Picks the guests that an opening applies. */
     public interface Replayer {
@@ -72,208 +68,154 @@ public final class Change {
         void replay(Collection<Guest> own, Predicate<Guest> applies);
     }
 
-    public Out head() {
-        return head;
+    private Change() {}
+
+    public static byte[] start(int shard, long stamp) {
+        return keyless(START, shard, stamp, 0, new Out(0));
     }
 
-    /** Empty, or a {@linkplain Bytes#HUGE huge} value that never changes. */
-    public byte[] rest() {
-        return rest;
-    }
-
-    public int length() {
-        return head.size() + rest.length;
-    }
-
-    /** Lets go of whatever is large. */
-    public void clear() {
-        head = head.array().length > MAX_KEPT_BYTES ? new Out() : head;
-        head.truncate(0);
-        rest = Bytes.NONE;
-    }
-
-    /** Sets the value in the table, or with null deletes it, and becomes that change. A large value is kept. */
-    public void write(Table table, Ref ref, byte @Nullable [] value) {
-        clear();
-        Cursor old = cursor.in(table).seek(ref);
-        if (value == null) {
-            head.bytes(ref.bytes()).u8(DELETE);
-            old.remove();
-            return;
-        }
-        if (!old.found() || !writePatch(old, value)) {
-            head.truncate(0);
-            head.bytes(ref.bytes()).u8(PUT);
-            endWith(value);
-        }
-        old.put(value, 0, value.length, true);
-    }
-
-    /** As {@link #write}, but never as a patch. */
-    public void put(Table table, Ref ref, byte[] value) {
-        clear();
-        head.bytes(ref.bytes()).u8(PUT);
-        endWith(value);
-        cursor.in(table).seek(ref).put(value, 0, value.length, true);
-    }
-
-    private void endWith(byte[] value) {
-        if (value.length > Bytes.HUGE) {
-            rest = value;
-        } else {
-            head.raw(value, 0, value.length);
-        }
-    }
-
-    /** Adds a copy of the set to the table's guests, and becomes that change. */
-    public void keep(Table table, long stamp, byte[] set, int length, long highestRound) {
-        int body = beginWithoutKey(GUESTS).size();
-        head.varint(highestRound).raw(set, 0, length);
-        table.guests.add(stamp, head.array(), body, head.size() - body);
-        if (head.size() > Bytes.HUGE) {
-            rest = head.toBytes();
-            head = new Out();
-        }
-    }
-
-    /** Drops the table's blocks of guests up to that stamp, and becomes that change. */
-    public void trim(Table table, long last) {
-        beginWithoutKey(TRIM).varint(last);
+    /** Drops the table's blocks of guests up to {@code last}, and returns the record of that. */
+    public static byte[] trim(Table table, int shard, long stamp, long last) {
         table.guests.trim(last);
+        return keyless(TRIM, shard, stamp, 0, new Out().varint(last));
     }
 
-    /** Applies those of the shard's guests that the replayer picks, raises the mark, and becomes that change. */
-    public void open(Table table, int shard, long stamp, Replayer replayer) {
-        beginWithoutKey(OPEN).varint(shard);
+    /** Applies those of the shard's guests that the replayer picks, raises the mark, and returns the record of that. */
+    public static byte[] open(Table table, int shard, long stamp, Replayer replayer) {
+        Out stamps = new Out();
         replayer.replay(table.guests.of(shard).values(), guest -> {
-            boolean fits = applyToKey(table, guest.change().in(), false);
+            Slice record = guest.record();
+            boolean fits = applyToKey(table, record.array(), record.offset(), false);
             if (fits) {
-                head.varint(guest.stamp());
+                stamps.varint(guest.stamp());
             }
             return fits;
         });
-        table.guests.raiseMark(startOfTerm(stamp));
+        table.guests.raiseMark(Stamp.of(Stamp.term(stamp), 0));
+        return keyless(OPEN, shard, stamp, 0, stamps);
     }
 
-    private Out beginWithoutKey(int kind) {
-        clear();
-        return head.u8(0).u8(kind);
+    static byte[] keyless(int kind, int shard, long stamp, long round, Out body) {
+        byte[] record = new byte[Records.HEADER_BYTES + body.size()];
+        Records.setHeader(record, 0, record.length, kind, shard, stamp, round);
+        System.arraycopy(body.array(), 0, record, Records.HEADER_BYTES, body.size());
+        return record;
     }
 
-    /** False if the whole value would be cheaper. */
-    private boolean writePatch(Cursor old, byte[] value) {
-        Rope large = old.large();
-        if (large != null && large.length() > MAX_FLATTENED_BYTES && !large.isFlat()) {
-            return false;
-        }
-        int limit = beginPatch(old).size() - Integer.BYTES + Math.min(value.length, MAX_STEPS_BYTES);
-        return old.diff(delta, value, head.varint(value.length), limit);
+    /** Whether the record changes one key, however it names that. */
+    public static boolean hasKey(byte[] run, int at) {
+        return Records.kind(run, at) >= DELETE;
     }
 
-    /** Writes all up to the end of the check. */
-    private Out beginPatch(Cursor old) {
-        if (old.isNamedByItsHash()) {
-            return head.u8(0).u8(PATCH_BY_HASH).i32(old.hash()).i32(old.checkWithKey());
-        }
-        old.key().write(head);
-        return head.u8(PATCH).i32(old.check());
-    }
-
-    /** Applies a {@link Patch} to the value in the table, and becomes that change. */
-    public void patch(Table table, Ref ref, byte[] patch) {
-        clear();
-        Cursor old = cursor.in(table).seek(ref);
-        if (!old.found()) {
-            throw new IllegalArgumentException(ref + " has no value to patch");
-        }
-        beginPatch(old).raw(patch, 0, patch.length);
-        old.patch(new In(patch));
-    }
-
-    /** A change to one key changes nothing if it throws. With {@code keep}, a large value is not copied out of the change. */
-    public static void apply(Table table, long stamp, byte[] change, int offset, int length, boolean keep) {
-        if (length == 0) {
-            return;
-        }
-        In in = table.cursor.change.reset(change, offset, length);
-        if (!hasKey(change, offset, length)) {
-            List<Slice> replayed = applyToGuests(table.guests, stamp, in);
-            for (int i = 0; i < replayed.size(); i++) {
-                apply(table, stamp, replayed.get(i), false);
-            }
-        } else if (!applyToKey(table, in, keep)) {
-            throw drifted(new Slice(change, offset, length));
-        }
-        in.reset(Bytes.NONE, 0, 0);
-    }
-
-    static void apply(Table table, long stamp, Slice change, boolean keep) {
-        apply(table, stamp, change.array(), change.offset(), change.length(), keep);
-    }
-
-    /** Whether it changes one key, however it names that. */
-    public static boolean hasKey(byte[] change, int offset, int length) {
-        return length > 0 && (change[offset] != 0 || isByHash(change, offset, length));
+    /** The hash in a {@link Table} of that key. */
+    public static int hashOfKey(byte[] run, int at) {
+        return Bytes.i32(run, at + Records.CHANGE);
     }
 
     /** Whether it changes a small entry or adds guests. Neither frees memory that somebody could be waiting for. */
-    public static boolean isRoutine(Table table, byte[] change, int offset, int length) {
-        if (length < KEYLESS_HEAD_BYTES) {
+    public static boolean isRoutine(Table table, byte[] run, int at, int end) {
+        int kind = Records.kind(run, at);
+        if (kind == GUESTS || (kind == EDIT && end - at >= KEYLESS_REST)) {
+            return true;
+        }
+        if (kind < DELETE || kind > PATCH || end - at < KEYLESS_REST || end - at > Cell.MAX_BYTES) {
             return false;
         }
-        if (change[offset] == 0) {
-            return change[offset + 1] == PATCH_BY_HASH || change[offset + 1] == GUESTS;
-        }
-        return length <= CellHeap.MAX_SMALL
-                && table.cursor.seek(new In(change, offset, length)).large() == null;
+        In rest = rest(run, at);
+        int keyLength = rest.count();
+        return keyLength == 0
+                || !table.cursor.seek(table, hashOfKey(run, at), run, rest.skip(keyLength), keyLength)
+                || table.cursor.large() == null;
     }
 
-    /** The hash in a {@link Table} of the key of the change that comes next. */
-    public static int hashOfKey(In change) {
-        if (!isByHash(change.array(), change.position(), change.remaining())) {
-            return Table.hash(change);
+    /**
+     * Applies a record that lies whole in the array. One that does not fit is an IllegalArgumentException, and changes nothing if it has
+     * a key. With {@code keep}, a large value is not copied out of it.
+     */
+    public static void apply(Table table, byte[] run, int at, boolean keep) {
+        if (!hasKey(run, at)) {
+            List<Slice> replayed = applyToGuests(table.guests, run, at);
+            for (int i = 0; i < replayed.size(); i++) {
+                apply(table, replayed.get(i).array(), replayed.get(i).offset(), false);
+            }
+        } else if (!applyToKey(table, run, at, keep)) {
+            throw new IllegalArgumentException("record " + Records.stamp(run, at) + " of shard "
+                    + Records.shard(run, at) + " was made against another value than this copy has");
         }
-        change.skip(KEYLESS_HEAD_BYTES);
-        return change.i32();
-    }
-
-    private static boolean isByHash(byte[] change, int offset, int length) {
-        return length >= KEYLESS_HEAD_BYTES && change[offset] == 0 && change[offset + 1] == PATCH_BY_HASH;
     }
 
     /** False, with nothing changed, if it was made against another value. */
-    private static boolean applyToKey(Table table, In in, boolean keep) {
-        if (isByHash(in.array(), in.position(), in.remaining())) {
-            boolean found = table.cursor.seekChecked(hashOfKey(in), in.i32());
-            if (found) {
-                table.cursor.patch(in);
-            }
-            return found;
+    private static boolean applyToKey(Table table, byte[] run, int at, boolean keep) {
+        int end = at + Records.length(run, at);
+        if (end - at < KEYLESS_REST) {
+            throw new IllegalArgumentException("malformed change: it is cut short");
         }
-        Cursor old = table.cursor.seek(in);
-        switch (in.u8()) {
-            case DELETE -> old.remove();
-            case PUT -> old.put(in.array(), in.position(), in.remaining(), keep);
-            case PATCH -> {
-                if (!old.found() || in.i32() != old.check()) {
-                    return false;
-                }
-                old.patch(in);
-            }
+        Cursor cursor = table.cursor;
+        int kind = Records.kind(run, at);
+        if (kind != EDIT || run[at + KEY_LENGTH] != 0) {
+            return applyOther(table, kind, run, at, keep);
+        }
+        boolean found = cursor.seekVersion(table, hashOfKey(run, at), Records.after(run, at));
+        if (found) {
+            cursor.edit(Records.stamp(run, at), run, at + KEYLESS_REST, end);
+        }
+        return found;
+    }
+
+    private static boolean applyOther(Table table, int kind, byte[] run, int at, boolean keep) {
+        Cursor cursor = table.cursor;
+        int hash = hashOfKey(run, at);
+        long stamp = Records.stamp(run, at);
+        long after = Records.after(run, at);
+        In rest = rest(run, at);
+        Slice key = Slice.read(rest);
+        if (kind == OLDER) {
+            return OldFormats.applyToKey(table, hash, rest, keep);
+        }
+        boolean found = (key.length() == 0 && kind == PATCH)
+                ? cursor.seekVersion(table, hash, after)
+                : cursor.seek(table, hash, run, key.offset(), key.length());
+        if ((kind == EDIT || kind == PATCH) && !(found && cursor.version() == after)) {
+            return false;
+        }
+        switch (kind) {
+            case DELETE -> set(cursor, found, stamp, key, null, keep);
+            case PUT -> set(cursor, found, stamp, key, Slice.next(rest, rest.remaining()), keep);
+            case EDIT -> cursor.edit(stamp, run, rest.position(), rest.position() + rest.remaining());
+            case PATCH -> cursor.patch(stamp, rest);
             default -> throw unknownKind();
         }
         return true;
     }
 
-    /** Applies a change that has no key, but for the changes to keys that it stands for, which it returns. */
-    static List<Slice> applyToGuests(GuestBlocks guests, long stamp, In in) {
-        in.skip(1);
-        switch (in.u8()) {
-            case GUESTS -> guests.add(stamp, in.array(), in.position(), in.remaining());
-            case TRIM -> guests.trim(in.varint());
+    /** Gives the key that the cursor has sought a whole value, or with null deletes it. */
+    static void set(Cursor cursor, boolean found, long version, Slice key, @Nullable Slice value, boolean keep) {
+        if (value == null) {
+            if (found) {
+                cursor.remove();
+            }
+        } else if (found) {
+            cursor.put(version, value.array(), value.offset(), value.length(), keep);
+        } else {
+            cursor.create(version, key, value.array(), value.offset(), value.length(), keep);
+        }
+    }
+
+    private static In rest(byte[] run, int at) {
+        return new In(run, at + KEY_LENGTH, Records.length(run, at) - KEY_LENGTH);
+    }
+
+    /** Applies a record that has no key, but for the changes to keys that it stands for, which it returns. */
+    static List<Slice> applyToGuests(GuestBlocks guests, byte[] run, int at) {
+        int body = at + Records.HEADER_BYTES;
+        int length = Records.length(run, at) - Records.HEADER_BYTES;
+        switch (Records.kind(run, at)) {
+            case START -> {}
+            case GUESTS -> guests.add(Records.stamp(run, at), Records.round(run, at), run, body, length);
+            case TRIM -> guests.trim(new In(run, body, length).varint());
             case OPEN -> {
-                List<Slice> replayed = replayed(guests, in.count(), in);
-                guests.raiseMark(startOfTerm(stamp));
+                List<Slice> replayed = replayed(guests, Records.shard(run, at), new In(run, body, length));
+                guests.raiseMark(Stamp.of(Stamp.term(Records.stamp(run, at)), 0));
                 return replayed;
             }
             default -> throw unknownKind();
@@ -283,30 +225,18 @@ public final class Change {
 
     private static List<Slice> replayed(GuestBlocks guests, int shard, In stamps) {
         Map<Long, Guest> own = stamps.remaining() == 0 ? Map.of() : guests.of(shard);
-        List<Slice> changes = new ArrayList<>();
+        List<Slice> records = new ArrayList<>();
         while (stamps.remaining() > 0) {
             Guest guest = own.get(stamps.varint());
             if (guest == null) {
                 throw new IllegalArgumentException("shard " + shard + " was opened with a record that this copy lacks");
             }
-            changes.add(guest.change());
+            records.add(guest.record());
         }
-        return changes;
+        return records;
     }
 
-    private static long startOfTerm(long stamp) {
-        return Stamp.of(Stamp.term(stamp), 0);
-    }
-
-    private static IllegalArgumentException unknownKind() {
+    static IllegalArgumentException unknownKind() {
         return new IllegalArgumentException("malformed change: its kind is unknown");
-    }
-
-    private static IllegalArgumentException drifted(Slice change) {
-        Object key = isByHash(change.array(), change.offset(), change.length())
-                ? "the key with hash " + Integer.toHexString(hashOfKey(change.in()))
-                : Ref.read(change.in());
-        return new IllegalArgumentException(
-                "a change to " + key + " was made against another value than this copy has");
     }
 }

@@ -2,219 +2,191 @@ package dev.weft.store.table;
 
 import dev.weft.model.Ref;
 import dev.weft.store.delta.Delta;
-import dev.weft.store.delta.Patch;
+import dev.weft.store.delta.Edits;
 import dev.weft.store.delta.Rope;
 import dev.weft.store.delta.Slice;
+import dev.weft.store.table.Patterns.Pattern;
 import dev.weft.wire.Bytes;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.util.Arrays;
-import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One key's place in a {@link Table}. After a seek it is good for reading, and then for one change. A small value is
- * copied out of its cell and back through reused buffers, so none of this allocates.
+ * One key's place in a {@link Table}. After a seek it is good for reading, and then for one change, which gives the entry a version.
+ * A change that throws has changed nothing. A small entry passes through reused buffers, so none of this allocates.
  */
+@SuppressWarnings("NullAway.Init") // a seek sets them
 public final class Cursor implements Delta.Follower {
-    private static final int CHECKED_BYTES = 4096;
-
-    /** For the caller to read a change with. */
-    final In change = new In(Bytes.NONE);
-
-    private final In lengths = new In(Bytes.NONE);
-
-    /** The key's entry, if that is small. */
-    private final Out cell = new Out(0);
-
-    /** The key as it stands in a cell, up to {@link #keyEnd}, and then the next small value. */
+    private final Cell cell = new Cell();
     private final Out draft = new Out(0);
+    private final In view = new In(Bytes.NONE);
 
-    private @Nullable Table table;
+    /** A small value, once it has been unpacked. */
+    private byte[] value = Bytes.NONE;
+
+    private Table table;
+    private Bucket bucket;
+    private Pattern pattern;
     private int hash;
     private int slot;
 
     /** 0 if the key has no value. */
     private int address;
 
-    private int keyLength;
-    private int keyEnd;
-    private int valueOffset;
-    private int valueLength;
-
-    /** Turns to that table. A cursor that serves many tables has its buffers in the processor's cache more often. */
-    public Cursor in(Table next) {
-        table = next;
-        return this;
+    /** False if the key has no value. It can then be given one by {@link #create}. */
+    public boolean seek(Table in, Ref ref) {
+        return seek(in, Table.hash(ref.hash()), ref.bytes(), 0, ref.bytes().length);
     }
 
-    private Table table() {
-        return Objects.requireNonNull(table);
-    }
-
-    public Cursor seek(Ref ref) {
-        return seek(Table.hash(ref.hash()), ref.bytes(), 0, ref.bytes().length);
-    }
-
-    /** Reads a key after its length, and seeks it. */
-    Cursor seek(In in) {
-        int length = in.count();
-        int offset = in.skip(length);
-        return seek(Table.hash(in.array(), offset, length), in.array(), offset, length);
-    }
-
-    private Cursor seek(int itsHash, byte[] key, int offset, int length) {
-        hash = itsHash;
-        keyLength = length;
-        draft.truncate(0);
-        keyEnd = draft.varint(length).raw(key, offset, length).size();
-        Bucket bucket = table().bucket(hash);
-        for (slot = bucket.first(hash); slot >= 0; slot = bucket.next(slot)) {
-            address = bucket.address(slot);
-            if (CellHeap.isLarge(address) ? loadLarge() : loadSmall()) {
-                return this;
-            }
-        }
-        address = 0;
-        return this;
-    }
-
-    /** Seeks the small entry with that hash and that {@link #checkWithKey}. False if there is none, and then it is nowhere. */
-    boolean seekChecked(int itsHash, int check) {
-        hash = itsHash;
-        Bucket bucket = table().bucket(hash);
-        for (slot = bucket.first(hash); slot >= 0; slot = bucket.next(slot)) {
-            address = bucket.address(slot);
-            if (loadWithKey() && checkWithKey() == check) {
+    boolean seek(Table in, int itsHash, byte[] key, int at, int length) {
+        for (boolean more = first(in, itsHash); more; more = next()) {
+            if (CellHeap.isLarge(address)
+                    ? largeEntry().key().sameBytes(new Slice(key, at, length))
+                    : cell.hasKey(pattern, key, at, length)) {
                 return true;
             }
         }
-        address = 0;
         return false;
     }
 
-    /** False if the entry is not small. One that another copy has in a cell may be in the heap here. */
-    private boolean loadWithKey() {
-        cell.truncate(0);
-        if (CellHeap.isLarge(address)) {
-            Slice key = table().cells.large(address).key();
-            keyLength = key.length();
-            if (!isSmall(rope().length())) {
-                return false;
-            }
-            key.write(cell);
-            cell.bytes(rope().head(rope().length()));
-        } else {
-            table().cells.read(address, cell);
+    /** A record writes one key, so no two entries have one version, unless that is {@link Table#OLD_VERSION}. */
+    boolean seekVersion(Table in, int itsHash, long version) {
+        boolean found = first(in, itsHash);
+        while (found && version() != version) {
+            found = next();
         }
-        keyLength = lengths.reset(cell.array(), 0, cell.size()).count();
-        keyEnd = lengths.position() + keyLength;
-        draft.truncate(0);
-        draft.raw(cell.array(), 0, keyEnd);
-        findValue();
-        return true;
+        return found;
     }
 
-    private void findValue() {
-        valueLength = lengths.reset(cell.array(), keyEnd, cell.size() - keyEnd).count();
-        valueOffset = lengths.position();
-    }
-
-    /** False if the entry is another key's. */
-    private boolean loadSmall() {
-        cell.truncate(0);
-        table().cells.read(address, cell);
-        if (cell.size() <= keyEnd || !Arrays.equals(cell.array(), 0, keyEnd, draft.array(), 0, keyEnd)) {
-            return false;
+    /** Seeks the first entry with that hash which passes the test. */
+    boolean seekAny(Table in, int itsHash, Predicate<Cursor> test) {
+        boolean found = first(in, itsHash);
+        while (found && !test.test(this)) {
+            found = next();
         }
-        findValue();
-        return true;
+        return found;
     }
 
-    private boolean loadLarge() {
-        valueLength = rope().length();
-        return table().cells.large(address).key().sameBytes(key());
+    /** Goes to an entry that a walk through the table has met. It is good only for reading. */
+    Cursor at(Table in, int itsAddress) {
+        table = in;
+        address = itsAddress;
+        if (!CellHeap.isLarge(itsAddress)) {
+            pattern = in.cells.load(itsAddress, cell);
+        }
+        return this;
     }
 
-    public boolean found() {
+    private boolean first(Table in, int itsHash) {
+        table = in;
+        hash = itsHash;
+        bucket = in.bucket(itsHash);
+        return take(bucket.first(itsHash));
+    }
+
+    private boolean next() {
+        return take(bucket.next(slot));
+    }
+
+    private boolean take(int itsSlot) {
+        slot = itsSlot;
+        address = itsSlot < 0 ? 0 : bucket.address(itsSlot);
+        if (address != 0 && !CellHeap.isLarge(address)) {
+            pattern = table.cells.load(address, cell);
+        }
         return address != 0;
     }
 
-    Slice key() {
-        return new Slice(draft.array(), keyEnd - keyLength, keyLength);
-    }
+    // What follows needs an entry to have been found.
 
-    /** The value, if it is large. */
-    @Nullable
-    Rope large() {
-        return CellHeap.isLarge(address) ? rope() : null;
-    }
-
-    public byte[] copyOfValue() {
-        return CellHeap.isLarge(address)
-                ? rope().head(valueLength)
-                : Arrays.copyOfRange(cell.array(), valueOffset, valueOffset + valueLength);
-    }
-
-    /** Valid until the cursor moves. */
-    public In viewOfValue() {
-        return CellHeap.isLarge(address) ? new In(copyOfValue()) : new In(cell.array(), valueOffset, valueLength);
-    }
-
-    /** Part of the stored format. It catches copies that have drifted apart, at a cost that does not grow with the value. */
-    int check() {
-        int length = Math.min(valueLength, CHECKED_BYTES);
-        return valueLength
-                + (CellHeap.isLarge(address)
-                        ? Bytes.checksum(rope().head(length), 0, length)
-                        : Bytes.checksum(cell.array(), valueOffset, length));
+    /** The stamp of the record that last wrote it. */
+    public long version() {
+        return CellHeap.isLarge(address) ? largeEntry().version() : cell.version();
     }
 
     int hash() {
         return hash;
     }
 
-    /** Whether the entry, which was found, is small and the only one with its hash. */
-    boolean isNamedByItsHash() {
-        Bucket bucket = table().bucket(hash);
-        return !CellHeap.isLarge(address) && bucket.first(hash) == slot && bucket.next(slot) < 0;
+    int valueLength() {
+        return CellHeap.isLarge(address) ? largeEntry().value().length() : cell.valueLength();
     }
 
-    /** Part of the stored format. It covers all of a small entry. */
-    int checkWithKey() {
-        return Bytes.checksum(cell.array(), 0, valueOffset + valueLength);
+    int keyLength() {
+        return CellHeap.isLarge(address) ? largeEntry().key().length() : cell.keyLength(pattern);
     }
 
-    /** As {@link Delta#write}, from this value to the next. */
-    boolean diff(Delta delta, byte[] next, Out steps, int limit) {
+    Out appendKey(Out to) {
+        return CellHeap.isLarge(address)
+                ? to.raw(largeEntry().key().array(), 0, keyLength())
+                : cell.appendKey(pattern, to);
+    }
+
+    byte[] copyOfKey() {
+        return appendKey(new Out(keyLength())).array();
+    }
+
+    /** The value, if it is not in a cell. */
+    @Nullable
+    Rope large() {
+        return CellHeap.isLarge(address) ? largeEntry().value() : null;
+    }
+
+    /** Of a value in a cell. */
+    void appendValue(Out to) {
+        to.reserve(cell.valueLength() + Long.BYTES);
+        cell.unpack(pattern, to.array(), to.size());
+        to.truncate(to.size() + cell.valueLength());
+    }
+
+    /** An array that begins with the value in a cell. It is valid until the cursor moves. */
+    byte[] unpacked() {
+        if (value.length < cell.valueLength() + Long.BYTES) {
+            value = new byte[2 * (cell.valueLength() + Long.BYTES)];
+        }
+        cell.unpack(pattern, value, 0);
+        return value;
+    }
+
+    public byte[] copyOfValue() {
+        return CellHeap.isLarge(address)
+                ? largeEntry().value().head(valueLength())
+                : Arrays.copyOf(unpacked(), cell.valueLength());
+    }
+
+    /** Valid until the cursor moves. */
+    public In viewOfValue() {
+        return CellHeap.isLarge(address) ? new In(copyOfValue()) : view.reset(unpacked(), 0, cell.valueLength());
+    }
+
+    /** Applies the {@link Edits} in that range of a record. */
+    void edit(long version, byte[] record, int from, int to) {
         if (CellHeap.isLarge(address)) {
-            Slice old = rope().flat();
-            return delta.write(old.array(), old.offset(), old.length(), next, steps, limit);
+            byte[] whole = copyOfValue();
+            Edits.apply(record, from, to, whole);
+            put(version, whole, 0, whole.length, true);
+            return;
         }
-        return delta.write(cell.array(), valueOffset, valueLength, next, steps, limit);
-    }
-
-    /** With {@code keep}, a large value is not copied, so it must never change. */
-    void put(byte[] value, int offset, int length, boolean keep) {
-        if (getsACell(length)) {
-            placed(table().cells.write(address, draft.varint(length).raw(value, offset, length)), length);
-        } else {
-            Slice bytes = new Slice(value, offset, length);
-            put(keep ? Rope.keeping(bytes) : Rope.copying(bytes));
+        int size = cell.edit(pattern, version, record, from, to);
+        if (!table.cells.overwrite(address, cell.bytes, size)) {
+            moveTo(table.cells.add(cell, size, true), cell.fullSize());
         }
     }
 
-    /** Applies a {@link Patch}. Changes nothing if it throws. */
-    void patch(In patch) {
+    /** Applies a {@link dev.weft.store.delta.Patch}. */
+    void patch(long version, In patch) {
         int length = patch.count();
         if (CellHeap.isLarge(address)) {
-            put(rope().patched(patch, length));
-        } else if (isSmall(length)) {
-            draft.varint(length);
-            Delta.follow(patch, valueLength, length, this);
-            placed(table().cells.write(address, draft), length);
+            put(version, largeEntry().value().patched(patch, length));
+        } else if (length <= Cell.MAX_ENTRY) {
+            var _ = unpacked();
+            draft.truncate(0);
+            Delta.follow(patch, cell.valueLength(), length, this);
+            put(version, draft.array(), 0, length, false);
         } else {
-            put(Rope.keeping(Slice.of(copyOfValue())).patched(patch, length));
+            put(version, Rope.keeping(Slice.of(copyOfValue())).patched(patch, length));
         }
     }
 
@@ -225,49 +197,77 @@ public final class Cursor implements Delta.Follower {
 
     @Override
     public void run(int from, int length) {
-        draft.raw(cell.array(), valueOffset + from, length);
+        draft.raw(value, from, length);
+    }
+
+    /** With {@code keep}, a large value is not copied, so it must never change. */
+    void put(long version, byte[] next, int at, int length, boolean keep) {
+        if (!getsACell(length)) {
+            put(version, rope(next, at, length, keep));
+        } else if (CellHeap.isLarge(address)) {
+            Slice key = largeEntry().key();
+            table.count(0, length - valueLength());
+            moveTo(addCell(version, key.array(), 0, key.length(), next, at, length), 0);
+        } else {
+            int fullBefore = cell.fullSize();
+            table.count(0, length - cell.valueLength());
+            int size = cell.pack(pattern, version, next, at, length);
+            if (!table.cells.replace(address, fullBefore, cell, size)) {
+                moveTo(table.cells.add(cell, size, true), fullBefore);
+            }
+        }
+    }
+
+    private void put(long version, Rope next) {
+        if (getsACell(next.length())) {
+            put(version, next.head(next.length()), 0, next.length(), false);
+            return;
+        }
+        table.count(0, next.length() - valueLength());
+        if (CellHeap.isLarge(address)) {
+            table.cells.replace(address, new CellHeap.Large(largeEntry().key(), next, version));
+        } else {
+            moveTo(table.cells.add(new CellHeap.Large(Slice.of(copyOfKey()), next, version)), cell.fullSize());
+        }
     }
 
     void remove() {
-        if (found()) {
-            table().count(-1, -keyLength - valueLength);
-            table().bucket(hash).remove(slot);
-            table().cells.free(address);
-        }
+        table.count(-1, -keyLength() - valueLength());
+        bucket.remove(slot);
+        table.cells.free(address, cell.fullSize());
     }
 
-    private void put(Rope value) {
-        if (getsACell(value.length())) {
-            put(value.head(value.length()), 0, value.length(), false);
-        } else {
-            Slice key = CellHeap.isLarge(address) ? table().cells.large(address).key() : Slice.of(key().toBytes());
-            placed(table().cells.write(address, new CellHeap.Large(key, value)), value.length());
-        }
+    /** As {@link #put}, for the key that a seek has just not found. */
+    void create(long version, Slice key, byte[] first, int at, int length, boolean keep) {
+        boolean isSmall = length <= Cell.MAX_ENTRY - key.length() && !table.cells.areCrowded();
+        int made = isSmall
+                ? addCell(version, key.array(), key.offset(), key.length(), first, at, length)
+                : table.cells.add(new CellHeap.Large(Slice.of(key.toBytes()), rope(first, at, length, keep), version));
+        table.count(1, key.length() + length);
+        table.add(hash, made);
     }
 
-    private void placed(int newAddress, int length) {
-        if (!found()) {
-            table().count(1, keyLength + length);
-            table().add(hash, newAddress);
-            return;
-        }
-        table().count(0, length - valueLength);
-        if (newAddress != address) {
-            table().bucket(hash).setAddress(slot, newAddress);
-            table().cells.free(address);
-        }
+    private int addCell(long version, byte[] key, int keyAt, int keyLength, byte[] first, int at, int length) {
+        pattern = table.cells.patterns.find(key, keyAt, keyLength, first, at, length);
+        cell.begin(hash, pattern, key, keyAt, keyLength);
+        return table.cells.add(cell, cell.pack(pattern, version, first, at, length), false);
+    }
+
+    private void moveTo(int newAddress, int fullBefore) {
+        bucket.setAddress(slot, newAddress);
+        table.cells.free(address, fullBefore);
     }
 
     private boolean getsACell(int length) {
-        boolean hasOne = found() && !CellHeap.isLarge(address);
-        return isSmall(length) && (hasOne || !table().cells.areCrowded());
+        return length <= Cell.MAX_ENTRY - keyLength() && !(CellHeap.isLarge(address) && table.cells.areCrowded());
     }
 
-    private boolean isSmall(int length) {
-        return length <= CellHeap.MAX_SMALL - keyLength;
+    private static Rope rope(byte[] bytes, int at, int length, boolean keep) {
+        Slice slice = new Slice(bytes, at, length);
+        return keep ? Rope.keeping(slice) : Rope.copying(slice);
     }
 
-    private Rope rope() {
-        return table().cells.large(address).value();
+    private CellHeap.Large largeEntry() {
+        return table.cells.large(address);
     }
 }

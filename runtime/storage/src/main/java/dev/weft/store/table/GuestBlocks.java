@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Blocks are packed into pages, and a page's bytes never change once they are written. So a scan needs no copy.
  *
  * <pre>
- * block = stamp:i64 length highestRound set       the length is of all that follows it
+ * block = a record of the kind {@link Change#GUESTS}, whose shard is left at 0
  * image = mark block*
  * </pre>
  */
@@ -27,38 +27,38 @@ public final class GuestBlocks {
     private static final int LEAST_PAGE_BYTES = 512;
     private static final int MOST_PAGE_BYTES = 32 << 10;
 
-    /** The stamp, and the room that {@link Out} wants for a varint. */
-    private static final int HEAD_BYTES = Long.BYTES + 10;
-
+    private final Pages memory;
     private final ArrayDeque<Page> pages = new ArrayDeque<>(0);
     private @Nullable Page newest;
     private long bytes;
     private long mark;
 
-    /** One record. The change is in a page. */
-    public record Guest(long stamp, long after, Slice change) {
+    /** One record, which is in a page. */
+    public record Guest(long stamp, long after, Slice record) {
         /** It goes by the keys' hashes, since a change may have no more. */
         public boolean hasSameKey(Guest other) {
-            return Change.hashOfKey(change.in()) == Change.hashOfKey(other.change.in());
+            return Change.hashOfKey(record.array(), record.offset())
+                    == Change.hashOfKey(other.record.array(), other.record.offset());
         }
     }
 
     private static final class Page {
-        final Out blocks;
+        final byte[] blocks;
 
-        /** Where the first block that is not trimmed starts. */
+        /** Where the first block that is not trimmed starts, and where the last ends. */
         int start;
 
+        int end;
         long lastStamp;
         long highestRound;
 
         Page(int capacity) {
-            blocks = new Out(capacity);
+            blocks = new byte[capacity];
         }
+    }
 
-        Slice live() {
-            return new Slice(blocks.array(), start, blocks.size() - start);
-        }
+    GuestBlocks(Pages memory) {
+        this.memory = memory;
     }
 
     /** The start of the last term that opened the shard, or 0. Its own guests below that were replayed or given up then. */
@@ -75,34 +75,42 @@ public final class GuestBlocks {
         return bytes;
     }
 
-    /** The body is a round and a set, and is copied. */
-    void add(long stamp, byte[] body, int offset, int length) {
-        long round = new In(body, offset, length).varint();
+    /** Adds a copy of the set as a block, with its highest round. */
+    public void add(long stamp, long round, byte[] set, int offset, int setLength) {
+        int length = Records.HEADER_BYTES + setLength;
         Page page = newest;
-        if (page == null || page.blocks.array().length - page.blocks.size() < HEAD_BYTES + length) {
-            page = new Page(Math.max(HEAD_BYTES + length, Math.clamp(bytes / 4, LEAST_PAGE_BYTES, MOST_PAGE_BYTES)));
-            pages.add(page);
-            newest = page;
+        if (page == null || page.blocks.length - page.end < length) {
+            page = addPage(length);
         }
-        int before = page.blocks.size();
-        bytes += page.blocks.i64(stamp).varint(length).raw(body, offset, length).size() - before;
+        Records.setHeader(page.blocks, page.end, length, Change.GUESTS, 0, stamp, round);
+        System.arraycopy(set, offset, page.blocks, page.end + Records.HEADER_BYTES, setLength);
+        page.end += length;
         page.lastStamp = stamp;
         page.highestRound = Math.max(page.highestRound, round);
+        bytes += length;
+    }
+
+    private Page addPage(int leastBytes) {
+        Page page = new Page(Math.max(leastBytes, Math.clamp(bytes / 4, LEAST_PAGE_BYTES, MOST_PAGE_BYTES)));
+        memory.countGuests(page.blocks.length);
+        pages.add(page);
+        newest = page;
+        return page;
     }
 
     /** Drops the blocks up to that stamp. */
     void trim(long last) {
         while (!pages.isEmpty() && pages.getFirst().lastStamp <= last) {
-            bytes -= pages.removeFirst().live().length();
+            Page page = pages.removeFirst();
+            bytes -= page.end - page.start;
+            memory.countGuests(-page.blocks.length);
         }
         newest = pages.peekLast();
         Page first = pages.peekFirst();
-        if (first != null) {
-            for (In blocks = first.live().in(); blocks.i64() <= last; ) {
-                blocks.skip(blocks.count());
-                bytes -= blocks.position() - first.start;
-                first.start = blocks.position();
-            }
+        while (first != null && Records.stamp(first.blocks, first.start) <= last) {
+            int length = Records.length(first.blocks, first.start);
+            bytes -= length;
+            first.start += length;
         }
     }
 
@@ -111,14 +119,11 @@ public final class GuestBlocks {
         long last = 0;
         for (Page page : pages) {
             if (page.highestRound >= round) {
-                for (In blocks = page.live().in(); blocks.remaining() > 0; ) {
-                    long stamp = blocks.i64();
-                    int end = blocks.count() + blocks.position();
-                    if (blocks.varint() >= round) {
+                for (int at = page.start; at < page.end; at += Records.length(page.blocks, at)) {
+                    if (Records.round(page.blocks, at) >= round) {
                         return last;
                     }
-                    blocks.skip(end - blocks.position());
-                    last = stamp;
+                    last = Records.stamp(page.blocks, at);
                 }
             }
             last = page.lastStamp;
@@ -130,13 +135,12 @@ public final class GuestBlocks {
     public void forEach(long last, Consumer<Records> visitor) {
         Records records = new Records();
         for (Page page : pages) {
-            for (In blocks = page.live().in(); blocks.remaining() > 0; ) {
-                if (blocks.i64() > last) {
+            for (int at = page.start; at < page.end; at += Records.length(page.blocks, at)) {
+                if (Records.stamp(page.blocks, at) > last) {
                     return;
                 }
-                In body = Slice.read(blocks).in();
-                var _ = body.varint();
-                records.over(body.array(), body.position(), body.remaining());
+                int length = Records.length(page.blocks, at) - Records.HEADER_BYTES;
+                records.over(page.blocks, at + Records.HEADER_BYTES, length);
                 while (records.next()) {
                     visitor.accept(records);
                 }
@@ -156,8 +160,8 @@ public final class GuestBlocks {
         SortedMap<Long, Guest> found = new TreeMap<>();
         forEach(Long.MAX_VALUE, record -> {
             if (record.shard() == shard) {
-                Slice change = new Slice(record.array(), record.changeOffset(), record.changeLength());
-                found.put(record.stamp(), new Guest(record.stamp(), record.after(), change));
+                Slice whole = new Slice(record.array(), record.offset(), record.length());
+                found.put(record.stamp(), new Guest(record.stamp(), record.after(), whole));
             }
         });
         return found;
@@ -168,17 +172,17 @@ public final class GuestBlocks {
         List<Slice> parts = new ArrayList<>();
         if (mark > 0 || bytes > 0) {
             parts.add(Slice.of(new Out().varint(mark)));
-            pages.forEach(page -> parts.add(page.live()));
+            pages.forEach(page -> parts.add(new Slice(page.blocks, page.start, page.end - page.start)));
         }
         return parts;
     }
 
     void load(In image) {
         raiseMark(image.varint());
-        while (image.remaining() > 0) {
-            long stamp = image.i64();
-            int length = image.count();
-            add(stamp, image.array(), image.skip(length), length);
+        Records blocks = new Records().over(image.array(), image.position(), image.remaining());
+        while (blocks.next()) {
+            int body = blocks.offset() + Records.HEADER_BYTES;
+            add(blocks.stamp(), blocks.round(), image.array(), body, blocks.length() - Records.HEADER_BYTES);
         }
     }
 

@@ -1,7 +1,5 @@
 package dev.weft.store.table;
 
-import java.util.Arrays;
-
 /**
  * Brings the entries that are about to be read or changed into the processor's cache. One search is a chain of four
  * misses, each of which waits for the last; taking each step for many keys at once lets the misses overlap.
@@ -28,9 +26,11 @@ public final class Lookahead {
     }
 
     public void fetch() {
-        if (size > 0) {
+        // One key has nothing to overlap with.
+        if (size > 1) {
             fetchAll();
         }
+        size = 0;
     }
 
     private void fetchAll() {
@@ -49,8 +49,7 @@ public final class Lookahead {
             tables[i].cells.expect(addresses[i], cells);
         }
         cells.fetch();
-        Arrays.fill(tables, 0, size, null);
+
         sink = sum;
-        size = 0;
     }
 }

@@ -24,6 +24,7 @@ public final class Pages {
     private int count;
     private long heapBytes;
     private long sparedBytes;
+    private long guestBytes;
     private long crowdedFromBytes = Long.MAX_VALUE;
 
     /** How much it may take from the system. */
@@ -61,11 +62,20 @@ public final class Pages {
         return heapBytes;
     }
 
+    synchronized void countGuests(long more) {
+        guestBytes += more;
+    }
+
+    /** What the guests of those tables take in the heap. It is no part of {@link #heapBytes}. */
+    public synchronized long guestBytes() {
+        return guestBytes;
+    }
+
     synchronized void countSpared(long more) {
         sparedBytes += more;
     }
 
-    /** What would be in use if no cell were packed. A write that lengthens no value is never refused, and may need that much. */
+    /** What would be in use if every cell had its full size. A write that lengthens no value is never refused, and may need that much. */
     public synchronized long bytesSpokenFor() {
         return (long) (count - free.size()) * BYTES + sparedBytes;
     }

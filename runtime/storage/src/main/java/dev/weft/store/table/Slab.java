@@ -1,6 +1,5 @@
 package dev.weft.store.table;
 
-import dev.weft.wire.Out;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -60,23 +59,15 @@ final class Slab {
         }
     }
 
-    /** Appends the whole cell to the buffer. */
-    void read(int index, Out into) {
+    /** Makes the working cell a copy of that one. */
+    void read(int index, Cell into) {
         int page = index / cellsPerPage;
-        into.reserve(cellBytes);
-        blocks[page].get(offset(page, index), into.array(), into.size(), cellBytes);
-        into.truncate(into.size() + cellBytes);
+        into.load(blocks[page], offset(page, index), cellBytes);
     }
 
-    /** The cell's first eight bytes, little-endian. */
-    long head(int index) {
+    void write(int index, byte[] from, int length) {
         int page = index / cellsPerPage;
-        return blocks[page].getLong(offset(page, index));
-    }
-
-    void write(int index, byte[] from, int start, int length) {
-        int page = index / cellsPerPage;
-        blocks[page].put(offset(page, index), from, start, length);
+        blocks[page].put(offset(page, index), from, 0, length);
     }
 
     void expect(int index, CellFetch fetch) {

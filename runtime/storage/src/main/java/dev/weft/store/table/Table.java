@@ -1,13 +1,13 @@
 package dev.weft.store.table;
 
 import dev.weft.model.Ref;
+import dev.weft.store.delta.Rope;
 import dev.weft.store.delta.Slice;
-import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 
 /**
  * Keys to values, by extendible hashing: the top bits of a key's hash pick a bucket, and a crowded bucket splits alone.
@@ -15,6 +15,9 @@ import java.util.function.IntPredicate;
  * numbers, and the entries are in {@link CellHeap}, so the collector has next to nothing to trace.
  */
 public final class Table {
+    /** The version of every entry that was last written in an older format of the log. It is below the stamp of any write since. */
+    public static final long OLD_VERSION = 1;
+
     /** One more than the largest unsigned hash. */
     static final long HASHES = 1L << 32;
 
@@ -23,10 +26,10 @@ public final class Table {
     final CellHeap cells;
 
     /** For whoever has no cursor of its own. */
-    public final Cursor cursor;
+    public final Cursor cursor = new Cursor();
 
     /** They are no keys, but are changed, scanned and rebuilt together with the keys. */
-    public final GuestBlocks guests = new GuestBlocks();
+    public final GuestBlocks guests;
 
     private Bucket[] directory = {new Bucket(0)};
     private int depth;
@@ -36,18 +39,12 @@ public final class Table {
 
     public Table(Pages pages) {
         cells = new CellHeap(pages, (hash, from, to) -> bucket(hash).moved(hash, from, to));
-        cursor = new Cursor().in(this);
+        guests = new GuestBlocks(pages);
     }
 
     /** Part of the stored format. Mixed again because the refs of one shard share the top bits of their own hash. */
     static int hash(byte[] key, int offset, int length) {
         return hash(Ref.hash(key, offset, offset + length));
-    }
-
-    /** The hash of the key that comes next, after its length. */
-    public static int hash(In in) {
-        int length = in.count();
-        return hash(in.array(), in.skip(length), length);
     }
 
     public static int hash(long refHash) {
@@ -69,7 +66,7 @@ public final class Table {
 
     /** No less than a scan of the table takes in the log. */
     public long imageBytes() {
-        return bytes + 4 * size + 128L * (buckets + 1) + guests.bytes();
+        return bytes + TableScan.ENTRY_OVERHEAD * size + 128L * (buckets + 1) + guests.bytes();
     }
 
     Bucket bucket(int hash) {
@@ -96,27 +93,22 @@ public final class Table {
 
     /** Those whose hashes lie in one of that many equal ranges. */
     public List<Ref> refs(byte[] prefix, int part, int parts) {
-        Out cell = new Out();
-        return refs(part, parts, address -> {
-            Slice key = key(address, cell);
-            return key.length() >= prefix.length
-                    && new Slice(key.array(), key.offset(), prefix.length).sameBytes(Slice.of(prefix));
+        Out key = new Out();
+        return refs(part, parts, entry -> {
+            key.truncate(0);
+            return entry.appendKey(key).size() >= prefix.length
+                    && Arrays.equals(key.array(), 0, prefix.length, prefix, 0, prefix.length);
         });
     }
 
     /** Of those, the ones whose values' last four bytes are not all zero. No large value is copied. */
     public List<Ref> refsWithTrailer(int part, int parts) {
-        Out cell = new Out();
-        return refs(part, parts, address -> endsInNonZero(pieces(address, cell)));
+        return refs(part, parts, entry -> endsInNonZero(pieces(entry)));
     }
 
-    private List<Slice> pieces(int address, Out cell) {
-        if (CellHeap.isLarge(address)) {
-            return cells.large(address).value().pieces();
-        }
-        Slice key = key(address, cell);
-        int keyEnd = key.offset() + key.length();
-        return List.of(Slice.read(new In(cell.array(), keyEnd, cell.size() - keyEnd)));
+    private static List<Slice> pieces(Cursor entry) {
+        Rope large = entry.large();
+        return large != null ? large.pieces() : List.of(new Slice(entry.unpacked(), 0, entry.valueLength()));
     }
 
     private static boolean endsInNonZero(List<Slice> pieces) {
@@ -131,17 +123,17 @@ public final class Table {
         return false;
     }
 
-    private List<Ref> refs(int part, int parts, IntPredicate keepsAddress) {
+    private List<Ref> refs(int part, int parts, Predicate<Cursor> keeps) {
         long from = HASHES * part / parts;
         long to = HASHES * (part + 1) / parts;
         List<Ref> refs = new ArrayList<>();
-        Out cell = new Out();
+        Cursor reader = new Cursor();
         for (long next = from; next < to; ) {
             Bucket bucket = bucket((int) next);
             for (long entry : bucket.inHashOrder()) {
                 long hash = entry >>> Integer.SIZE;
-                if (hash >= from && hash < to && keepsAddress.test((int) entry)) {
-                    refs.add(new Ref(key((int) entry, cell).toBytes()));
+                if (hash >= from && hash < to && keeps.test(reader.at(this, (int) entry))) {
+                    refs.add(new Ref(reader.copyOfKey()));
                 }
             }
             next = (next | ((HASHES >>> bucket.depth) - 1)) + 1;
@@ -177,15 +169,6 @@ public final class Table {
         buckets = 1;
         size = 0;
         bytes = 0;
-    }
-
-    private Slice key(int address, Out cell) {
-        if (CellHeap.isLarge(address)) {
-            return cells.large(address).key();
-        }
-        cell.truncate(0);
-        cells.read(address, cell);
-        return Slice.read(new In(cell.array()));
     }
 
     private int index(int hash) {

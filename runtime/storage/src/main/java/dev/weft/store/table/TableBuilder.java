@@ -1,9 +1,11 @@
 package dev.weft.store.table;
 
+import dev.weft.model.Records;
 import dev.weft.store.delta.Slice;
 import dev.weft.wire.Bytes;
 import dev.weft.wire.In;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -19,6 +21,7 @@ public final class TableBuilder {
     /** The log position of the record that began it. */
     public final long base;
 
+    private final boolean isOfOldFormat;
     private boolean started;
     private long stamp;
     private long filled;
@@ -26,11 +29,15 @@ public final class TableBuilder {
     private byte[] partial = Bytes.NONE;
     private int partialBytes;
     private long partialTo;
-    private final List<Waiting> waiting = new ArrayList<>();
-
-    private record Waiting(long stamp, Slice change) {}
+    private final List<byte[]> waiting = new ArrayList<>();
 
     public TableBuilder(Pages pages, long base) {
+        this(pages, base, false);
+    }
+
+    /** The sections of {@linkplain OldFormats older formats} have no kinds or versions. */
+    public TableBuilder(Pages pages, long base, boolean isOfOldFormat) {
+        this.isOfOldFormat = isOfOldFormat;
         this.table = new Table(pages);
         this.base = base;
     }
@@ -83,37 +90,43 @@ public final class TableBuilder {
             load(Slice.of(partial), to, depth, true);
             partial = Bytes.NONE;
             partialBytes = 0;
-            waiting.forEach(waiter -> place(waiter.stamp, waiter.change, true));
+            waiting.forEach(record -> place(record, 0, true));
             waiting.clear();
         }
     }
 
-    public void apply(long changeStamp, Slice change, boolean keep) {
-        if (started && change.length() > 0) {
-            place(changeStamp, change, keep);
+    /** Applies a run of records. With {@code keep}, a large value is not copied out of it. */
+    public void apply(Slice run, boolean keep) {
+        byte[] bytes = run.array();
+        for (int at = run.offset(), limit = at + run.length(); at < limit; ) {
+            int end = Records.end(bytes, at, limit);
+            if (started) {
+                place(bytes, at, keep);
+            }
+            stamp = Records.stamp(bytes, at);
+            at = end;
         }
-        stamp = changeStamp;
     }
 
-    private void place(long changeStamp, Slice change, boolean keep) {
-        if (Change.hasKey(change.array(), change.offset(), change.length())) {
-            long hash = Integer.toUnsignedLong(Change.hashOfKey(change.in()));
+    private void place(byte[] run, int at, boolean keep) {
+        if (Change.hasKey(run, at)) {
+            long hash = Integer.toUnsignedLong(Change.hashOfKey(run, at));
             if (hash < filled) {
-                Change.apply(table, changeStamp, change, keep);
+                Change.apply(table, run, at, keep);
             } else if (hash < partialTo) {
-                putOff(changeStamp, change);
+                putOff(run, at);
             }
         } else if (guestsArePartial()) {
-            putOff(changeStamp, change);
+            putOff(run, at);
         } else {
-            for (Slice replayed : Change.applyToGuests(table.guests, changeStamp, change.in())) {
-                place(changeStamp, replayed, false);
+            for (Slice replayed : Change.applyToGuests(table.guests, run, at)) {
+                place(replayed.array(), replayed.offset(), false);
             }
         }
     }
 
-    private void putOff(long changeStamp, Slice change) {
-        waiting.add(new Waiting(changeStamp, Slice.of(change.toBytes())));
+    private void putOff(byte[] run, int at) {
+        waiting.add(Arrays.copyOfRange(run, at, at + Records.length(run, at)));
     }
 
     private boolean guestsArePartial() {
@@ -122,15 +135,24 @@ public final class TableBuilder {
 
     private void load(Slice section, long to, int depth, boolean keep) {
         if (to == 0) {
-            table.guests.load(section.in());
+            if (isOfOldFormat) {
+                OldFormats.loadGuests(table.guests, section.in());
+            } else {
+                table.guests.load(section.in());
+            }
             return;
         }
         // Taking the source's shape first saves moving each entry through a series of splits.
         table.splitTo((int) filled, depth);
         for (In in = section.in(); in.remaining() > 0; ) {
-            Cursor cursor = table.cursor.seek(in);
-            int length = in.count();
-            cursor.put(in.array(), in.skip(length), length, keep);
+            if (!isOfOldFormat && in.u8() != TableScan.VALUE) {
+                throw new IllegalArgumentException("malformed chunk: an entry's kind is unknown");
+            }
+            long version = isOfOldFormat ? Table.OLD_VERSION : in.i64();
+            Slice key = Slice.read(in);
+            int hash = Table.hash(key.array(), key.offset(), key.length());
+            boolean found = table.cursor.seek(table, hash, key.array(), key.offset(), key.length());
+            Change.set(table.cursor, found, version, key, Slice.read(in), keep);
         }
         filled = to;
     }

@@ -2,8 +2,6 @@ package dev.weft.store.table;
 
 import dev.weft.store.delta.Rope;
 import dev.weft.store.delta.Slice;
-import dev.weft.wire.Bytes;
-import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.util.ArrayDeque;
 import java.util.function.LongSupplier;
@@ -19,6 +17,12 @@ import org.jspecify.annotations.Nullable;
  * <p>The first section is the {@linkplain GuestBlocks#image image of the guests}, if they have one. Its range is empty.
  */
 public final class TableScan {
+    /** The kind of an entry in a section that has a value. It is followed by its version, and its key and value after their lengths. */
+    static final int VALUE = 0;
+
+    /** The most that a small entry takes in a section, besides its key and value. */
+    static final int ENTRY_OVERHEAD = 1 + Long.BYTES + 2 + 2;
+
     private final Table table;
     private final LongSupplier stamp;
 
@@ -26,7 +30,7 @@ public final class TableScan {
     private final ArrayDeque<Slice> parts = new ArrayDeque<>();
 
     private final Out buffer = new Out();
-    private final In cell = new In(Bytes.NONE);
+    private final Cursor entry = new Cursor();
     private final CellFetch ahead = new CellFetch();
 
     private long from;
@@ -118,19 +122,14 @@ public final class TableScan {
 
     /** Appends the entry, but for a large value, which it returns. */
     private @Nullable Rope take(int address, Out section) {
-        if (CellHeap.isLarge(address)) {
-            CellHeap.Large large = table.cells.large(address);
-            large.key().write(section);
-            section.varint(large.value().length());
-            return large.value();
+        entry.at(table, address);
+        entry.appendKey(section.u8(VALUE).i64(entry.version()).varint(entry.keyLength()))
+                .varint(entry.valueLength());
+        Rope large = entry.large();
+        if (large == null) {
+            entry.appendValue(section);
         }
-        int start = section.size();
-        table.cells.read(address, section);
-        cell.reset(section.array(), start, section.size() - start);
-        cell.skip(cell.count());
-        cell.skip(cell.count());
-        section.truncate(cell.position());
-        return null;
+        return large;
     }
 
     private void add(Slice part) {

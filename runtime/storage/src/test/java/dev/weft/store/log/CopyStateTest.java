@@ -3,7 +3,8 @@ package dev.weft.store.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.model.Ref;
-import dev.weft.store.table.Change;
+import dev.weft.store.table.ChangeMaker;
+import dev.weft.store.table.Lookahead;
 import dev.weft.store.table.Pages;
 import dev.weft.store.table.Table;
 import org.jspecify.annotations.Nullable;
@@ -14,9 +15,9 @@ class CopyStateTest {
     private final CopyState backup = new CopyState(new Pages(), 0);
 
     private void write(String key, byte @Nullable [] value) {
-        Change change = new Change();
-        change.write(primary, Ref.of("T", key), value);
-        backup.follow(backup.stamp + 1, change.head().array(), 0, change.length(), 1 << 20);
+        byte[] record = new ChangeMaker().write(primary, 0, backup.stamp + 1, 0, 0, Ref.of("T", key), value);
+        assertThat(backup.follow(record, 0, record.length, 1 << 20, new Lookahead()))
+                .isEqualTo(record.length);
     }
 
     @Test

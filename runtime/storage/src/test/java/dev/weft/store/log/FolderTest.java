@@ -156,9 +156,9 @@ class FolderTest {
 
     @Test
     void aNewerFormatIsRefused() throws Exception {
-        byte[] lines = "weft-store 4\ncluster c1\nnode n1".getBytes(StandardCharsets.UTF_8);
+        byte[] lines = "weft-store 5\ncluster c1\nnode n1".getBytes(StandardCharsets.UTF_8);
         String checksum = HexFormat.of().toHexDigits(Bytes.checksum(lines, 0, lines.length));
-        Files.writeString(folder.resolve("identity"), "weft-store 4\r\ncluster c1\r\nnode n1\r\nchecksum " + checksum);
-        assertRefused("c1", "n1", "has format 4");
+        Files.writeString(folder.resolve("identity"), "weft-store 5\r\ncluster c1\r\nnode n1\r\nchecksum " + checksum);
+        assertRefused("c1", "n1", "has format 5");
     }
 }

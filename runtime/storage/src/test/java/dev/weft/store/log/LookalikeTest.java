@@ -26,7 +26,7 @@ class LookalikeTest {
     private final Random random = new Random(1);
 
     @ParameterizedTest
-    @CsvSource({"1, true", "1, false", "2, true", "2, false", "3, true", "9, true"})
+    @CsvSource({"1, true", "1, false", "2, true", "2, false", "3, true", "4, true", "9, true"})
     void aRestartPassesOverThem(int format, boolean own) throws IOException {
         Rig rig = new Rig(new MemoryDisk());
         rig.store.create(0);
@@ -50,7 +50,7 @@ class LookalikeTest {
         assertThat(rig.store.damage()).isNull();
         assertThat(rig.store.copy(0).read(ref(1))).asString().isEqualTo("first");
         assertThat(rig.store.copy(0).read(ref(2))).asString().isEqualTo("second");
-        assertThat(disk.read("identity")).asString().startsWith("weft-store 3\n");
+        assertThat(disk.read("identity")).asString().startsWith("weft-store 4\n");
         assertEveryRestartIsExact(rig, 1, OWN);
     }
 
@@ -74,7 +74,7 @@ class LookalikeTest {
         Out value = new Out();
         for (int i = 0; i < 24; i++) {
             Out body = format == 1 ? new Out() : new Out().i64(0);
-            RecordType.DROP.writeHead(body, 0, 0, 0);
+            RecordType.DROP.writeHead(body, 0, 0);
             int checksum = Bytes.checksum(body.array(), 0, body.size());
             Slice header = new LogFrame(newest + 2 + i / 8, format, owner, 0, 0, body.size(), checksum).header();
             value.raw(header.array(), 0, header.length())

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weft.model.Ref;
 import dev.weft.store.Store;
 import dev.weft.store.disk.MemoryDisk;
-import dev.weft.store.table.Change;
 import dev.weft.store.table.TableTest;
 import dev.weft.wire.Allocation;
 import dev.weft.wire.Bytes;
@@ -89,7 +88,7 @@ class RecoveryTest {
                         ? Rig.changeGuests(copy, random, 8)
                         : put(copy, ref, TableTest.mutate(random, copy.read(ref)));
                 if (staged != null && copy == source) {
-                    staged.apply(copy.stamp(), change, 0, change.length);
+                    staged.apply(change, 0, change.length);
                 }
             }
         }
@@ -114,14 +113,15 @@ class RecoveryTest {
         for (int key = 0; key < 2; key++) {
             Ref ref = ref(key);
             byte[] first = put(copy, ref, bytes(random, 100));
-            backup.apply(copy.stamp(), first, 0, first.length);
+            backup.apply(first, 0, first.length);
             byte[] value = Arrays.copyOf(copy.read(ref), 4 * Bytes.HUGE);
-            Change change = new Change();
-            assertThat(Allocation.of(() -> copy.write(copy.stamp() + 1, ref, value, change)))
+            byte[][] head = {null};
+            copy.sendTo((_, _, _, _) -> {});
+            assertThat(Allocation.of(() -> head[0] = copy.write(ref, value, 0, 0)))
                     .as("the primary")
                     .isLessThan(Bytes.HUGE / 4);
-            byte[] sent = bytes(change);
-            assertThat(Allocation.of(() -> backup.apply(copy.stamp(), sent, 0, sent.length)))
+            byte[] sent = Out.holding(head[0]).raw(value, 0, value.length).toBytes();
+            assertThat(Allocation.of(() -> backup.apply(sent, 0, sent.length)))
                     .as("a backup")
                     .isLessThan(Bytes.HUGE / 4);
             assertThat(Rig.describe(backup)).isEqualTo(Rig.describe(copy));
@@ -337,7 +337,9 @@ class RecoveryTest {
                 }
                 others += rig.store.appended();
                 rig.commitOnce();
-                long live = copies.stream().mapToLong(Store.Copy::bytes).sum();
+                long live = copies.stream()
+                        .mapToLong(copy -> copy.bytes() + (1 + Long.BYTES) * copy.size())
+                        .sum(); // each has a kind and a version
                 assertThat(rig.disk.bytes()).isLessThan(4 * live + (7 << 16));
             }
             shares.add((rig.store.appended() - start - others) / (double) others);

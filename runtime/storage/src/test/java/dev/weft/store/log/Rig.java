@@ -3,14 +3,13 @@ package dev.weft.store.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.loop.ThreadlessLoop;
-import dev.weft.model.Records;
 import dev.weft.model.Ref;
 import dev.weft.model.Stamp;
 import dev.weft.store.Store;
 import dev.weft.store.delta.Delta;
-import dev.weft.store.delta.Patch;
 import dev.weft.store.disk.MemoryDisk;
 import dev.weft.store.table.Change;
+import dev.weft.store.table.ChangeMaker;
 import dev.weft.store.table.Pages;
 import dev.weft.store.table.Table;
 import dev.weft.wire.Out;
@@ -48,45 +47,47 @@ public final class Rig implements ThreadlessLoop {
         return Ref.of("T", "k" + key);
     }
 
-    /** Returns the change. */
+    /** Returns the record. */
     public static byte[] put(Store.Copy copy, Ref ref, byte[] value) {
-        Change change = new Change();
-        copy.write(copy.stamp() + 1, ref, value == null ? null : value.clone(), change);
-        return bytes(change);
+        return made(copy, () -> copy.write(ref, value == null ? null : value.clone(), 0, 0));
     }
 
-    /** Adds a guest of shard 0 that sets one of that many keys, and returns the change. */
+    /** The records that the action has the copy make. */
+    public static byte[] made(Store.Copy copy, Runnable action) {
+        Out made = new Out();
+        copy.passOn();
+        copy.sendTo((run, length, rest, _) -> made.raw(run, 0, length).raw(rest, 0, rest.length));
+        action.run();
+        copy.passOn();
+        return made.toBytes();
+    }
+
+    /** Adds a guest of shard 0 that sets one of that many keys, and returns the record. */
     public static byte[] keep(Store.Copy copy, Random random, int keys) {
-        Change change = new Change();
-        change.put(SCRATCH, ref(random.nextInt(keys)), bytes(random, random.nextInt(80)));
         long stamp = copy.stamp() + 1;
-        byte[] record = Records.encode(0, stamp, stamp - 1, stamp, change.head(), 0);
-        copy.keep(stamp, record, record.length, stamp, change);
-        return bytes(change);
+        byte[] guest = new ChangeMaker()
+                .put(SCRATCH, 0, stamp, stamp - 1, stamp, ref(random.nextInt(keys)), bytes(random, random.nextInt(80)));
+        return made(copy, () -> copy.keep(guest, guest.length, stamp));
     }
 
-    /** Adds, trims or replays guests, and returns the change. */
+    /** Adds, trims or replays guests, and returns the records. */
     public static byte[] changeGuests(Store.Copy copy, Random random, int keys) {
-        Change change = new Change();
-        switch (random.nextInt(8)) {
-            case 0 -> copy.trim(copy.stamp() + 1, copy.guests().mark() + random.nextInt(9), change);
-            case 1 ->
-                copy.open(
-                        Stamp.of(Stamp.term(copy.stamp()) + 1, 1),
-                        (guests, applies) -> guests.stream()
-                                .filter(_ -> random.nextBoolean())
-                                .forEach(
-                                        guest -> assertThat(applies.test(guest)).isTrue()),
-                        change);
-            default -> {
-                return keep(copy, random, keys);
-            }
-        }
-        return bytes(change);
+        return switch (random.nextInt(8)) {
+            case 0 -> made(copy, () -> copy.trim(copy.guests().mark() + random.nextInt(9)));
+            case 1 -> open(copy, random);
+            default -> keep(copy, random, keys);
+        };
     }
 
-    static byte[] bytes(Change change) {
-        return change.head().raw(change.rest(), 0, change.rest().length).toBytes();
+    private static byte[] open(Store.Copy copy, Random random) {
+        byte[] start = Change.start(0, Stamp.of(Stamp.term(copy.stamp()) + 1, 0));
+        copy.apply(start, 0, start.length);
+        byte[] open = made(
+                copy,
+                () -> copy.open((guests, applies) -> guests.stream()
+                        .filter(_ -> random.nextBoolean())
+                        .forEach(guest -> assertThat(applies.test(guest)).isTrue())));
+        return Out.holding(start).raw(open, 0, open.length).toBytes();
     }
 
     public static byte[] bytes(Random random, int length) {
@@ -97,9 +98,6 @@ public final class Rig implements ThreadlessLoop {
 
     /** The patch that turns one value into the other. */
     public static byte[] patch(byte[] from, byte[] to) {
-        if (Patch.lineUp(from, to)) {
-            return Patch.inPlace(from, to, 0);
-        }
         Out steps = new Out().varint(to.length);
         new Delta().write(from, 0, from.length, to, steps, Integer.MAX_VALUE);
         return steps.toBytes();
@@ -112,8 +110,9 @@ public final class Rig implements ThreadlessLoop {
 
     /** Its values and guests. */
     public static String describeContents(Store.Copy copy) {
-        Map<String, Integer> values = new TreeMap<>();
-        copy.refs(new byte[0]).forEach(ref -> values.put(ref.key(), Arrays.hashCode(copy.read(ref))));
+        Map<String, String> values = new TreeMap<>();
+        copy.refs(new byte[0])
+                .forEach(ref -> values.put(ref.key(), Arrays.hashCode(copy.read(ref)) + "@" + copy.version(ref)));
         return values.toString() + copy.guests().mark() + "/"
                 + Arrays.hashCode(copy.guests().toSet());
     }

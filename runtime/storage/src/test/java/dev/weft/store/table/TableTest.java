@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weft.model.Records;
 import dev.weft.model.Ref;
 import dev.weft.store.Store;
+import dev.weft.store.delta.Edits;
 import dev.weft.store.delta.Slice;
 import dev.weft.store.disk.MemoryDisk;
 import dev.weft.store.log.Rig;
@@ -30,6 +32,8 @@ public class TableTest {
     private final Store store = new Rig(new MemoryDisk()).store;
     private final Store.Copy copy = store.create(0);
     private final Store.Copy backup = store.create(2);
+
+    private long stamp;
 
     TableTest() throws IOException {}
 
@@ -77,9 +81,18 @@ public class TableTest {
         assertThat(copy.bytes()).isZero();
     }
 
+    private void write(Table table, Ref ref, byte[] value) {
+        var _ = new ChangeMaker().write(table, 0, ++stamp, 0, 0, ref, value);
+    }
+
+    private static Cursor entry(Table table, Ref ref) {
+        assertThat(table.cursor.seek(table, ref)).isTrue();
+        return table.cursor;
+    }
+
     private byte[] putInBoth(Ref ref, byte[] value) {
         byte[] change = put(copy, ref, value);
-        backup.apply(copy.stamp(), change, 0, change.length);
+        backup.apply(change, 0, change.length);
         return change;
     }
 
@@ -109,7 +122,7 @@ public class TableTest {
             }
         }
         long taken = store.offHeapBytes();
-        assertThat(taken).isBetween(copy.bytes(), copy.bytes() * 5 / 4);
+        assertThat(taken).isBetween(copy.bytes(), (copy.bytes() + Long.BYTES * copy.size()) * 5 / 4);
         store.drop(0);
         for (int key = 0; key < 20_000; key++) {
             put(backup, ref(key), bytes(random, 200));
@@ -147,19 +160,19 @@ public class TableTest {
         Table table = new Table(pages);
         byte[] common = bytes(random, 400);
         for (int key = 0; key < 20_000; key++) {
-            new Change().write(table, ref(key), splice(common, 200, 16, bytes(random, 16)));
+            write(table, ref(key), splice(common, 200, 16, bytes(random, 16)));
         }
         long spokenFor = pages.bytesSpokenFor();
         assertThat(pages.bytes()).isLessThan(table.bytes() / 6);
 
         for (int key = 0; key < 20_000; key++) {
             int changed = random.nextInt(401);
-            new Change().write(table, ref(key), splice(common, 0, changed, bytes(random, changed)));
+            write(table, ref(key), splice(common, 0, changed, bytes(random, changed)));
         }
         assertThat(pages.bytesSpokenFor()).isBetween(table.bytes(), spokenFor * 21 / 20);
 
         for (int key = 0; key < 10_000; key++) {
-            table.cursor.seek(ref(key)).remove();
+            entry(table, ref(key)).remove();
         }
         assertThat(pages.bytesSpokenFor()).isBetween(table.bytes(), spokenFor * 11 / 20);
         table.clear();
@@ -170,17 +183,16 @@ public class TableTest {
     void aLargeValueTakesAnyEditsAtTheCostOfTheEdits() {
         byte[] value = bytes(random, 1 << 20);
         Table table = new Table(new Pages());
-        new Change().write(table, ref(0), value);
+        write(table, ref(0), value);
         put(copy, ref(0), value);
         for (int i = 0; value.length > 0; i++) {
             int at = random.nextInt(value.length);
             int removed = i > 300 ? value.length - at : random.nextInt(Math.min(value.length - at, 1 << (i % 15)) + 1);
             value = splice(value, at, removed, bytes(random, i > 300 ? 0 : random.nextInt(1 << (i % 15))));
             byte[] change = put(copy, ref(0), value);
-            long allocated = Allocation.of(() -> Change.apply(table, 0, change, 0, change.length, false));
+            long allocated = Allocation.of(() -> Change.apply(table, change, 0, false));
             assertThat(allocated).isLessThan(i > 0 && i <= 300 ? 200_000 : 2 << 20);
-            assertThat(Arrays.equals(table.cursor.seek(ref(0)).copyOfValue(), value))
-                    .isTrue();
+            assertThat(Arrays.equals(entry(table, ref(0)).copyOfValue(), value)).isTrue();
         }
     }
 
@@ -190,7 +202,9 @@ public class TableTest {
         Table table = new Table(pages);
         byte[] value = bytes(random, 500_000);
         put(copy, ref(0), value);
-        table.cursor.seek(ref(0)).put(Arrays.copyOf(value, 900_000), 0, value.length, true);
+        assertThat(table.cursor.seek(table, ref(0))).isFalse();
+        table.cursor.create(
+                copy.stamp(), Slice.of(ref(0).bytes()), Arrays.copyOf(value, 900_000), 0, value.length, true);
         assertThat(bytesKeptAlive(table)).isLessThan(pages.heapBytes());
 
         for (int at = 0; at < 450_000; at += 4_000) {
@@ -198,13 +212,13 @@ public class TableTest {
         }
         for (byte[] next : List.of(value, Arrays.copyOfRange(value, 350_000, 500_000))) {
             byte[] change = put(copy, ref(0), next);
-            Change.apply(table, 0, change, 0, change.length, false);
+            Change.apply(table, change, 0, false);
             assertThat(bytesKeptAlive(table)).isLessThan(pages.heapBytes());
         }
     }
 
     private static long bytesKeptAlive(Table table) {
-        return table.cursor.seek(ref(0)).large().pieces().stream()
+        return entry(table, ref(0)).large().pieces().stream()
                 .map(Slice::array)
                 .distinct()
                 .mapToInt(array -> array.length)
@@ -225,47 +239,75 @@ public class TableTest {
             for (int key = 0; key < 2_000; key++) {
                 // The primary has room, so its last changes name cells by their hashes.
                 byte[] change = put(copy, ref(key), model.compute(ref(key), (_, old) -> edit.apply(old)));
-                Change.apply(crowded, 0, change, 0, change.length, false);
+                Change.apply(crowded, change, 0, false);
             }
             assertThat(pages.bytesSpokenFor()).isLessThan(2 << 20);
             model.forEach((ref, value) ->
-                    assertThat(crowded.cursor.seek(ref).copyOfValue()).isEqualTo(value));
+                    assertThat(entry(crowded, ref).copyOfValue()).isEqualTo(value));
         }
     }
 
     @Test
-    void changingASmallValueAllocatesNextToNothing() {
+    void anEditAllocatesNothingButItsRecord() {
         Table primary = new Table(new Pages());
         Table other = new Table(new Pages());
-        Change change = new Change();
+        ChangeMaker maker = new ChangeMaker();
+        Edits edits = new Edits();
         Ref ref = ref(0);
         byte[] value = bytes(random, 200);
+        Change.apply(other, maker.put(primary, 0, 2, 0, 0, ref, value), 0, false);
         long allocated = Allocation.of(() -> {
             for (int i = 0; i < 100_000; i++) {
-                value[i % value.length]++;
-                change.write(primary, ref, value);
-                Change.apply(other, 0, change.head().array(), 0, change.length(), false);
+                edits.clear();
+                edits.set(i % value.length, ++value[i % value.length], 1);
+                Change.apply(other, maker.edit(primary, 0, 3 + i, 0, ref, edits), 0, false);
             }
         });
-        // Each side makes a checksum's state, unless the compiler spares it that.
-        assertThat(allocated / 100_000).isLessThan(50);
-        assertThat(other.cursor.seek(ref).copyOfValue()).isEqualTo(value);
+        assertThat(allocated / 100_000).isLessThan(60);
+        assertThat(entry(other, ref).copyOfValue()).isEqualTo(value);
+    }
+
+    /** Values of every length around the words, the mask's words and the limit of a cell, in cells and in the heap. */
+    @Test
+    void editsAgreeWithAnArrayAndGiveTheirStampAsTheVersion() {
+        Edits edits = new Edits();
+        for (int near : new int[] {1, 55, 503, 1015, Cell.MAX_ENTRY - 20}) {
+            for (int length = near; length < near + 20; length++) {
+                byte[] value = length % 2 == 0 ? bytes(random, length) : new byte[length];
+                putInBoth(ref(length), value);
+                for (int round = 0; round < 300; round++) {
+                    edits.clear();
+                    for (int i = random.nextInt(8); i > 0; i--) {
+                        int count = 1 + random.nextInt(Math.min(length, Long.BYTES));
+                        edits.set(random.nextInt(length - count + 1), random.nextLong(), count);
+                    }
+                    edits.applyTo(value);
+                    byte[] record = copy.edit(ref(length), edits, 0);
+                    backup.apply(record, 0, record.length);
+                    for (Store.Copy each : List.of(copy, backup)) {
+                        assertThat(Arrays.mismatch(each.read(ref(length)), value))
+                                .isEqualTo(-1);
+                        assertThat(each.version(ref(length))).isEqualTo(copy.stamp());
+                    }
+                }
+            }
+        }
     }
 
     @Test
     void aSmallPatchLeavesOutItsKeyAndFitsNoOtherValue() {
         Ref ref = Ref.of("T", "x".repeat(100));
         byte[] value = bytes(random, 200);
+        putInBoth(ref(0), value); // so that the next stamp is no old version
         putInBoth(ref, value);
         value[100]++;
         byte[] change = putInBoth(ref, value);
 
-        assertThat(change).hasSizeLessThan(30);
+        assertThat(change).hasSize(Change.KEYLESS_REST + 3);
         Table table = new Table(new Pages());
-        new Change().put(table, ref, value);
-        assertThatThrownBy(() -> Change.apply(table, 9, change, 0, change.length, false))
-                .hasMessageContaining("another value");
-        assertThat(table.cursor.seek(ref).copyOfValue()).isEqualTo(value);
+        write(table, ref, value);
+        assertThatThrownBy(() -> Change.apply(table, change, 0, false)).hasMessageContaining("another value");
+        assertThat(entry(table, ref).copyOfValue()).isEqualTo(value);
     }
 
     @Test
@@ -296,7 +338,7 @@ public class TableTest {
     }
 
     private void assertChangeUnder(int limit, byte[] value) {
-        assertThat(putInBoth(ref(0), value).length).isLessThan(limit);
+        assertThat(putInBoth(ref(0), value).length).isLessThan(Records.CHANGE + limit);
         assertThat(Arrays.equals(backup.read(ref(0)), value)).isTrue();
     }
 
@@ -309,7 +351,7 @@ public class TableTest {
         put(drifting, ref(0), value);
         value[0]++;
         byte[] change = put(drifting, ref(0), value);
-        drifting.apply(3, change, 0, change.length);
+        drifting.apply(restamped(change, 3), 0, change.length);
         rig.settle();
 
         assertThatIllegalArgumentException().isThrownBy(() -> drifting.read(ref(1)));
@@ -344,24 +386,41 @@ public class TableTest {
         value[0]++;
         byte[] change = put(copy, ref(0), value);
         long appended = store.appended();
-        assertThatIllegalArgumentException().isThrownBy(() -> copy.apply(9, change, 0, change.length));
+        assertThatIllegalArgumentException().isThrownBy(() -> copy.apply(restamped(change, 3), 0, change.length));
         assertThat(copy.stamp()).isEqualTo(2);
         assertThat(store.appended()).isEqualTo(appended);
     }
 
     @Test
-    void aPatchThatDoesNotFitChangesNothing() {
-        for (int length : new int[] {200, 200_000}) {
-            byte[] value = bytes(random, length);
-            put(copy, ref(0), value);
-            byte[] longer = splice(value, length, 0, bytes(random, 20));
+    void editsThatDoNotFitChangeNothing() {
+        for (int length : new int[] {200, Edits.MAX_BYTES - 1}) {
+            put(copy, ref(0), bytes(random, length));
+            Edits edits = new Edits();
+            edits.set(0, random.nextLong(), Long.BYTES);
+            edits.set(length, 1, 1);
             String before = Rig.describe(copy);
             for (Ref ref : List.of(ref(0), ref(1))) {
-                assertThatIllegalArgumentException()
-                        .isThrownBy(() -> copy.patch(9, ref, Rig.patch(longer, longer), new Change()));
+                assertThatIllegalArgumentException().isThrownBy(() -> copy.edit(ref, edits, 0));
             }
             assertThat(Rig.describe(copy)).isEqualTo(before);
         }
+    }
+
+    @Test
+    void aRecordOfAnUnknownKindOrOutOfTurnIsRefused() {
+        byte[] first = put(copy, ref(0), new byte[10]);
+        byte[] second = put(copy, ref(1), new byte[10]);
+        assertThatIllegalArgumentException().isThrownBy(() -> backup.apply(second, 0, second.length));
+        for (int kind : new int[] {0, Change.OLDER + 1, 200}) {
+            Records.setHeader(first, 0, first.length, kind, 0, 1, 0);
+            assertThatIllegalArgumentException().isThrownBy(() -> backup.apply(first, 0, first.length));
+        }
+        assertThat(backup.stamp()).isZero();
+    }
+
+    private static byte[] restamped(byte[] record, long stamp) {
+        Records.setHeader(record, 0, record.length, Records.kind(record, 0), 0, stamp, 0);
+        return record;
     }
 
     @Test
@@ -384,7 +443,7 @@ public class TableTest {
                 byte[] change = i > 6
                         ? Rig.changeGuests(copy, random, i == 7 ? 20 : 4000)
                         : put(copy, ref, mutate(random, copy.read(ref)));
-                staged.apply(copy.stamp(), change, 0, change.length);
+                staged.apply(change, 0, change.length);
             }
         }
         assertThat(Rig.describe(staged.commit(new byte[0]))).isEqualTo(Rig.describe(copy));

@@ -1,9 +1,7 @@
 package dev.weft.thread.change;
 
-import dev.weft.store.delta.Patch;
 import dev.weft.wire.In;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The form in which a shard stores a state: the state, and then four zero bytes. Earlier releases kept versions after the state,
@@ -19,10 +17,5 @@ public final class StoredValue {
     /** A copy of the state in a stored value. */
     public static byte[] state(In stored) {
         return stored.raw(stored.remaining() - Integer.BYTES);
-    }
-
-    /** What turns one state's stored value into another's. Null if that takes a search, which is then left to the store. */
-    public static byte @Nullable [] patch(byte[] before, byte[] after) {
-        return Patch.lineUp(before, after) ? Patch.inPlace(before, after, Integer.BYTES) : null;
     }
 }

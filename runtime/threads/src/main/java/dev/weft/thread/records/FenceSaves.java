@@ -29,7 +29,7 @@ final class FenceSaves {
 
     void ending(TermLog log) {
         left.removeIf(RecordSet::isEmpty);
-        log.unsaved().forEach(record -> left.add(record.link));
+        left.addAll(log.unsaved());
     }
 
     /** Saves what this node has written. False if nothing is open, and then it runs nothing. */
@@ -40,8 +40,8 @@ final class FenceSaves {
             open = open.union(link);
         }
         for (TermLog log : logs.all()) {
-            for (OwnRecord record : log.unsaved()) {
-                open = open.union(record.link);
+            for (OwnWrite write : log.unsaved()) {
+                open = open.union(write);
             }
         }
         if (open.isEmpty()) {

@@ -1,5 +1,6 @@
 package dev.weft.thread.records;
 
+import dev.weft.model.Records;
 import dev.weft.placement.ShardMap;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
@@ -65,7 +66,6 @@ final class Keeper {
     private final RecordCounts counts;
     private final GuestRoom guestRoom;
 
-    private final byte[] buffer = new byte[RecordSets.LARGE_BOUND];
     private List<Save> saves = new ArrayList<>();
     private boolean ticking;
 
@@ -83,7 +83,8 @@ final class Keeper {
 
     /** See {@link RecordSets#follow}. */
     boolean append(TermLog log, RecordSet set, int bound) {
-        if (!walk.collect(set, log, bound) || (bound != SetWalk.UNBOUNDED && !guestRoom.takes(walk.bytes()))) {
+        if (!walk.collect(set, log, bound)
+                || (bound != SetWalk.UNBOUNDED && !guestRoom.takes(walk.found().size()))) {
             return false;
         }
         appendCollected(log);
@@ -91,9 +92,9 @@ final class Keeper {
     }
 
     private void appendCollected(TermLog log) {
-        int length = walk.bytes();
+        int length = walk.found().size();
         if (length > 0) {
-            log.keep(walk.encodeInto(length <= buffer.length ? buffer : new byte[length]), length, walk.highestRound());
+            log.keep(walk.found().array(), length, walk.highestRound());
             counts.guestBytes += length;
         }
         walk.markKeptIn(log);
@@ -179,9 +180,9 @@ final class Keeper {
 
     /** The log has all of the set. */
     private void flush(TermLog log, RecordSet set, BooleanConsumer saved) {
-        CarriedRecord written = set.written();
         lastFlushed = log;
-        log.whenSaved(written != null && written.home == log ? written.stamp : log.appended(), saved);
+        boolean isItsOwn = set instanceof OwnWrite write && write.home == log && !write.isEmpty();
+        log.whenSaved(isItsOwn ? ((OwnWrite) set).stamp : log.appended(), saved);
     }
 
     boolean hasReadyLog() {
@@ -211,7 +212,7 @@ final class Keeper {
             local.loop.execute(() -> pursue(save));
             return true;
         }
-        int shard = shardElsewhere(walk.records().getFirst().shard + turn);
+        int shard = shardElsewhere(Records.shard(walk.found().array(), 0) + turn);
         if (shard == NO_SHARD) {
             return false;
         }
@@ -244,20 +245,13 @@ final class Keeper {
      */
     private boolean collectOrAwaitHome(Save save, @Nullable TermLog log) {
         boolean fits = walk.collect(save.set, log, COPY_BOUND);
-        if (fits && walk.bytes() <= RecordSets.LARGE_BOUND) {
+        if (fits && walk.found().size() <= RecordSets.LARGE_BOUND) {
             return true;
         }
-        for (CarriedRecord record : walk.records()) {
-            TermLog home = record.liveHome();
-            if (home != null && (!fits || record.length > RecordSets.LARGE_BOUND)) {
-                home.whenSaved(record.stamp, saved -> {
-                    if (saved) {
-                        record.markSaved();
-                    }
-                    pursue(save);
-                });
-                return false;
-            }
+        SetWalk.AtHome record = walk.firstAtHome(fits ? RecordSets.LARGE_BOUND : 0);
+        if (record != null) {
+            record.log().whenSaved(record.stamp(), _ -> pursue(save));
+            return false;
         }
         return fits || walk.collect(save.set, log, SetWalk.UNBOUNDED);
     }

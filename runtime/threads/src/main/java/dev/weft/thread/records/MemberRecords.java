@@ -2,7 +2,6 @@ package dev.weft.thread.records;
 
 import dev.weft.model.Records;
 import dev.weft.model.Ref;
-import dev.weft.model.Stamp;
 import dev.weft.replication.Shards;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.message.Inbox;
@@ -11,7 +10,6 @@ import dev.weft.wire.Out;
 import it.unimi.dsi.fastutil.booleans.BooleanConsumer;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -26,22 +24,20 @@ public final class MemberRecords implements RecordSets {
     /** A busy log commits less often than this, and one flush saves most of what the next set would have. */
     private static final long UNAWAITED_FLUSH_GAP_NANOS = 1_000_000;
 
-    private static final int ROOM = 64;
-
     private final LocalMember local;
     private final RecordCounts counts = new RecordCounts();
     private final TermLogs logs = new TermLogs();
-    private final HomeSaves homeSaves = new HomeSaves();
-    private final SetWalk walk = new SetWalk(homeSaves);
-    private final RecordCache cache = new RecordCache();
-    private final Remembered remembered = new Remembered(this::shorten);
-    private final Records cursor = new Records();
+    private final KnownRecords known = new KnownRecords();
+    private final HomeSaves homeSaves = new HomeSaves(known);
+    private final SetWalk walk = new SetWalk(known, logs);
+
+    private final Remembered remembered = new Remembered(known, this::shorten);
+
     private final KeepRequests requests;
     private final Keeper keeper;
     private final FenceSaves fenceSaves;
     private final Rescue rescue;
 
-    private CarriedRecord[] arrived = new CarriedRecord[ROOM];
     private long nextFlushNanos;
 
     public MemberRecords(LocalMember local) {
@@ -50,7 +46,7 @@ public final class MemberRecords implements RecordSets {
         requests = new KeepRequests(local, logs, walk, counts, this::arrive);
         keeper = new Keeper(local, logs, walk, requests, counts);
         fenceSaves = new FenceSaves(local, logs, keeper, this::arrive);
-        rescue = new Rescue(local, logs, remembered, walk, requests, fenceSaves);
+        rescue = new Rescue(local, logs, remembered, known, requests, fenceSaves);
         local.membership.claimFrom(this::claims);
         rescue.reviewSoon();
     }
@@ -67,8 +63,8 @@ public final class MemberRecords implements RecordSets {
     @Override
     public RecordSet ofKey(int shard, Ref ref) {
         TermLog log = logs.of(shard);
-        OwnRecord newest = log == null ? null : log.newestOf(ref);
-        return newest == null || newest.link.isEmpty() ? RecordSet.NONE : newest.link;
+        OwnWrite newest = log == null ? null : log.newestOf(ref);
+        return newest == null || newest.isEmpty() ? RecordSet.NONE : newest;
     }
 
     @Override
@@ -83,87 +79,52 @@ public final class MemberRecords implements RecordSets {
 
     @Override
     public boolean pack(RecordSet set, int bound, long peer, Out to) {
-        if (!walk.collect(set, null, bound)) {
+        boolean isOpen = !set.isEmpty();
+        if (isOpen && !walk.collect(set, null, bound)) {
             return false;
         }
-        tellSaves(peer, to);
-        walk.appendTo(to);
-        flushIfLarge();
+        homeSaves.tell(peer, local, to);
+        if (isOpen) {
+            to.raw(walk.found().array(), 0, walk.found().size());
+            flushIfLarge();
+        }
         return true;
     }
 
     private void flushIfLarge() {
-        if (walk.bytes() > SMALL_BOUND && local.loop.heldNanos() - nextFlushNanos >= 0) {
+        if (walk.found().size() > SMALL_BOUND) {
             flushNearestHome();
         }
     }
 
     /** That shrinks what the next visitor inherits. A node that only passes the records on would gain nothing by saving them. */
     private void flushNearestHome() {
-        for (CarriedRecord record : walk.records()) {
-            TermLog home = record.liveHome();
-            if (home != null) {
-                home.hurry(record.stamp);
-                nextFlushNanos = local.loop.heldNanos() + UNAWAITED_FLUSH_GAP_NANOS;
-                return;
-            }
-        }
-    }
-
-    void tellSaves(long peer, Out set) {
-        long now = local.loop.heldNanos();
-        if (homeSaves.hasNews(now) && local.isNode(peer)) {
-            homeSaves.tell(peer, now, set);
+        SetWalk.AtHome record = local.loop.heldNanos() - nextFlushNanos >= 0 ? walk.firstAtHome(0) : null;
+        if (record != null) {
+            record.log().hurry(record.stamp());
+            nextFlushNanos = local.loop.heldNanos() + UNAWAITED_FLUSH_GAP_NANOS;
         }
     }
 
     @Override
     public RecordSet arrive(byte[] set) {
-        return set.length == 0 ? RecordSet.NONE : takeIn(set);
-    }
-
-    private RecordSet takeIn(byte[] set) {
         counts.carriedBytes += set.length;
-        homeSaves.hear(set);
-        boolean hasNews = false;
+        int start = homeSaves.hear(set);
         long highestRound = 0;
-        int count = 0;
-        for (cursor.over(set); cursor.next(); ) {
-            highestRound = Math.max(highestRound, cursor.round());
-            if (homeSaves.covers(cursor.shard(), cursor.stamp())) {
-                continue;
-            }
-            CarriedRecord record = cache.find(cursor.shard(), cursor.stamp(), cursor.round());
-            if (record == null) {
-                record = unlessSavedAtHome(cursor);
-                hasNews |= record != null;
-            }
-            if (record != null && record.visit != RecordSet.SAVED) {
-                arrived = count < arrived.length ? arrived : Arrays.copyOf(arrived, 2 * count);
-                arrived[count++] = record;
-            }
+        for (int at = start; at < set.length; ) {
+            int end = Records.end(set, at, set.length);
+            highestRound = Math.max(highestRound, Records.round(set, at));
+            at = end;
         }
-        if (count == 0) {
+        // A record that is known to be saved as a guest has been here before, and is remembered.
+        if (known.areSaved(set, start)) {
             return RecordSet.NONE;
         }
         Remembered.Round round = remembered.round(highestRound);
-        if (hasNews) {
-            round.add(set);
-        }
-        RecordSet link = RecordSet.arrival(round, Arrays.copyOf(arrived, count));
+        round.add(set);
+        RecordSet link = RecordSet.arrival(round, set, start);
         remembered.watch(link);
         return link;
-    }
-
-    private @Nullable CarriedRecord unlessSavedAtHome(Records at) {
-        TermLog log = logs.of(at.shard());
-        TermLog home = log != null && log.term == Stamp.term(at.stamp()) ? log : null;
-        if (walk.horizon().hasPassed(at.shard(), at.round()) || (home != null && at.stamp() <= home.saved())) {
-            return null;
-        }
-        var record = new CarriedRecord(at.shard(), at.stamp(), at.round(), home, at.array(), at.offset(), at.length());
-        cache.add(record);
-        return record;
     }
 
     @Override
@@ -172,19 +133,28 @@ public final class MemberRecords implements RecordSets {
     }
 
     @Override
-    public RecordSet wrote(int shard, Ref ref, long stamp, RecordSet followed) {
+    public long lastOf(int shard, Ref ref) {
         TermLog log = Objects.requireNonNull(logs.of(shard));
-        Shards shards = local.shards();
-        OwnRecord previous = log.newestOf(ref);
-        long round = local.membership.round();
-        byte[] bytes = shards.lastRecord(previous == null ? log.saved() : previous.stamp, round);
-        var record = new OwnRecord(log, ref, stamp, round, bytes, shards.lastRest());
-        record.link = RecordSet.write(
-                remembered.round(round), record, followed, previous == null ? RecordSet.NONE : previous.link);
-        log.wrote(record);
-        cache.add(record);
-        counts.ownBytes += record.length;
-        return record.link;
+        OwnWrite previous = log.newestOf(ref);
+        return previous == null ? log.saved() : previous.stamp;
+    }
+
+    @Override
+    public RecordSet wrote(Ref ref, byte[] record, byte @Nullable [] value, RecordSet followed) {
+        TermLog log = Objects.requireNonNull(logs.of(Records.shard(record, 0)));
+        OwnWrite previous = log.newestOf(ref);
+        int length = Records.length(record, 0);
+        var write = new OwnWrite(
+                log,
+                ref.hash(),
+                remembered.round(Records.round(record, 0)),
+                record,
+                length > record.length && value != null ? value : Bytes.NONE,
+                followed,
+                previous == null || previous == followed || previous.isEmpty() ? null : previous);
+        log.wrote(write);
+        counts.ownBytes += length;
+        return write;
     }
 
     @Override
@@ -194,8 +164,8 @@ public final class MemberRecords implements RecordSets {
 
     @Override
     public void whenSavedAtHome(int shard, long stamp, BooleanConsumer saved) {
-        TermLog log = logs.of(shard);
-        if (log != null && log.term == Stamp.term(stamp)) {
+        TermLog log = logs.homeOf(shard, stamp);
+        if (log != null) {
             log.whenSaved(stamp, saved);
         } else {
             local.loop.execute(() -> saved.accept(false));
@@ -211,7 +181,7 @@ public final class MemberRecords implements RecordSets {
 
     /** See {@link Shards.Listener#read}. */
     public void read(int shard, List<byte[]> guests) {
-        logs.add(new TermLog(local, shard, walk));
+        logs.add(new TermLog(local, logs.nextId(), shard, walk, known));
         guests.forEach(set -> remembered.round(Remembered.highestRound(set)).addSaved(set));
         rescue.foundInLog(guests);
         rescue.reviewSoon();
@@ -221,9 +191,7 @@ public final class MemberRecords implements RecordSets {
     /** See {@link Shards.Listener#saved}. */
     public void saved(int shard) {
         TermLog log = Objects.requireNonNull(logs.of(shard));
-        int unsaved = log.unsaved().size();
-        log.advance();
-        if (log.unsaved().size() < unsaved) {
+        if (log.advance()) {
             homeSaves.saved(shard, log.saved(), local.loop.heldNanos());
         }
     }
@@ -231,16 +199,14 @@ public final class MemberRecords implements RecordSets {
     /** See {@link Shards.Listener#ended}. The records that the log has not saved become like any that have arrived. */
     public void ended(int shard) {
         TermLog log = Objects.requireNonNull(logs.of(shard));
-        if (!log.unsaved().isEmpty()) {
-            walk.collectWithAncestors(log.unsaved());
+        List<OwnWrite> unsaved = log.unsaved();
+        if (!unsaved.isEmpty()) {
+            walk.collectWithAncestors(unsaved);
             byte[] set = walk.encode();
             remembered.round(walk.highestRound()).add(set);
             rescue.leftByTerm(set);
             fenceSaves.ending(log);
-            log.unsaved().stream()
-                    .map(record -> record.link)
-                    .filter(link -> !link.isEmpty())
-                    .forEach(remembered::watch);
+            unsaved.stream().filter(link -> !link.isEmpty()).forEach(remembered::watch);
         }
         logs.remove(log);
         log.end();
@@ -256,14 +222,10 @@ public final class MemberRecords implements RecordSets {
     /** A horizon passes lost records too, so an incarnation must never use one from after its eviction. */
     public void horizonMoved() {
         if (local.expelled() == null) {
-            walk.use(local.membership.horizon());
-            arrived = new CarriedRecord[ROOM];
-            cursor.over(Bytes.NONE);
-            remembered.forgetBehind(walk.horizon());
-            if (remembered.isEmpty()) {
-                cache.clear();
-            }
-            if (!walk.horizon().excepted().isEmpty() && keeper.hasReadyLog()) {
+            known.use(local.membership.horizon());
+            walk.tidy();
+            remembered.forgetBehindHorizon();
+            if (!known.horizon().excepted().isEmpty() && keeper.hasReadyLog()) {
                 saveOverdue();
             }
         }
@@ -276,10 +238,11 @@ public final class MemberRecords implements RecordSets {
     private void saveOverdue() {
         remembered.forEachOverdue(this::shorten);
         for (TermLog log : logs.all()) {
-            if (walk.horizon().excepted().contains(log.shard)) {
+            if (known.horizon().excepted().contains(log.shard)) {
                 log.unsaved().stream()
-                        .takeWhile(record -> record.round < walk.horizon().round())
-                        .forEach(record -> shorten(record.link));
+                        .takeWhile(
+                                write -> write.roundNumber() < known.horizon().round())
+                        .forEach(this::shorten);
             }
         }
     }

@@ -1,5 +1,6 @@
 package dev.weft.thread.records;
 
+import dev.weft.wire.Bytes;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -12,13 +13,13 @@ import org.jspecify.annotations.Nullable;
  * <p>Every link is emptied in the end, by its {@link TermLog} or by {@link Remembered}. So an idle holder keeps nothing but that
  * one link in the heap. All but {@link #isEmpty} runs under the loop lock.
  */
-public final class RecordSet {
-    /** In place of a walk's number, it says that a link or a record is saved. */
+public sealed class RecordSet permits OwnWrite {
+    /** In place of a walk's number, it says that a link is saved. */
     static final long SAVED = Long.MAX_VALUE;
 
-    private static final CarriedRecord[] NO_RECORDS = {};
+    ;
 
-    public static final RecordSet NONE = new RecordSet(null, NO_RECORDS, null, null, false);
+    public static final RecordSet NONE = new RecordSet(null, Bytes.NONE, null, null);
 
     /** A thread that only reads could add unions for as long as one record is open. A chain this long starts a save. */
     private static final int LONG_CHAIN = 64;
@@ -30,8 +31,12 @@ public final class RecordSet {
     /** The number of the last {@link SetWalk} that came here, or {@link #SAVED}. */
     long visit;
 
-    CarriedRecord[] records;
+    /** Its own records are these bytes from {@link #start} on. They never change, and no object is made of any. */
+    byte[] records;
 
+    int start;
+
+    /** An arrival has neither link. A write has the second only if that is open. */
     @Nullable
     RecordSet first;
 
@@ -45,45 +50,39 @@ public final class RecordSet {
     /** The set is saved once the horizon has passed this round for every shard. */
     private Remembered.@Nullable Round round;
 
-    private final boolean isWrite;
     private byte unionsInARow;
 
-    private RecordSet(
-            Remembered.@Nullable Round round,
-            CarriedRecord[] records,
-            @Nullable RecordSet first,
-            @Nullable RecordSet second,
-            boolean isWrite) {
+    RecordSet(Remembered.@Nullable Round round, byte[] records, @Nullable RecordSet first, @Nullable RecordSet second) {
         this.round = round;
         this.records = records;
         this.first = first;
         this.second = second;
-        this.isWrite = isWrite;
     }
 
-    static RecordSet arrival(Remembered.Round highest, CarriedRecord[] records) {
-        return new RecordSet(highest, records, null, null, false);
-    }
-
-    /** The record's home has both sets before the record. */
-    static RecordSet write(Remembered.Round round, CarriedRecord record, RecordSet followed, RecordSet ofKey) {
-        return new RecordSet(round, new CarriedRecord[] {record}, followed, ofKey, true);
+    static RecordSet arrival(Remembered.Round highest, byte[] set, int start) {
+        RecordSet link = new RecordSet(highest, set, null, null);
+        link.start = start;
+        return link;
     }
 
     /**
      * True is final, and means that all its records are saved. False may be out of date; {@link RecordSets#isSaved} looks
      * harder. It reads one field, and needs no lock.
      */
-    public boolean isEmpty() {
+    public final boolean isEmpty() {
         return visit == SAVED;
     }
 
-    /** It is {@link #NONE} if both are empty, and one of the two if that plainly has the other. */
-    public RecordSet union(RecordSet other) {
+    /** It is one of the two if that plainly has the other, and {@link #NONE} if they are two empty ones. */
+    public final RecordSet union(RecordSet other) {
+        return other == this || (other.visit == SAVED && visit != SAVED) ? this : unionWith(other);
+    }
+
+    private RecordSet unionWith(RecordSet other) {
         if (isEmpty()) {
             return other.isEmpty() ? NONE : other;
         }
-        if (other == this || other.isEmpty() || first == other || second == other) {
+        if (first == other || second == other) {
             return this;
         }
         return other.first == this || other.second == this ? other : join(other);
@@ -91,7 +90,7 @@ public final class RecordSet {
 
     private RecordSet join(RecordSet other) {
         Remembered.Round later = round().number >= other.round().number ? round() : other.round();
-        RecordSet both = new RecordSet(later, NO_RECORDS, this, other, false);
+        RecordSet both = new RecordSet(later, Bytes.NONE, this, other);
         later.memory.watch(both);
         both.unionsInARow = (byte) ((Math.max(unionsInARow, other.unionsInARow) + 1) % LONG_CHAIN);
         if (both.unionsInARow == 0) {
@@ -105,16 +104,11 @@ public final class RecordSet {
         return Objects.requireNonNull(round);
     }
 
-    /** Null unless this is a write that is not empty. */
-    @Nullable
-    CarriedRecord written() {
-        return isWrite && records.length > 0 ? records[0] : null;
-    }
-
     /** All that it stands for is saved. */
     void clear() {
         visit = SAVED;
-        records = NO_RECORDS;
+        records = Bytes.NONE;
+        start = 0;
         first = null;
         second = null;
         keptIn = null;

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 public interface RecordSets {
     /** The bytes of records that a thread takes along without waiting for a save. */
-    int SMALL_BOUND = 1 << 10;
+    int SMALL_BOUND = 1_400;
 
     /** The same for a thread that others queue behind. It also bounds what a write or a loan's message carries. */
     int LARGE_BOUND = 16 << 10;
@@ -51,8 +51,15 @@ public interface RecordSets {
      */
     boolean follow(int shard, RecordSet set, int bound);
 
-    /** Comes straight after that write, and returns the key's new set: its record, its earlier ones, and what it followed. */
-    RecordSet wrote(int shard, Ref ref, long stamp, RecordSet followed);
+    /** What the key's next record comes {@linkplain dev.weft.model.Records#after after}, in a shard that is served here. */
+    long lastOf(int shard, Ref ref);
+
+    /**
+     * Comes straight after a write, and returns the key's new set: its record, its earlier ones, and what it followed.
+     *
+     * @param value the rest of the record, if that is not whole. Both arrays are kept
+     */
+    RecordSet wrote(Ref ref, byte[] record, byte @Nullable [] value, RecordSet followed);
 
     /** Tries logs until one has saved the set, which is then empty, or for {@link #PATIENCE_NANOS}. The callback runs either way. */
     void save(RecordSet set, Runnable whenOver);

@@ -1,6 +1,5 @@
 package dev.weft.thread.records;
 
-import dev.weft.model.Horizon;
 import dev.weft.model.Records;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
@@ -15,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * <p>It also empties the links that no log of this node will save.
  */
 final class Remembered {
-    /** A round with this many links is searched for saved ones, so that memory does not depend on a moving horizon. */
+    /** A round with this many links is searched for saved ones, so that memory does not depend on a moving known.horizon(). */
     private static final int MANY_LINKS = 1 << 16;
 
     /** All that has its newest record in one round. */
@@ -48,16 +47,21 @@ final class Remembered {
 
     final Consumer<RecordSet> onLongChain;
 
+    private final KnownRecords known;
     private final Long2ObjectLinkedOpenHashMap<Round> rounds = new Long2ObjectLinkedOpenHashMap<>();
     private @Nullable Round lastUsed;
-    private Horizon horizon = Horizon.NONE;
 
-    Remembered(Consumer<RecordSet> onLongChain) {
+    Remembered(KnownRecords known, Consumer<RecordSet> onLongChain) {
+        this.known = known;
         this.onLongChain = onLongChain;
     }
 
     Round round(long number) {
-        Round round = lastUsed != null && lastUsed.number == number ? lastUsed : rounds.get(number);
+        return lastUsed != null && lastUsed.number == number ? lastUsed : find(number);
+    }
+
+    private Round find(long number) {
+        Round round = rounds.get(number);
         if (round == null) {
             round = new Round(this, number);
             rounds.put(number, round);
@@ -70,14 +74,14 @@ final class Remembered {
     void watch(RecordSet link) {
         Round round = round(link.round().number);
         if (round.links.size() >= round.linkLimit) {
-            round.links.removeIf(this::clearIfSaved);
-            round.linkLimit = Math.max(MANY_LINKS, 2 * round.links.size());
+            thinOut(round);
         }
         round.links.add(link);
     }
 
-    boolean isEmpty() {
-        return rounds.isEmpty();
+    private void thinOut(Round round) {
+        round.links.removeIf(this::clearIfSaved);
+        round.linkLimit = Math.max(MANY_LINKS, 2 * round.links.size());
     }
 
     List<byte[]> sets() {
@@ -90,22 +94,21 @@ final class Remembered {
                 .toList();
     }
 
-    void forgetBehind(Horizon newest) {
-        horizon = newest;
+    void forgetBehindHorizon() {
         lastUsed = null;
-        rounds.values().removeIf(round -> round.number < horizon.round() && forget(round));
+        rounds.values().removeIf(round -> round.number < known.horizon().round() && forget(round));
     }
 
     /** Shows the visitor the links that are open only because the horizon excepts a shard. */
     void forEachOverdue(Consumer<RecordSet> visitor) {
         rounds.values().stream()
-                .filter(round -> round.number < horizon.round())
+                .filter(round -> round.number < known.horizon().round())
                 .forEach(round -> round.links.forEach(visitor));
     }
 
     /** Returns whether nothing is left of the round. */
     private boolean forget(Round round) {
-        if (horizon.excepted().isEmpty()) {
+        if (known.horizon().excepted().isEmpty()) {
             round.links.forEach(RecordSet::clear);
             return true;
         }
@@ -117,7 +120,7 @@ final class Remembered {
 
     private boolean isPassed(byte[] set) {
         for (Records records = new Records().over(set); records.next(); ) {
-            if (!horizon.hasPassed(records.shard(), records.round())) {
+            if (!known.horizon().hasPassed(records.shard(), records.round())) {
                 return false;
             }
         }
@@ -126,13 +129,8 @@ final class Remembered {
 
     /** It looks no further than the link itself, since those behind it are older and have had their turn. */
     private boolean clearIfSaved(RecordSet link) {
-        if (isOpen(link.first) || isOpen(link.second)) {
+        if (isOpen(link.first) || isOpen(link.second) || !known.areSaved(link.records, link.start)) {
             return false;
-        }
-        for (CarriedRecord record : link.records) {
-            if (!record.isSaved(horizon)) {
-                return false;
-            }
         }
         link.clear();
         return true;

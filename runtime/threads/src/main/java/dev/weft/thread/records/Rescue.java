@@ -64,7 +64,7 @@ final class Rescue {
     private final LocalMember local;
     private final TermLogs logs;
     private final Remembered remembered;
-    private final SetWalk walk;
+    private final KnownRecords known;
     private final KeepRequests requests;
     private final FenceSaves saves;
 
@@ -92,13 +92,13 @@ final class Rescue {
             LocalMember local,
             TermLogs logs,
             Remembered remembered,
-            SetWalk walk,
+            KnownRecords known,
             KeepRequests requests,
             FenceSaves saves) {
         this.local = local;
         this.logs = logs;
         this.remembered = remembered;
-        this.walk = walk;
+        this.known = known;
         this.requests = requests;
         this.saves = saves;
         look = SlicedScan.goingFirst(local.loop, Runnable::run, this::lookEnded);
@@ -210,7 +210,7 @@ final class Rescue {
     }
 
     private boolean isPassed(Records record) {
-        return walk.horizon().hasPassed(record.shard(), record.round());
+        return known.horizon().hasPassed(record.shard(), record.round());
     }
 
     /** A closed shard's primary refuses only in a newer view, which its answer waits for. So trying again at once never spins. */

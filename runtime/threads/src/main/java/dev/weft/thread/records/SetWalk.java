@@ -1,16 +1,16 @@
 package dev.weft.thread.records;
 
-import dev.weft.model.Horizon;
+import dev.weft.model.Records;
+import dev.weft.model.Stamp;
 import dev.weft.wire.Bytes;
 import dev.weft.wire.Out;
-import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Goes through the links of a set, nearest first, and meets each open record once. One instance serves a node, and holds what
- * its last walk found until the next begins.
+ * Goes through the links of a set, nearest first, and copies each open record once. A link's bytes are pruned in one pass. One
+ * instance serves a node, and holds what its last walk found until the next begins.
  */
 final class SetWalk {
     /** A bound that every set is within. */
@@ -20,33 +20,38 @@ final class SetWalk {
     private static final int BYTES_PER_STEP = 2;
 
     private static final int ROOM = 64;
+    private static final int SHORT_CHAIN = 4;
+    private static final int KEPT_BYTES = 16 * RecordSets.LARGE_BOUND;
 
-    private final HomeSaves homeSaves;
-    private Horizon horizon = Horizon.NONE;
+    private final KnownRecords known;
+    private final TermLogs logs;
+    private final MetRecords met = new MetRecords();
     private long number;
     private long steps;
-
     private RecordSet[] links = new RecordSet[ROOM];
     private int linkCount;
-    private CarriedRecord[] found = new CarriedRecord[ROOM];
-    private int foundCount;
-    private long bytes;
+    private boolean mayRepeat;
+
+    private Out found = new Out();
     private long highestRound;
 
-    SetWalk(HomeSaves homeSaves) {
-        this.homeSaves = homeSaves;
+    /** The record that took the last walk over its bound. The stamp is 0 if none did. */
+    private int excessShard;
+
+    private long excessStamp;
+
+    /** A record whose home is a log of this node. */
+    record AtHome(TermLog log, long stamp) {}
+
+    SetWalk(KnownRecords known, TermLogs logs) {
+        this.known = known;
+        this.logs = logs;
     }
 
-    Horizon horizon() {
-        return horizon;
-    }
-
-    /** It also lets go of what earlier walks have left in the arrays. */
-    void use(Horizon newest) {
-        horizon = newest;
+    /** Lets go of what earlier walks have left. */
+    void tidy() {
         links = new RecordSet[ROOM];
-        found = new CarriedRecord[ROOM];
-        begin();
+        found = found.array().length > KEPT_BYTES ? new Out() : found;
     }
 
     /** The links and records that all walks so far have looked at. */
@@ -59,18 +64,20 @@ final class SetWalk {
      * then only some are found.
      */
     boolean collect(RecordSet set, @Nullable TermLog log, int bound) {
-        begin();
-        add(set);
+        beginToCollect(set);
         return run(log, bound, bound == UNBOUNDED ? Long.MAX_VALUE : steps + bound / BYTES_PER_STEP);
     }
 
     /** Finds those records, open or not, and their open ancestors. */
-    void collectWithAncestors(Iterable<OwnRecord> records) {
-        begin();
-        for (OwnRecord record : records) {
-            add(record.link);
-            if (record.link.isEmpty() || isSaved(record)) {
-                take(record);
+    void collectWithAncestors(List<OwnWrite> writes) {
+        beginToCollect(RecordSet.NONE);
+        mayRepeat = true;
+        met.clear();
+        for (OwnWrite write : writes) {
+            add(write);
+            if (write.isEmpty() || known.placeOf(write.records, 0) == KnownRecords.SAVED) {
+                var _ = met.add(write.home.shard, write.stamp);
+                take(write);
             }
         }
         var _ = run(null, UNBOUNDED, Long.MAX_VALUE);
@@ -81,37 +88,20 @@ final class SetWalk {
         if (set.isEmpty()) {
             return true;
         }
-        begin();
-        add(set);
+        beginToCollect(set);
         return run(null, 0, steps + RecordSets.LARGE_BOUND / BYTES_PER_STEP);
     }
 
     /** Empties the set and every link behind it. That happens to a link only once, so it costs no more than making them. */
     void markSaved(RecordSet set) {
-        begin();
-        add(set);
-        emptyAll();
-    }
-
-    /** The same for the records up to that stamp. Their links are cold by now, and one walk lets the cache misses overlap. */
-    void markSaved(ArrayDeque<OwnRecord> records, long lastStamp) {
-        begin();
-        for (OwnRecord record : records) {
-            if (record.stamp > lastStamp) {
-                break;
-            }
-            add(record.link);
+        if (set.isEmpty()) {
+            return;
         }
-        emptyAll();
-    }
-
-    private void emptyAll() {
+        begin(set);
         for (int i = 0; i < linkCount; i++) {
             RecordSet link = links[i];
-            steps += 1 + link.records.length;
-            for (CarriedRecord record : link.records) {
-                record.markSaved();
-            }
+            byte[] records = link.records;
+            steps += 1 + known.setPlace(records, link.start, records.length, KnownRecords.SAVED);
             add(link.first);
             add(link.second);
             link.clear();
@@ -121,17 +111,18 @@ final class SetWalk {
     /** The log of this node that the set was last written to, if that is among its nearest links. */
     @Nullable
     TermLog nearestLog(RecordSet set) {
-        begin();
-        add(set);
+        begin(set);
         for (int i = 0; i < Math.min(linkCount, ROOM); i++) {
             RecordSet link = links[i];
-            if (link.keptIn != null && link.keptIn.isLive() && link.written() == null) {
+            if (link.keptIn != null && link.keptIn.isLive() && !(link instanceof OwnWrite)) {
                 return link.keptIn;
             }
-            for (CarriedRecord record : link.records) {
+            byte[] records = link.records;
+            for (int at = link.start; at < records.length; at += Records.length(records, at)) {
                 steps++;
-                if (record.liveHome() != null && !isSaved(record)) {
-                    return record.home;
+                TermLog home = logs.homeOf(Records.shard(records, at), Records.stamp(records, at));
+                if (home != null && known.placeOf(records, at) != KnownRecords.SAVED) {
+                    return home;
                 }
             }
             add(link.first);
@@ -140,16 +131,30 @@ final class SetWalk {
         return null;
     }
 
-    private boolean isSaved(CarriedRecord record) {
-        return record.isSaved(horizon) || homeSaves.covers(record.shard, record.stamp);
-    }
-
-    private void begin() {
+    private void begin(RecordSet set) {
         number++;
         linkCount = 0;
-        foundCount = 0;
-        bytes = 0;
+        add(set);
+    }
+
+    private void beginToCollect(RecordSet set) {
+        begin(set);
+        found.truncate(0);
         highestRound = 0;
+        excessStamp = 0;
+        mayRepeat = !isChain(set);
+        if (mayRepeat) {
+            met.clear();
+        }
+    }
+
+    /** Whether it is a few writes in a row, after at most one arrival. That came before them, so no record is in two of the links. */
+    private static boolean isChain(RecordSet set) {
+        RecordSet link = set;
+        for (int i = 0; i < SHORT_CHAIN && link.first != null && link.second == null; i++) {
+            link = link.first;
+        }
+        return link.first == null;
     }
 
     private boolean run(@Nullable TermLog log, int bound, long lastStep) {
@@ -158,67 +163,108 @@ final class SetWalk {
             if (++steps > lastStep) {
                 return false;
             }
-            // A write stands for all behind it, since its home has those before it.
-            CarriedRecord written = link.written();
-            if ((log != null && link.keptIn == log)
-                    || (written != null && ((log != null && written.home == log) || isSaved(written)))) {
+            if (log != null && link.keptIn == log) {
                 continue;
             }
-            if (!takeOpen(link.records, log, bound)) {
+            if (link instanceof OwnWrite write) {
+                // A write stands for all behind it, since its home has those before it.
+                int place = write.home == log ? KnownRecords.SAVED : known.placeOf(write.records, 0);
+                if (place == KnownRecords.SAVED) {
+                    continue;
+                }
+                if ((log == null || place != log.id) && !takeWithin(write, bound)) {
+                    return false;
+                }
+            } else if (link.first == null && !takeOpen(link.records, link.start, log, bound)) {
                 return false;
             }
             add(link.first);
             add(link.second);
         }
-        if (log == null && foundCount == 0 && linkCount > 0) {
+        if (log == null && found.size() == 0 && linkCount > 0) {
             markSaved(links[0]);
         }
         return true;
     }
 
-    private boolean takeOpen(CarriedRecord[] records, @Nullable TermLog log, int bound) {
-        steps += records.length;
-        for (CarriedRecord record : records) {
-            if (record.visit < number) {
-                record.visit = number;
-                if (!isSaved(record) && (log == null || (record.keptIn != log && record.home != log))) {
-                    take(record);
-                    if (bytes > bound) {
-                        return false;
-                    }
-                }
-            }
+    private boolean takeWithin(OwnWrite write, int bound) {
+        steps++;
+        if (mayRepeat && !met.add(write.home.shard, write.stamp)) {
+            return true;
         }
+        if (write.length() > bound - found.size()) {
+            excessShard = write.home.shard;
+            excessStamp = write.stamp;
+            return false;
+        }
+        take(write);
         return true;
+    }
+
+    private void take(OwnWrite write) {
+        write.appendTo(found);
+        highestRound = Math.max(highestRound, write.roundNumber());
+    }
+
+    /** Records that stay next to each other are copied together. */
+    private boolean takeOpen(byte[] set, int start, @Nullable TermLog log, int bound) {
+        KnownRecords places = known;
+        int logsPlace = log == null ? KnownRecords.SAVED : log.id;
+        int logsShard = log == null ? -1 : log.shard;
+        int room = bound - found.size();
+        int from = start;
+        int at = start;
+        while (at < set.length) {
+            int length = Records.length(set, at);
+            int shard = Records.shard(set, at);
+            int place = places.placeOf(set, at);
+            steps++;
+            if (place == KnownRecords.SAVED
+                    || place == logsPlace
+                    || (shard == logsShard && log != null && Stamp.term(Records.stamp(set, at)) == log.term)
+                    || (mayRepeat && !met.add(shard, Records.stamp(set, at)))) {
+                copy(set, from, at);
+                from = at + length;
+            } else if (length > room) {
+                copy(set, from, at);
+                excessShard = shard;
+                excessStamp = Records.stamp(set, at);
+                return false;
+            } else {
+                room -= length;
+                highestRound = Math.max(highestRound, Records.round(set, at));
+            }
+            at += length;
+        }
+        copy(set, from, at);
+        return true;
+    }
+
+    private void copy(byte[] set, int from, int to) {
+        if (to > from) {
+            found.raw(set, from, to - from);
+        }
     }
 
     private void add(@Nullable RecordSet link) {
         if (link != null && link.visit < number) {
-            link.visit = number;
-            if (linkCount == links.length) {
-                links = Arrays.copyOf(links, 2 * linkCount);
-            }
-            links[linkCount++] = link;
+            enqueue(link);
         }
     }
 
-    private void take(CarriedRecord record) {
-        if (foundCount == found.length) {
-            found = Arrays.copyOf(found, 2 * foundCount);
+    private void enqueue(RecordSet link) {
+        link.visit = number;
+        if (linkCount == links.length) {
+            links = Arrays.copyOf(links, 2 * linkCount);
         }
-        found[foundCount++] = record;
-        bytes += record.length;
-        highestRound = Math.max(highestRound, record.round);
+        links[linkCount++] = link;
     }
 
     // The rest is about what the last walk found.
 
-    List<CarriedRecord> records() {
-        return Arrays.asList(found).subList(0, foundCount);
-    }
-
-    int bytes() {
-        return Math.toIntExact(bytes);
+    /** The records, as a set. */
+    Out found() {
+        return found;
     }
 
     long highestRound() {
@@ -226,26 +272,20 @@ final class SetWalk {
     }
 
     byte[] encode() {
-        return foundCount == 0 ? Bytes.NONE : encodeInto(new byte[bytes()]);
+        return found.size() == 0 ? Bytes.NONE : found.toBytes();
     }
 
-    void appendTo(Out to) {
-        to.reserve(bytes());
-        copyTo(to.array(), to.size());
-        to.truncate(to.size() + bytes());
-    }
-
-    byte[] encodeInto(byte[] set) {
-        copyTo(set, 0);
-        return set;
-    }
-
-    private void copyTo(byte[] set, int start) {
-        int at = start;
-        for (int i = 0; i < foundCount; i++) {
-            found[i].copyTo(set, at);
-            at += found[i].length;
+    /** The first of them, or else the one that was too many, that is longer than that and has its home here. */
+    @Nullable
+    AtHome firstAtHome(int longerThan) {
+        for (Records records = new Records().over(found.array(), 0, found.size()); records.next(); ) {
+            TermLog home = records.length() > longerThan ? logs.homeOf(records.shard(), records.stamp()) : null;
+            if (home != null) {
+                return new AtHome(home, records.stamp());
+            }
         }
+        TermLog home = excessStamp == 0 ? null : logs.homeOf(excessShard, excessStamp);
+        return home == null ? null : new AtHome(home, excessStamp);
     }
 
     /** The log has been given them, so it has the whole set. */
@@ -253,8 +293,6 @@ final class SetWalk {
         for (int i = 0; i < linkCount; i++) {
             links[i].keptIn = log;
         }
-        for (int i = 0; i < foundCount; i++) {
-            found[i].keptIn = log;
-        }
+        var _ = known.setPlace(found.array(), 0, found.size(), log.id);
     }
 }

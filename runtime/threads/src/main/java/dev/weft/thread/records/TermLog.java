@@ -4,9 +4,6 @@ import dev.weft.model.Ref;
 import dev.weft.replication.Shards;
 import dev.weft.thread.base.LocalMember;
 import it.unimi.dsi.fastutil.booleans.BooleanConsumer;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.ArrayDeque;
-import java.util.Collection;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.function.Predicate;
@@ -26,6 +23,9 @@ final class TermLog {
         }
     }
 
+    /** Names it in {@link KnownRecords}. */
+    final int id;
+
     final int shard;
     final int term;
     final int generation;
@@ -33,13 +33,9 @@ final class TermLog {
     private final LocalMember local;
     private final Shards shards;
     private final SetWalk walk;
+    private final KnownRecords known;
 
-    /** Its own records that it has not saved, oldest first. */
-    private final ArrayDeque<OwnRecord> unsaved = new ArrayDeque<>();
-
-    /** The newest of them for each key's hash. Keys that share one count as one key, whose records all follow each other. */
-    private final Long2ObjectOpenHashMap<OwnRecord> newestOfKey = new Long2ObjectOpenHashMap<>();
-
+    private final UnsavedWrites unsaved = new UnsavedWrites();
     private final PriorityQueue<Waiter> waiters = new PriorityQueue<>();
     private long waitersSoFar;
     private long waitingSinceNanos;
@@ -53,7 +49,9 @@ final class TermLog {
 
     private boolean isLive = true;
 
-    TermLog(LocalMember local, int shard, SetWalk walk) {
+    TermLog(LocalMember local, int id, int shard, SetWalk walk, KnownRecords known) {
+        this.id = id;
+        this.known = known;
         this.local = local;
         this.shard = shard;
         this.walk = walk;
@@ -87,27 +85,24 @@ final class TermLog {
     }
 
     @Nullable
-    OwnRecord newestOf(Ref ref) {
-        return newestOfKey.get(ref.hash());
+    OwnWrite newestOf(Ref ref) {
+        return unsaved.newestOf(ref.hash());
     }
 
-    Collection<OwnRecord> unsaved() {
-        return unsaved;
+    /** Its own records that it has not saved, oldest first. */
+    List<OwnWrite> unsaved() {
+        return unsaved.toList();
     }
 
     /** The round below which this log has saved all of its shard's records. That holds only while the shard is open. */
     long claim() {
-        return unsaved.isEmpty() ? local.membership.round() : unsaved.getFirst().round;
+        OwnWrite oldest = unsaved.oldest();
+        return oldest == null ? local.membership.round() : oldest.roundNumber();
     }
 
-    void wrote(OwnRecord record) {
-        unsaved.add(record);
-        record.isNewestOfKey = true;
-        OwnRecord previous = newestOfKey.put(record.keyHash, record);
-        if (previous != null) {
-            previous.isNewestOfKey = false;
-        }
-        appended = record.stamp;
+    void wrote(OwnWrite write) {
+        unsaved.add(write);
+        appended = write.stamp;
     }
 
     void keep(byte[] guests, int length, long highestRound) {
@@ -154,19 +149,18 @@ final class TermLog {
         }
     }
 
-    void advance() {
+    /** Returns whether it has saved any records of its own. */
+    boolean advance() {
         long now = shards.saved(shard);
         if (now == saved) {
-            return;
+            return false;
         }
         saved = now;
-        walk.markSaved(unsaved, now);
-        while (!unsaved.isEmpty() && unsaved.getFirst().stamp <= now) {
-            OwnRecord record = unsaved.removeFirst();
-            record.markSavedAtHome();
-            if (record.isNewestOfKey) {
-                newestOfKey.remove(record.keyHash);
-            }
+        known.raiseMark(shard, now);
+        boolean hasSavedOwn = false;
+        for (OwnWrite write; (write = unsaved.pollUpTo(now)) != null; hasSavedOwn = true) {
+            walk.markSaved(write);
+            write.savedAtHome();
         }
         while (!waiters.isEmpty() && waiters.element().stamp <= now) {
             waiters.remove().saved.accept(true);
@@ -174,13 +168,14 @@ final class TermLog {
         if (!waiters.isEmpty()) {
             waitingSinceNanos = local.loop.heldNanos();
         }
+        return hasSavedOwn;
     }
 
     /** The waiters are told later, since they will look for another log, and more terms may be about to end. */
     void end() {
         isLive = false;
         unsaved.clear();
-        newestOfKey.clear();
+
         local.loop.execute(() -> {
             while (!waiters.isEmpty()) {
                 waiters.remove().saved.accept(false);

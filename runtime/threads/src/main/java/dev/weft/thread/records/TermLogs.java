@@ -1,5 +1,6 @@
 package dev.weft.thread.records;
 
+import dev.weft.model.Stamp;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -10,6 +11,8 @@ final class TermLogs {
     private final List<TermLog> all = new ArrayList<>();
     private @Nullable TermLog[] byShard = new TermLog[0];
 
+    private int lastId;
+
     List<TermLog> all() {
         return all;
     }
@@ -17,6 +20,18 @@ final class TermLogs {
     @Nullable
     TermLog of(int shard) {
         return shard < byShard.length ? byShard[shard] : null;
+    }
+
+    /** The log that stamped the record, while this node leads it in that term. */
+    @Nullable
+    TermLog homeOf(int shard, long stamp) {
+        TermLog log = of(shard);
+        return log != null && log.term == Stamp.term(stamp) ? log : null;
+    }
+
+    /** A {@link TermLog#id} that no log has had. */
+    int nextId() {
+        return ++lastId;
     }
 
     void add(TermLog log) {

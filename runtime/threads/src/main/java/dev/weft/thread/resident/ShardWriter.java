@@ -1,6 +1,7 @@
 package dev.weft.thread.resident;
 
 import dev.weft.model.Ref;
+import dev.weft.replication.Shards;
 import dev.weft.store.delta.Edits;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.change.StoredValue;
@@ -41,9 +42,10 @@ public final class ShardWriter {
         beforeOlderState = watcher;
     }
 
-    /** Of a shard that is served here. */
+    /** Whether the shard is served here, and writers need not wait. */
     public boolean takesWrites(int shard) {
-        return !local.shards().congested(shard) && !exports.holdsWrites();
+        Shards shards = local.shards();
+        return shards.serves(shard) && !shards.congested(shard) && !exports.holdsWrites();
     }
 
     /** Returns null, and writes nothing, if the followed set is too large to log. That set must then be saved first. */
@@ -62,41 +64,36 @@ public final class ShardWriter {
             return null;
         }
         exports.beforeWrite(shard, ref);
-        return wrote(shard, ref, local.shards().write(shard, ref, value), all);
-    }
-
-    /** As {@link #write}, with a patch of the stored value. */
-    public @Nullable RecordSet patch(int shard, Ref ref, byte[] patch, RecordSet followed) {
-        if (!sets.follow(shard, followed, RecordSets.LARGE_BOUND)) {
-            return null;
-        }
-        exports.beforeWrite(shard, ref);
-        return wrote(shard, ref, local.shards().patch(shard, ref, patch), followed);
+        byte[] record = local.shards().write(shard, ref, value, sets.lastOf(shard, ref), local.membership.round());
+        return wrote(ref, record, value, all);
     }
 
     /** As {@link #write}, for a value that changes in place. The edits are copied. */
     public @Nullable RecordSet edit(int shard, Ref ref, Edits edits, RecordSet followed) {
-        byte[] value = Objects.requireNonNull(local.shards().read(shard, ref)).clone();
-        edits.applyTo(value);
-        return write(shard, ref, value, followed);
+        if (!sets.follow(shard, followed, RecordSets.LARGE_BOUND)) {
+            return null;
+        }
+        exports.beforeWrite(shard, ref);
+        return wrote(ref, local.shards().edit(shard, ref, edits, local.membership.round()), null, followed);
     }
 
     /** Writes a key that also has private writes. The record is whole, since a rescue may bring it back without those. */
     public void put(int shard, Ref ref, byte[] value) {
         exports.beforeWrite(shard, ref);
-        var _ = wrote(shard, ref, local.shards().put(shard, ref, value), RecordSet.NONE);
+        byte[] record = local.shards().put(shard, ref, value, sets.lastOf(shard, ref), local.membership.round());
+        var _ = wrote(ref, record, value, RecordSet.NONE);
     }
 
     /** Makes no record that could be rescued, so it survives only in its own log. No thread may rely on it until that has saved it. */
     public void writePrivately(int shard, Ref ref, byte[] value) {
         var _ = noteFormat(shard, ref, value); // the mark is before it in the same log
         exports.beforeWrite(shard, ref);
-        var _ = local.shards().write(shard, ref, value);
+        local.shards().writePrivately(shard, ref, value);
     }
 
-    private RecordSet wrote(int shard, Ref ref, long stamp, RecordSet followed) {
+    private RecordSet wrote(Ref ref, byte[] record, byte @Nullable [] value, RecordSet followed) {
         onWrite.accept(ref);
-        return sets.wrote(shard, ref, stamp, followed);
+        return sets.wrote(ref, record, value, followed);
     }
 
     /** Returns what the write must follow. An older state must not survive under a mark which says that there are none. */

@@ -2,6 +2,7 @@ package dev.weft.thread.save;
 
 import dev.weft.RefusedError;
 import dev.weft.model.StateDiff;
+import dev.weft.store.delta.Edits;
 import dev.weft.thread.api.Application;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
@@ -58,6 +59,9 @@ public final class Saves {
     final Restorer restorer;
     private final Kind release = new Release();
     private boolean congested;
+
+    /** Used under the loop lock. */
+    private final Edits edits = new Edits();
 
     public Saves(
             LocalMember local,
@@ -457,7 +461,7 @@ public final class Saves {
                 loans.write(resident);
                 return true;
             }
-            if (local.serves(resident.shard) && writer.takesWrites(resident.shard)) {
+            if (writer.takesWrites(resident.shard)) {
                 return append() || (causality.allSaved(segment) && append());
             }
             long now = local.loop.nanoTime();
@@ -475,9 +479,8 @@ public final class Saves {
         /** False if the log lacks too many of the records that this one follows. */
         private boolean append() {
             byte[] before = resident.storedState();
-            byte[] patch = before == null || value == null ? null : StoredValue.patch(before, value);
-            RecordSet record = patch != null
-                    ? writer.patch(resident.shard, resident.ref, patch, resident.deps())
+            RecordSet record = before != null && value != null && edits.between(before, value)
+                    ? writer.edit(resident.shard, resident.ref, edits, resident.deps())
                     : writer.write(resident.shard, resident.ref, storedForm(), resident.deps());
             if (record == null) {
                 return false;

@@ -69,28 +69,51 @@ class CarryingTest {
 
     private byte[] newsForTwo() {
         Out news = new Out();
-        one.sets.tellSaves(two.self(), news);
+        assertThat(one.sets.pack(NONE, 0, two.self(), news)).isTrue();
         return news.toBytes();
     }
 
     @Test
     void aSaveInALaterTermSaysNothingOfAnEarlierOne() {
-        HomeSaves primary = new HomeSaves();
-        HomeSaves other = new HomeSaves();
+        HomeSaves primary = new HomeSaves(new KnownRecords());
+        KnownRecords known = new KnownRecords();
+        HomeSaves other = new HomeSaves(known);
         Out news = new Out();
         primary.saved(7, Stamp.of(2, 5), 0);
-        primary.tell(1, 0, news);
+        primary.write(0, 0, news);
         other.hear(news.toBytes());
 
-        assertThat(other.covers(7, Stamp.of(2, 5))).isTrue();
-        assertThat(other.covers(7, Stamp.of(1, 3))).isFalse();
+        assertThat(covers(known, 7, Stamp.of(2, 5))).isTrue();
+        assertThat(covers(known, 7, Stamp.of(1, 3))).isFalse();
+    }
+
+    private static boolean covers(KnownRecords known, int shard, long stamp) {
+        return known.placeOf(Records.encode(0, shard, stamp, 0, 0, new Out(), 0), 0) == KnownRecords.SAVED;
+    }
+
+    /** There are more of them than slots, so they evict each other. */
+    @Test
+    void aRecordNeverHasThePlaceOfAnother() {
+        KnownRecords known = new KnownRecords();
+        MetRecords met = new MetRecords();
+        for (int i = 1; i < 60_000; i++) {
+            int shard = i % 300 * 219;
+            long stamp = Stamp.of(1 + i % 7, i / 2100);
+            byte[] record = Records.encode(0, shard, stamp, 0, 0, new Out(), 0);
+            assertThat(known.placeOf(record, 0)).isEqualTo(KnownRecords.UNKNOWN);
+            known.setPlace(record, 0, record.length, i);
+            assertThat(known.placeOf(record, 0)).isEqualTo(i);
+            assertThat(met.add(shard, stamp)).isTrue();
+            assertThat(met.add(219, Stamp.of(2, 0))).isFalse();
+        }
     }
 
     @Test
     void notesThatAreLostRepeatedOrLateCoverNothingUnsaved() {
         Random random = new Random(1);
-        HomeSaves primary = new HomeSaves();
-        HomeSaves other = new HomeSaves();
+        HomeSaves primary = new HomeSaves(new KnownRecords());
+        KnownRecords known = new KnownRecords();
+        HomeSaves other = new HomeSaves(known);
         List<byte[]> notes = new ArrayList<>();
         int[][] savedByShardAndTerm = new int[3][102];
         int covered = 0;
@@ -98,12 +121,12 @@ class CarryingTest {
             int shard = random.nextInt(3);
             int term = 1 + step / 50 + random.nextInt(2);
             int saved = savedByShardAndTerm[shard][term];
-            assertThat(other.covers(shard, Stamp.of(term, saved + 1))).isFalse();
-            covered += other.covers(shard, Stamp.of(term, saved)) ? 1 : 0;
+            assertThat(covers(known, shard, Stamp.of(term, saved + 1))).isFalse();
+            covered += covers(known, shard, Stamp.of(term, saved)) ? 1 : 0;
 
             primary.saved(shard, Stamp.of(term, ++savedByShardAndTerm[shard][term]), 0);
             Out note = new Out();
-            primary.tell(random.nextInt(40), 0, note);
+            primary.write(Math.max(0, step - random.nextInt(30)), 0, note);
             notes.add(note.toBytes());
             other.hear(notes.get(Math.max(0, step - random.nextInt(60))));
         }

@@ -27,17 +27,14 @@ final class ToyLogs {
 
     final Map<Integer, Log> logs = new HashMap<>();
 
-    private int lastShard;
-    private byte[] lastChange = Bytes.NONE;
-
     Log of(int shard) {
         return Objects.requireNonNull(logs.get(shard));
     }
 
-    long write(int shard, byte[] change) {
-        lastShard = shard;
-        lastChange = change;
-        return ++of(shard).written;
+    byte[] write(int shard, byte[] change, long after, long round) {
+        int rest = change.length > Bytes.HUGE ? change.length : 0;
+        return Records.encode(
+                0, shard, ++of(shard).written, after, round, Out.holding(rest > 0 ? Bytes.NONE : change), rest);
     }
 
     Shards asShards(ShardMap map) {
@@ -53,8 +50,6 @@ final class ToyLogs {
                     case "hurry" -> hurry(of((int) with[0]));
                     case "keep" ->
                         keep(of((int) with[0]), Arrays.copyOf((byte[]) with[1], (int) with[2]), (long) with[3]);
-                    case "lastRecord" -> lastRecord((long) with[0], (long) with[1]);
-                    case "lastRest" -> lastRest();
                     case "guestBytes" -> 0L;
                     case "room" -> Room.UNLIMITED;
                     default -> throw new UnsupportedOperationException(method.getName());
@@ -72,14 +67,5 @@ final class ToyLogs {
         }
         log.guests.add(set);
         return ++log.written;
-    }
-
-    private byte[] lastRecord(long after, long round) {
-        Out head = Out.holding(lastRest().length == 0 ? lastChange : Bytes.NONE);
-        return Records.encode(lastShard, of(lastShard).written, after, round, head, lastRest().length);
-    }
-
-    private byte[] lastRest() {
-        return lastChange.length > Bytes.HUGE ? lastChange : Bytes.NONE;
     }
 }

@@ -49,7 +49,8 @@ final class ToyNode extends InertMembership implements Links {
     static List<String> names(byte[] set) {
         List<String> names = new ArrayList<>();
         for (Records records = new Records().over(set); records.next(); ) {
-            names.add(new String(set, records.changeOffset(), records.changeLength(), UTF_8).trim());
+            names.add(new String(set, records.offset() + Records.CHANGE, records.length() - Records.CHANGE, UTF_8)
+                    .trim());
         }
         return names;
     }
@@ -65,8 +66,9 @@ final class ToyNode extends InertMembership implements Links {
 
     RecordSet write(int shard, String name, int bytes, RecordSet followed) {
         assertThat(sets.follow(shard, followed, RecordSets.LARGE_BOUND)).isTrue();
-        long stamp = logs.write(shard, Arrays.copyOf(name.getBytes(UTF_8), bytes));
-        return sets.wrote(shard, keyOf(name), stamp, followed);
+        byte[] change = Arrays.copyOf(name.getBytes(UTF_8), bytes);
+        byte[] record = logs.write(shard, change, sets.lastOf(shard, keyOf(name)), round());
+        return sets.wrote(keyOf(name), record, change, followed);
     }
 
     byte[] encode(RecordSet set) {

@@ -22,7 +22,7 @@ record ProcessParts(
     @Nullable
     Frame frame() {
         ThreadSegment segment = segments.get();
-        Frame frame = segment == null ? null : segment.frame();
+        Frame frame = segment == null ? null : segment.runningFrame();
         return frame == null || frame.tasks().isHidden() ? null : frame;
     }
 

@@ -1,5 +1,6 @@
 package dev.weft.sim.bank;
 
+import dev.weft.thread.api.Tails;
 import dev.weft.RefusedError;
 import dev.weft.model.Ref;
 import dev.weft.model.Replaced;
@@ -71,6 +72,11 @@ final class BankApplication implements Invoking, Lifecycle, Encoding, Undoing {
     @Override
     public Object load(Ref ref, byte[] state, Consumer<Object> bind) {
         return isAccount(ref) ? Account.read(state) : rest.lifecycle().load(ref, state, bind);
+    }
+
+    @Override
+    public Tails tails() {
+        return rest.invoking().tails();
     }
 
     @Override

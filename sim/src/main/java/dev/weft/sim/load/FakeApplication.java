@@ -1,5 +1,6 @@
 package dev.weft.sim.load;
 
+import dev.weft.thread.api.Tails;
 import dev.weft.ThreadFailedError;
 import dev.weft.model.Ref;
 import dev.weft.model.Replaced;
@@ -25,10 +26,12 @@ import org.jspecify.annotations.Nullable;
 final class FakeApplication implements Invoking, Lifecycle, Encoding, Undoing {
     private final Workload workload;
     private final Stack stack;
+    private final FakeTails tails;
 
     FakeApplication(Workload workload, Stack stack) {
         this.workload = workload;
         this.stack = stack;
+        this.tails = new FakeTails(workload, stack);
     }
 
     static byte[] request(Step step) {
@@ -57,12 +60,23 @@ final class FakeApplication implements Invoking, Lifecycle, Encoding, Undoing {
         if (!frame.isRewinding()) {
             frame.setCode(step(request));
         }
-        new Interpreter(workload, stack, frame).body((Step) Objects.requireNonNull(frame.code()));
+        Step step = (Step) Objects.requireNonNull(frame.code());
+        new Interpreter(workload, stack, frame).body(step);
+        if (step.hasLeft) {
+            Step last = step.children.getLast();
+            frame.leave(Planner.ref(last.object), request(last), tails.pack(step, frame.segment.member()));
+            return Reply.LEFT.payload();
+        }
         if (frame.isUnwinding()) {
             frame.endUnwinding();
             return Reply.UNWOUND.payload();
         }
         return new byte[0];
+    }
+
+    @Override
+    public Tails tails() {
+        return tails;
     }
 
     @Override

@@ -53,6 +53,9 @@ final class Interpreter {
                 if (!isRewinding()) {
                     poll(step);
                 }
+                if (child == step.children.size() - 1 && !isRewinding() && leaves(step)) {
+                    return;
+                }
                 run(step.children.get(child));
                 if (frame != null && frame.isUnwinding()) {
                     frame.saveLocals(child, 0, 0, null, null);
@@ -73,6 +76,22 @@ final class Interpreter {
         }
     }
 
+    /** Whether the frame ends here, and goes with the step's last call. */
+    private boolean leaves(Step step) {
+        Step last = step.children.getLast();
+        step.hasLeft = step.plan.travels
+                && step.kind == Step.Kind.VISIT
+                && step.handler == Step.Handler.NONE
+                && (last.kind == Step.Kind.CALL || last.kind == Step.Kind.VISIT)
+                && frame != null
+                && canUnwind(frame, last)
+                && frame.canLeave();
+        if (step.hasLeft) {
+            beginEntering(last);
+        }
+        return step.hasLeft;
+    }
+
     private boolean isUnwinding() {
         return frame != null && frame.isUnwinding();
     }
@@ -81,9 +100,10 @@ final class Interpreter {
         return frame != null && frame.isRewinding();
     }
 
-    /** A third of the steps stand for code that the weaver cannot unwind. */
+    /** A third of the steps stand for code that the weaver cannot unwind, and a sixth in a plan that travels. */
     private static boolean canUnwind(Frame frame, Step step) {
-        frame.offerPath(FramePath.FIRST_PATH | ((step.plan.id + step.id) % 3 == 0 ? FramePath.NEEDS_STACK : 0), "step");
+        boolean needsStack = !step.plan.alwaysTravels && (step.plan.id + step.id) % (step.plan.travels ? 6 : 3) == 0;
+        frame.offerPath(FramePath.FIRST_PATH | (needsStack ? FramePath.NEEDS_STACK : 0), "step");
         return frame.canUnwind();
     }
 
@@ -184,9 +204,20 @@ final class Interpreter {
             }
         }
         if (!isUnwinding()) {
-            released(step);
-            observer.returned(step, place);
+            returned(step);
         }
+    }
+
+    /** A tail tells nobody anything, so the calls that have travelled return only here, with the base's. */
+    private void returned(Step step) {
+        if (step.hasLeft) {
+            if (!step.isFinished) {
+                timeline.fail("Travel", step + " has returned, and the rest of its frame has not run");
+            }
+            returned(step.children.getLast());
+        }
+        released(step);
+        observer.returned(step, place);
     }
 
     private void beginEntering(Step step) {

@@ -22,6 +22,12 @@ public final class Plan {
     public boolean succeeded;
     boolean begun;
 
+    /** Whether its frames leave with their last calls, where woven code would. */
+    boolean travels;
+
+    /** A script counts on each of them to. */
+    boolean alwaysTravels;
+
     /** The released writes that the thread has read or made. */
     public Write.@Nullable Seen seen;
 

@@ -58,7 +58,7 @@ final class Planner {
     /** Holds a shipment, and waits at a gate for a permit. */
     void taker(Plan plan, int gate) {
         Step head = wander(plan);
-        Step call = handled((timeline.chance(0.3) ? head.add(Kind.BLOCK, gate) : head).add(Kind.CALL, gate));
+        Step call = handled(relay(timeline.chance(0.3) ? head.add(Kind.BLOCK, gate) : head).add(Kind.CALL, gate));
         if (timeline.chance(0.3)) {
             call.add(Kind.WRITE, gate);
         }
@@ -89,6 +89,22 @@ final class Planner {
         at.add(Kind.INTERRUPT, -1);
     }
 
+    /** In a plan that travels, a few frames that only lead to the next call. Some write first, without the monitor. */
+    private Step relay(Step from) {
+        Step at = from;
+        for (int left = from.plan.travels ? timeline.random.nextInt(-2, 4) : 0; left > 0; left--) {
+            int object = timeline.chance(0.5) ? anyRelay() : timeline.random.nextInt(SHIPMENTS - 2, FIRST_GATE);
+            at = at.add(Kind.VISIT, object);
+            if (object < FIRST_GATE && at.holdOn(object) == null && timeline.chance(0.3)) {
+                at.add(Kind.MARK, object);
+            }
+            if (timeline.chance(0.05)) {
+                at.add(Kind.COMPUTE, -1).nanos = timeline.between(0, 150 * Timeline.MILLI); // it may settle, and go on
+            }
+        }
+        return at;
+    }
+
     private int anyRelay() {
         return OBJECTS + timeline.random.nextInt(RELAYS);
     }
@@ -114,7 +130,7 @@ final class Planner {
         }
         if (lowest < FIRST_GATE && depth > 0) {
             int facility = timeline.random.nextInt(lowest, Math.min(lowest + 4, FIRST_GATE));
-            Step inside = lock(timeline.chance(0.2) ? at.add(Kind.VISIT, anyRelay()) : at, facility);
+            Step inside = lock(relay(timeline.chance(0.2) ? at.add(Kind.VISIT, anyRelay()) : at), facility);
             chain(inside, facility + 1, timeline.random.nextInt(depth));
             if (timeline.chance(0.3)) {
                 callBack(inside);
@@ -152,7 +168,7 @@ final class Planner {
                 holds.add(step);
             }
         }
-        lock(at, timeline.any(holds).object);
+        lock(relay(at), timeline.any(holds).object);
     }
 
     /** Takes the monitor by a method or a block, and reads or writes under it. */

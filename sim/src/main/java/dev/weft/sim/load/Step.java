@@ -60,6 +60,11 @@ public final class Step {
     long nanos;
     Handler handler = Handler.NONE;
 
+    /** On a visit: its frame has ended at its last step, which is a call, and has gone with that; and that tail has run. */
+    boolean hasLeft;
+
+    boolean isFinished;
+
     /** On a hold: its writes that are not yet released. */
     final List<Write> writes = new ArrayList<>();
 

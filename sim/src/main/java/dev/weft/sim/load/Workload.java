@@ -49,6 +49,9 @@ public final class Workload {
     /** New takers bring new notifications, which would make up for a lost one. So only some runs have them all along. */
     private final boolean steadyTakers;
 
+    /** How many versions of the application the nodes have between them. */
+    final int versions;
+
     private int due;
     private int succeeded;
 
@@ -56,6 +59,7 @@ public final class Workload {
         this.timeline = timeline;
         this.observers = new Observers(timeline);
         this.steadyTakers = timeline.chance(0.5);
+        this.versions = timeline.chance(0.2) ? 2 : 1;
         this.planner = new Planner(timeline);
         for (int field = 0; field < 2 * Planner.OBJECTS; field++) {
             writes.add(new Write(field, field, null, null));
@@ -110,6 +114,7 @@ public final class Workload {
             int gate = planner.anyGate();
             for (int i = 0; i < 3; i++) {
                 Plan taker = blank();
+                taker.travels = timeline.chance(0.5);
                 planner.taker(taker, gate);
                 launch(taker);
                 later(i == 0 ? nanos / 2 : GIVE_AGAIN_NANOS, () -> give(gate, taker));
@@ -460,6 +465,7 @@ public final class Workload {
 
     private void newPlan(double brisk) {
         Plan plan = blank();
+        plan.travels = timeline.chance(0.7);
         long life = 10 * Timeline.MILLI;
         if (timeline.chance(brisk)) {
             planner.brisk(plan);
@@ -485,6 +491,7 @@ public final class Workload {
 
     private void probe() {
         Plan plan = blank();
+        plan.travels = timeline.chance(0.7);
         planner.probe(plan);
         launch(plan);
         timeAsProbe(plan);

@@ -8,6 +8,7 @@ import static java.lang.constant.ConstantDescs.CD_float;
 import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_long;
 
+import java.util.stream.Collectors;
 import dev.weft.thread.state.SavedLocals;
 import dev.weft.weave.code.Names;
 import java.lang.classfile.CodeBuilder;
@@ -91,6 +92,16 @@ final class SavedValues {
         return objects.stream()
                 .filter(value -> !(locals.contains(value) && orInSlot.test(value.slot)))
                 .allMatch(value -> ofType.test(((ObjectVerificationTypeInfo) value.type).classSymbol()));
+    }
+
+    /** Which value goes where. */
+    String layout() {
+        return Stream.concat(numbers.stream(), objects.stream())
+                .map(value -> value.slot + ":"
+                        + (value.type instanceof ObjectVerificationTypeInfo object
+                                ? object.classSymbol().descriptorString()
+                                : value.kind()))
+                .collect(Collectors.joining(" "));
     }
 
     int count() {

@@ -92,6 +92,11 @@ public class Progress {
         }
     }
 
+    /** The head has travelled here from a member that had just been paused. The call's base must not take that for a pace either. */
+    public final void passedThawedMember(long now) {
+        calleeThawedNanos = now;
+    }
+
     public final void noteWrite() {
         mayHaveWritten = true;
     }

@@ -1,5 +1,6 @@
 package dev.weft.thread.metrics;
 
+import dev.weft.thread.message.Tail;
 import dev.weft.ThreadFailedError;
 import dev.weft.inspect.CallTime;
 import dev.weft.inspect.Histogram;
@@ -102,7 +103,7 @@ public final class Meters {
         long now = local.loop.heldNanos();
         callTimes.add(now - sinceNanos);
         MethodName method = frame.method();
-        if (method != null) {
+        if (method != null && !frame.hasLeft()) {
             methods.add(
                     method,
                     frame.ref(),
@@ -118,6 +119,20 @@ public final class Meters {
             untilSample = 1 + Math.floorMod(HashCommon.murmurHash3(calls), 2 * SAMPLE - 1);
             called.add(frame.ref(), now);
         }
+    }
+
+    /** A frame that had left its object has ended here. Its call was away for that long. */
+    public void finished(
+            ThreadSegment segment, MethodName method, Tail tail, long sinceNanos, long endNanos, long awayNanos) {
+        methods.add(
+                method,
+                tail.object(),
+                segment.id,
+                sinceNanos,
+                endNanos,
+                tail.onwardNanos() + awayNanos,
+                tail.lockNanos(),
+                tail.waitNanos());
     }
 
     /** The segment joins a monitor's queue or its waiters. */

@@ -207,6 +207,26 @@ public final class ThreadSegment extends SegmentHead {
         return frame;
     }
 
+    /** The frame whose code the thread runs. Tails run in none, even on top of one that they have come back to. Own thread only. */
+    public @Nullable Frame runningFrame() {
+        return frame == null || frame.isCovered ? null : frame;
+    }
+
+    /** Tails are about to run. Gives what {@link #uncover} must get after them. */
+    public @Nullable Frame coverFrame() {
+        Frame below = runningFrame();
+        if (below != null) {
+            below.isCovered = true;
+        }
+        return below;
+    }
+
+    public static void uncover(@Nullable Frame below) {
+        if (below != null) {
+            below.isCovered = false;
+        }
+    }
+
     /** For its own thread, which is loading no object; see {@link FrameMemo}. */
     public void memoiseFrame() {
         isFrameMemoised = true;

@@ -1,5 +1,8 @@
 package dev.weft.thread.tools;
 
+import dev.weft.thread.api.Tails;
+import dev.weft.thread.head.Journey;
+import dev.weft.thread.message.Tail;
 import dev.weft.inspect.Presence;
 import dev.weft.jdk.JdkClass;
 import dev.weft.model.Ref;
@@ -79,21 +82,27 @@ final class StackSections {
     private final List<Presence.Visit> visits = new ArrayList<>();
     private final ArrayDeque<Frame> frames;
     private final ArrayDeque<Outcall> outcalls = new ArrayDeque<>();
+    private final ArrayDeque<Journey> journeys = new ArrayDeque<>();
+    private final Tails tails;
     private final ThreadSegment segment;
 
     private final List<String> lines = new ArrayList<>();
     private String object = "";
 
-    private StackSections(ThreadSegment segment) {
+    private StackSections(ThreadSegment segment, Tails tails) {
+        this.tails = tails;
         this.segment = segment;
         this.frames = framesOf(segment);
         for (Outcall call = segment.outcall(); call != null; call = call.outerOutcall()) {
             outcalls.push(call);
         }
+        for (Journey next = segment.journey(); next != null && segment.death() == null; next = next.outer) {
+            journeys.push(next);
+        }
     }
 
     /** Outermost first. */
-    static List<Presence.Visit> of(ThreadSegment segment) {
+    static List<Presence.Visit> of(ThreadSegment segment, Tails tails) {
         Thread thread = segment.thread();
         if (thread == null && segment.frame() == null && !segment.hasHead()) {
             return List.of();
@@ -101,7 +110,7 @@ final class StackSections {
         List<StackTraceElement> stack = thread == null
                 ? List.of()
                 : Arrays.asList(thread.getStackTrace()).reversed();
-        return new StackSections(segment)
+        return new StackSections(segment, tails)
                 .cut(Stream.concat(unwound(segment).stream(), stack.stream()).toList());
     }
 
@@ -149,6 +158,7 @@ final class StackSections {
         boolean invoking = false;
         boolean forwarding = false;
         String previous = "";
+        addTails();
         for (StackTraceElement element : stack) {
             String type = element.getClassName();
             String method = type + "." + element.getMethodName();
@@ -176,7 +186,7 @@ final class StackSections {
                         && !type.equals(JdkClass.VIRTUAL_THREAD.className())) {
                     invoking = false;
                     forwarding = false;
-                    lines.addFirst(method + "(" + source(element) + ")");
+                    lines.addFirst(line(element));
                 }
             }
             previous = method;
@@ -211,12 +221,32 @@ final class StackSections {
     private void callOut(String calledLine) {
         Outcall call = outcalls.pop();
         end(calledLine, call.target(), call.chainSize());
+        addTails();
+    }
+
+    /** Adds the frames that have come here with a call, if that is next. */
+    private void addTails() {
+        Outcall next = outcalls.peek();
+        if (journeys.isEmpty() || (next != null && next.depth() <= journeys.element().baseDepth)) {
+            return;
+        }
+        for (Tail tail : Tail.readAll(journeys.pop().tails()).reversed()) {
+            List<String> stack =
+                    tails.stackOf(tail.frame()).stream().map(StackSections::line).toList();
+            object = tail.object().toString();
+            stack.stream().skip(1).forEach(lines::add);
+            end(stack.isEmpty() ? "" : stack.getFirst(), 0, next == null ? Integer.MAX_VALUE : next.chainSize());
+        }
     }
 
     private void end(String calledLine, long callee, int progress) {
         visits.add(new Presence.Visit(object, List.copyOf(lines), calledLine, callee, progress));
         lines.clear();
         object = "";
+    }
+
+    private static String line(StackTraceElement element) {
+        return element.getClassName() + "." + element.getMethodName() + "(" + source(element) + ")";
     }
 
     private static String source(StackTraceElement element) {

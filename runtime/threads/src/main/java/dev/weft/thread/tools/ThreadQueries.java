@@ -1,5 +1,6 @@
 package dev.weft.thread.tools;
 
+import dev.weft.thread.api.Application;
 import dev.weft.inspect.Births;
 import dev.weft.inspect.CallTime;
 import dev.weft.inspect.HotObject;
@@ -46,14 +47,16 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ThreadQueries {
     private final Loop loop;
+    private final Application app;
     private final ThreadSegments segments;
     private final Meters meters;
     private final Interrupts interrupts;
     private final Migration migration;
 
     public ThreadQueries(
-            Loop loop, ThreadSegments segments, Meters meters, Interrupts interrupts, Migration migration) {
+            Loop loop, Application app, ThreadSegments segments, Meters meters, Interrupts interrupts, Migration migration) {
         this.loop = loop;
+        this.app = app;
         this.segments = segments;
         this.meters = meters;
         this.interrupts = interrupts;
@@ -254,7 +257,7 @@ public final class ThreadQueries {
         return resident.queueLength() + resident.entrants().bodyWaiters().size();
     }
 
-    private static Presence presence(ThreadSegment segment, boolean withStack) {
+    private Presence presence(ThreadSegment segment, boolean withStack) {
         Death death = segment.death();
         ResidentObject awaited = awaitedBy(segment);
         ThreadSegment ahead = awaited == null ? null : aheadOf(segment, awaited);
@@ -283,7 +286,7 @@ public final class ThreadQueries {
                 segment.transaction() == null ? 0 : segment.transaction().repeats + 1,
                 holds,
                 List.copyOf(others),
-                withStack ? StackSections.of(segment) : List.of());
+                withStack ? StackSections.of(segment, app.invoking().tails()) : List.of());
     }
 
     private static Births.@Nullable Birth birth(ThreadSegment segment) {

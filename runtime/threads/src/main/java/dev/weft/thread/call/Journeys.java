@@ -1,0 +1,174 @@
+package dev.weft.thread.call;
+
+import dev.weft.RefusedError;
+import dev.weft.inspect.MethodName;
+import dev.weft.thread.api.Application;
+import dev.weft.thread.api.Tails;
+import dev.weft.thread.base.Limits;
+import dev.weft.thread.base.LocalMember;
+import dev.weft.thread.call.IncomingCalls.Incoming;
+import dev.weft.thread.head.Journey;
+import dev.weft.thread.message.Op;
+import dev.weft.thread.message.Reply;
+import dev.weft.thread.message.Tail;
+import dev.weft.thread.message.Travel;
+import dev.weft.thread.metrics.Meters;
+import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.ThreadSegment;
+import dev.weft.thread.transaction.Performer;
+import dev.weft.wire.Bytes;
+import dev.weft.wire.Out;
+import java.util.Objects;
+import java.util.concurrent.CancellationException;
+
+/**
+ * What {@link IncomingCalls} does for a call that travels; see {@code docs/internals/travel.md}. A frame that ends at its last call becomes
+ * a {@link Tail} of that call, which takes the place of the frame's own. Whichever member the last of them ends on finishes the tails.
+ */
+public final class Journeys {
+    /** A frame stays where it is if its call has this much of others with it. */
+    private static final int MOST_TAIL_BYTES = 2_048;
+
+    /** A call travels no further while the thread needs this many members that it has passed. */
+    private static final int MOST_PASSED = 32;
+
+    private final LocalMember local;
+    private final Application app;
+    private final HeadMoves heads;
+    private final Settling settling;
+    private final Meters meters;
+    private final Performer ordinaryCalls;
+
+    public Journeys(
+            LocalMember local,
+            Application app,
+            HeadMoves heads,
+            Settling settling,
+            Meters meters,
+            Performer ordinaryCalls) {
+        this.local = local;
+        this.app = app;
+        this.heads = heads;
+        this.settling = settling;
+        this.meters = meters;
+        this.ordinaryCalls = ordinaryCalls;
+    }
+
+    /** For the thread of the call's frame. */
+    static boolean letFrameLeave(Incoming call) {
+        return !call.holds
+                && call.unfinished == null
+                && call.savedAnswer == null
+                && (call.journey == null || call.journey.tails().length < MOST_TAIL_BYTES)
+                && call.depth < Limits.CALL_DEPTH
+                && call.segment.remoteHolds() == null
+                && call.unwinds()
+                && mayTravel(call.segment);
+    }
+
+    /** The protocols of private locks, transactions, loads and parallel streams know only calls that stay with their callees. */
+    private static boolean mayTravel(ThreadSegment segment) {
+        return segment.passed().size() < MOST_PASSED
+                && segment.locks().anchors().length == 0
+                && segment.locks().held() == 0
+                && segment.binding() == 0
+                && segment.transaction() == null
+                && !segment.isInsideLoad();
+    }
+
+    /** A call has travelled here with that hop. Under the lock. */
+    Journey arrived(ThreadSegment segment, Travel travel, long hop) {
+        long now = local.loop.heldNanos();
+        long onTheWay = Math.max(0, local.membership.nanosSince(travel.sentAt(), now));
+        Journey journey = settling.arrived(segment, travel, hop, now - onTheWay - travel.elapsedNanos());
+        segment.setJourney(journey);
+        return journey;
+    }
+
+    /** The call's frame has ended at that time, and the rest of it is in these bytes. Gives the journey that it is now a tail of. */
+    static Journey addTail(Incoming call, byte[] rest, long now) {
+        Journey journey = call.journey;
+        if (journey == null) {
+            journey = new Journey(call.caller, call.depth, call.hop, call.segment.journey(), now, Bytes.NONE);
+            call.segment.setJourney(journey);
+        }
+        Frame frame = Objects.requireNonNull(call.frame);
+        Tail tail = new Tail(
+                call.ref,
+                rest,
+                Math.max(0, now - journey.beganNanos),
+                now - call.foundNanos,
+                frame.onwardNanos(),
+                frame.lockNanos(),
+                frame.waitNanos());
+        Out out = new Out(journey.tails().length + call.ref.bytes().length + rest.length + 64);
+        tail.writeBefore(journey.tails(), out);
+        journey.setTails(out.toBytes());
+        return journey;
+    }
+
+    /** Whether the call, whose owner is another member, may go on to that. Under the lock. */
+    boolean mayGoOn(Incoming call) {
+        return call.attached == null
+                && mayTravel(call.segment)
+                && app.invoking().tails().canFinishOn(call.owner);
+    }
+
+    /** Sends the head on with the call, straight after {@link HeadMoves#mayLeave} has said so. */
+    void goOn(Incoming call, Journey journey) {
+        long now = local.loop.heldNanos();
+        Travel travel = new Travel(
+                journey.base,
+                journey.baseDepth,
+                journey.tails(),
+                Math.max(0, now - journey.beganNanos),
+                local.membership.toLatestClusterTime(now));
+        heads.forward(call, journey.hop, travel);
+    }
+
+    /** The head has taken the call away, to its next member or to its base. Under the lock. */
+    void left(ThreadSegment segment, Journey journey) {
+        settling.left(journey);
+        segment.setJourney(journey.outer);
+    }
+
+    /** Makes the call from here, as any other, while its tails wait on the Java stack. */
+    Reply callAndStay(Incoming call) {
+        Frame below = call.segment.coverFrame();
+        try {
+            return ordinaryCalls.perform(call.segment, Op.INVOKE, call.ref, call.takePayload());
+        } finally {
+            ThreadSegment.uncover(below);
+        }
+    }
+
+    /** Gives the reply to the innermost tail, that one's to the next, and so on. Returns what the base is to get. */
+    Reply finishTails(ThreadSegment segment, Journey journey, Reply reply) {
+        Frame below = segment.coverFrame();
+        try {
+            Tails.Ending ending = app.invoking().tails().answer(segment, outcomeOf(reply));
+            long now = local.loop.nanoTime();
+            for (Tail tail : Tail.readAll(journey.tails())) {
+                long left = journey.beganNanos + tail.leftNanos();
+                long away = now - left;
+                MethodName method = ending.finish(tail.object(), tail.frame());
+                now = local.loop.nanoTime();
+                try (var _ = local.loop.lock()) {
+                    meters.finished(segment, method, tail, left - tail.nanos(), now, away);
+                }
+            }
+            return Reply.done(ending.reply());
+        } finally {
+            ThreadSegment.uncover(below);
+        }
+    }
+
+    /** What {@link Calls} would have thrown in the frame becomes an exception of the callee's. */
+    private byte[] outcomeOf(Reply reply) {
+        return switch (reply.kind()) {
+            case REFUSED -> app.invoking().failure(new RefusedError(reply.text()));
+            case CANCELLED -> app.invoking().failure(new CancellationException(reply.text()));
+            default -> reply.payload();
+        };
+    }
+}

@@ -1,0 +1,70 @@
+package dev.weft.sim.load;
+
+import dev.weft.inspect.MethodName;
+import dev.weft.model.Ref;
+import dev.weft.sim.cluster.Stack;
+import dev.weft.thread.api.Tails;
+import dev.weft.thread.state.ThreadSegment;
+import dev.weft.wire.In;
+import dev.weft.wire.Out;
+import java.util.List;
+
+/**
+ * The frames of one process that leave with their calls. The rest of such a frame does nothing, but check that it runs once, in its turn,
+ * and on its own version of the application. An incarnation's number gives its version.
+ */
+final class FakeTails implements Tails {
+    private static final MethodName METHOD = new MethodName("Thing", "visit");
+
+    private final Workload workload;
+    private final Stack stack;
+
+    FakeTails(Workload workload, Stack stack) {
+        this.workload = workload;
+        this.stack = stack;
+    }
+
+    private long versionOf(long member) {
+        return member % workload.versions;
+    }
+
+    byte[] pack(Step step, long member) {
+        workload.timeline.trace(() -> step + " leaves " + stack);
+        return new Out().varint(step.plan.id).varint(step.id).varint(versionOf(member)).toBytes();
+    }
+
+    @Override
+    public boolean canFinishOn(long member) {
+        return versionOf(member) == versionOf(stack.membership.self());
+    }
+
+    @Override
+    public Ending answer(ThreadSegment segment, byte[] reply) {
+        return new Ending() {
+            @Override
+            public MethodName finish(Ref object, byte[] frame) {
+                In in = new In(frame);
+                Step step = workload.plans.get(in.count()).steps.get(in.count());
+                Step callee = step.children.getLast();
+                if (step.isFinished || (callee.hasLeft && !callee.isFinished) || !object.equals(Planner.ref(step.object))) {
+                    workload.timeline.fail("Travel", "the rest of " + step + " runs out of turn");
+                }
+                if (in.varint() != versionOf(segment.member())) {
+                    workload.timeline.fail("Travel", "the rest of " + step + " runs on another version, on " + stack);
+                }
+                step.isFinished = true;
+                return METHOD;
+            }
+
+            @Override
+            public byte[] reply() {
+                return reply;
+            }
+        };
+    }
+
+    @Override
+    public List<StackTraceElement> stackOf(byte[] frame) {
+        return List.of();
+    }
+}

@@ -1,5 +1,6 @@
 package dev.weft.warmup;
 
+import org.jspecify.annotations.Nullable;
 import dev.weft.LogicalThread;
 import dev.weft.Shared;
 import dev.weft.ThreadFailedError;
@@ -24,6 +25,7 @@ public class Sample {
     private final List<Signal> signals = new ArrayList<>();
     private final long[] counts = new long[4];
     private int waiting;
+    private @Nullable Sample next;
 
     private enum Kind {
         PLAIN
@@ -81,6 +83,7 @@ public class Sample {
                 || api.get(Sample.class, "only").count(0) != 2) {
             throw new IllegalStateException("an interrupted wait went wrong", thrown);
         }
+        api.get(Sample.class, "passing").meet(api.get(Sample.class, "only"));
     }
 
     /** Returns once the thread holds one object's lock and waits in another. */
@@ -107,6 +110,10 @@ public class Sample {
         }
     }
 
+    private synchronized void meet(Sample other) {
+        next = other;
+    }
+
     private synchronized Entry put(Entry entry, Sample other) throws InterruptedException {
         entries.put(entry.text(), entry);
         count(1);
@@ -122,6 +129,14 @@ public class Sample {
         while (!signals.getLast().given) {
             wait(LOOK_MILLIS);
         }
+    }
+
+    /** Leaves with its call, when another member has called it. */
+    @SuppressWarnings("UnusedMethod") // called by name
+    private String pass() {
+        String name = "count " + waiting;
+        long count = Objects.requireNonNull(next).count(0);
+        return name + count;
     }
 
     private synchronized long count(int more) {

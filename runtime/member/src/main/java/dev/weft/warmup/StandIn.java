@@ -1,5 +1,8 @@
 package dev.weft.warmup;
 
+import dev.weft.thread.state.ThreadSegment;
+import dev.weft.inspect.MethodName;
+import dev.weft.thread.api.Tails;
 import dev.weft.ThreadFailedError;
 import dev.weft.model.Ref;
 import dev.weft.model.Replaced;
@@ -26,12 +29,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * The application of a {@link Rehearsal}. Woven code would reach the real member, so this does by hand what woven code does.
  *
- * <p>A thread holds one object's monitor, passes through some more, and waits in the last. A request is the number of hops left, and a
- * body is a counter of one byte.
+ * <p>A thread holds one object's monitor, passes through some more, and waits in the last. Of the frames between, one stays and
+ * the others leave with their calls. A request is the number of hops left, and a body is a counter of one byte.
  */
-final class StandIn implements Invoking, Lifecycle, Encoding, Undoing {
+final class StandIn implements Invoking, Lifecycle, Encoding, Undoing, Tails {
     private static final byte HOPS = 5;
     private static final long COUNTER = 1;
+    private static final int STAYS = 3;
+    private static final MethodName METHOD = new MethodName("weft.stand-in", "pass");
 
     private final Threads threads;
     private final Runnable onWaiting;
@@ -72,12 +77,49 @@ final class StandIn implements Invoking, Lifecycle, Encoding, Undoing {
             count(frame, isSynchronized(frame.ref(), request));
         }
         byte hopsLeft = (Byte) Objects.requireNonNull(frame.code());
+        if (!resumes && hopsLeft > 0 && hopsLeft != STAYS && canLeave(frame)) {
+            frame.leave(anyObject(hopsLeft - 1), new byte[] {(byte) (hopsLeft - 1)}, request);
+            return Reply.LEFT.payload();
+        }
         if (hopsLeft == 0 ? await(frame, resumes) : callOn(frame, hopsLeft - 1, resumes)) {
             return Reply.EMPTY;
         }
         frame.beginUnwinding(List::of);
         frame.endUnwinding();
         return Reply.UNWOUND.payload();
+    }
+
+    private static boolean canLeave(Frame frame) {
+        frame.offerPath(FramePath.FIRST_PATH, null);
+        return frame.canUnwind() && frame.canLeave();
+    }
+
+    @Override
+    public Tails tails() {
+        return this;
+    }
+
+    @Override
+    public boolean canFinishOn(long member) {
+        return true;
+    }
+
+    @Override
+    public Ending answer(ThreadSegment segment, byte[] reply) {
+        return new Unchanged(reply);
+    }
+
+    @Override
+    public List<StackTraceElement> stackOf(byte[] frame) {
+        return List.of();
+    }
+
+    @SuppressWarnings("ArrayRecordComponent") // never compared
+    private record Unchanged(byte[] reply) implements Ending {
+        @Override
+        public MethodName finish(Ref object, byte[] frame) {
+            return METHOD;
+        }
     }
 
     private void count(Frame frame, boolean holdsMonitor) {

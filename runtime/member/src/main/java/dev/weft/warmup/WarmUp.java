@@ -70,6 +70,18 @@ public final class WarmUp implements AutoCloseable {
             api.start(null, () -> sample.getMethod("runOnce", Backend.class).invoke(null, api))
                     .join(LIMIT);
             betweenMembers(cluster.client(), cluster.node(), Ref.of(SAMPLE_CLASS, "remote"));
+            travel(cluster);
+        }
+    }
+
+    /** Only a frame that another member has called can leave its object. */
+    private static void travel(MemoryCluster cluster) {
+        cluster.space().letFramesTravelTo(_ -> false);
+        Ref passing = Ref.of(SAMPLE_CLASS, "passing");
+        String method = SAMPLE_CLASS.replace('.', '/') + ".pass()Ljava/lang/String;";
+        Object result = cluster.space().callFrom(cluster.client(), passing, method);
+        if (!"count 02".equals(result)) {
+            throw new IllegalStateException("a frame that had left gave " + result);
         }
     }
 

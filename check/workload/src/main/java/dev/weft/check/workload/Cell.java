@@ -32,8 +32,12 @@ public class Cell {
     /** What a thread saw of a cell. */
     record View(int cell, long version, long write, boolean own, long first, long[] journal, long clash, long digest) {}
 
-    /** What the rest of a plan brings back, with the last write that it released. */
-    record Trip(List<View> views, long released, boolean sawOwnWrite) {}
+    /** What the rest of a plan brings back, with the last write that it released, and how many {@link Courier}s it has come back through. */
+    record Trip(List<View> views, long released, boolean sawOwnWrite, int couriers) {
+        Trip carried() {
+            return new Trip(views, released, sawOwnWrite, couriers + 1);
+        }
+    }
 
     /**
      * Does a plan from this step on.
@@ -54,7 +58,7 @@ public class Cell {
             if (stop.held()) {
                 Trip rest = onward(route, step, seen, released);
                 rest.views().add(stop.writes() ? close(stop, saw, rest.released()) : view(stop, false));
-                return new Trip(rest.views(), stop.writes() ? write : rest.released(), rest.sawOwnWrite());
+                return new Trip(rest.views(), stop.writes() ? write : rest.released(), rest.sawOwnWrite(), rest.couriers());
             }
             view = stop.writes() ? close(stop, saw, released) : view(stop, false);
         }
@@ -65,10 +69,13 @@ public class Cell {
 
     private Trip onward(Route route, int step, long saw, long released) {
         if (step + 1 < route.stops().size()) {
-            return route.cell(step + 1).visit(route, step + 1, saw, released);
+            int more = route.couriers() - 1;
+            return more < 0
+                    ? route.cell(step + 1).visit(route, step + 1, saw, released)
+                    : route.courier(step + 1, more).carry(route, step + 1, more, saw, released);
         }
         return new Trip(
-                new ArrayList<>(), released, !route.callsBack() || route.cell(0).isHeldBy(route.op()));
+                new ArrayList<>(), released, !route.callsBack() || route.cell(0).isHeldBy(route.op()), 0);
     }
 
     synchronized void open(long op) {

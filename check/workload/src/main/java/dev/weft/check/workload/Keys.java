@@ -28,6 +28,10 @@ record Keys(long seed) {
         return random.ints(count, 0, RELAYS).mapToObj(this::relay).toList();
     }
 
+    Courier courier(int number) {
+        return Weft.get(Courier.class, key(number));
+    }
+
     Account account(Object name) {
         return Weft.get(Account.class, key(name));
     }

@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
-/** Planning chains: 5 to 8 cells, with locks held across the onward call or not, some only read, most calling back. */
+/** Planning chains: 5 to 8 cells, with locks held across the onward call or not, some only read, most calling back. Two in five go by way of {@link Courier}s. */
 final class Plans {
     private Plans() {}
 
@@ -23,10 +23,13 @@ final class Plans {
             boolean writes = first || random.nextInt(8) > 0;
             stops.add(session.stopAt(cell, writes ? Ids.write(op, tier + 1) : 0, first || held));
         }
-        Route route = new Route(op, session.keys, stops, random.nextInt(10) < 6);
+        Route route = new Route(op, session.keys, stops, random.nextInt(10) < 6, Math.max(0, random.nextInt(-2, 3)));
         Event.Ended ended = session.attempt(op, () -> {
             Cell.Trip trip =
                     Weft.start(() -> route.cell(0).visit(route, 0, 0, 0)).join();
+            if (trip.couriers() != route.couriers() * (length - 1)) {
+                throw new IllegalStateException(trip.couriers() + " couriers have counted themselves in " + route);
+            }
             trip.views().forEach(view -> session.record(op, view));
             if (route.callsBack()) {
                 session.record(new Event.Reentered(op, trip.sawOwnWrite(), 0));

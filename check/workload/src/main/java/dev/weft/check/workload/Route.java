@@ -2,8 +2,12 @@ package dev.weft.check.workload;
 
 import java.util.List;
 
-/** One plan. Its cells come from rising tiers, so locks are always taken in the same order. */
-record Route(long op, Keys keys, List<Stop> stops, boolean callsBack) {
+/**
+ * One plan. Its cells come from rising tiers, so locks are always taken in the same order.
+ *
+ * @param couriers how many of those lie between one cell and the next
+ */
+record Route(long op, Keys keys, List<Stop> stops, boolean callsBack, int couriers) {
     /**
      * One visit.
      *
@@ -15,6 +19,11 @@ record Route(long op, Keys keys, List<Stop> stops, boolean callsBack) {
         boolean writes() {
             return write != 0;
         }
+    }
+
+    /** The one on the way to the step's cell that has so many more after it. */
+    Courier courier(int step, int more) {
+        return keys.courier((stops.get(step).cell() * 31 + more * 7) % Keys.RELAYS);
     }
 
     Cell cell(int step) {

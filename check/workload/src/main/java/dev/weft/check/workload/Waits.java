@@ -23,10 +23,12 @@ final class Waits {
     private final long op;
     private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
 
-    private record Await(Booth booth, long op) implements Errand<Boolean> {
+    private record Await(List<Courier> couriers, Booth booth, long op) implements Errand<Boolean> {
         @Override
         public Boolean run(List<String> trail) throws InterruptedException {
-            return booth.await(op, trail);
+            return couriers.isEmpty()
+                    ? booth.await(op, trail)
+                    : couriers.getFirst().await(List.copyOf(couriers.subList(1, couriers.size())), booth, op, trail);
         }
     }
 
@@ -47,9 +49,12 @@ final class Waits {
         Session.Helper answerer = session.help(this::answerLater);
         Event.Ended end = session.attempt(op, () -> {
             List<Relay> relays = session.keys.someRelays(routes.nextInt(3), routes);
-            Await await = new Await(booth(), op);
+            List<Courier> couriers = routes.ints(Math.max(0, routes.nextInt(-3, 3)), 0, Keys.RELAYS)
+                    .mapToObj(session.keys::courier)
+                    .toList();
+            Await await = new Await(couriers, booth(), op);
             Booth outer = session.keys.booth("outer-" + name);
-            session.calls(op, List.of(outer), relays, List.of(booth()));
+            session.calls(op, List.of(outer), relays, List.of(booth()), couriers); // those leave no frame
             if (!Weft.start(() -> outer.holdDuring(await, relays)).join()) {
                 session.record(new Event.WokeSpuriously(op));
             }

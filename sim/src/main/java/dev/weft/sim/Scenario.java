@@ -62,6 +62,14 @@ enum Scenario {
     IDLE_LOCK_LOST(8, scripts -> scripts.rescues().idleLockLost()),
     GUEST_IS_HANDED_OVER(8, scripts -> scripts.rescues().guestIsHandedOver()),
     TIMER_OUTLIVES_ITS_NODE(6, scripts -> scripts.rescues().timerOutlivesItsNode()),
+    PASSED_NODE_LOST(8, scripts -> scripts.travels().passedNodeLost()),
+    HEAD_LOST_UNSETTLED(8, scripts -> scripts.travels().headLostUnsettled()),
+    BASE_FAILS_A_POINTER(8, scripts -> scripts.travels().baseFailsAPointer()),
+    STALE_POINTER(8, scripts -> scripts.travels().stalePointer()),
+    PASSED_LOST_UNSETTLED(8, scripts -> scripts.travels().passedLostUnsettled()),
+    DEATH_FOLLOWS_POINTERS(8, scripts -> scripts.travels().deathFollowsPointers()),
+    CALL_ARRIVES_PAST_A_LOSS(8, scripts -> scripts.travels().callArrivesPastALoss()),
+    SETTLED_COMES_LATE(8, scripts -> scripts.travels().settledComesLate()),
     SHORT_LAPSE(40, Scripts::shortLapse),
     COLD_RETURN(40, Scripts::coldReturn);
 

@@ -72,6 +72,26 @@ class SimulationTest {
         assertPasses(10, Scenario.STUCK_BEFORE_A_LOST_MIDDLE);
     }
 
+    @Test
+    void aThreadOutlivesTheNodesThatItsCallsHavePassed() throws InterruptedException {
+        assertPasses(8, Scenario.PASSED_NODE_LOST);
+        assertPasses(4, Scenario.STALE_POINTER);
+        assertPasses(4, Scenario.SETTLED_COMES_LATE);
+    }
+
+    @Test
+    void aPointerKeepsTheMonitorsOfALostHeadForTheFramesFurtherOut() throws InterruptedException {
+        assertPasses(4, Scenario.HEAD_LOST_UNSETTLED);
+        assertPasses(20, Scenario.BASE_FAILS_A_POINTER);
+    }
+
+    @Test
+    void aHeadThatItsBaseHasNotHeardOfStopsBeforeTheBasesMonitorIsFree() throws InterruptedException {
+        assertPasses(8, Scenario.PASSED_LOST_UNSETTLED);
+        assertPasses(4, Scenario.DEATH_FOLLOWS_POINTERS);
+        assertPasses(12, Scenario.CALL_ARRIVES_PAST_A_LOSS);
+    }
+
     /** history/01 */
     @Test
     void deadWaitersRunTheirHandlersAlone() throws InterruptedException {

@@ -1,5 +1,8 @@
 package dev.weft.sim.cluster;
 
+import java.util.Objects;
+import java.util.HashMap;
+import java.util.Map;
 import dev.weft.link.Links;
 import dev.weft.membership.Membership;
 import dev.weft.sim.world.SimProcess;
@@ -15,6 +18,9 @@ public final class SlowLinks implements Links {
     private final SimProcess process;
     private final Membership membership;
     private final ArrayDeque<Runnable> queued = new ArrayDeque<>();
+
+    /** By sender. */
+    private final Map<Long, ArrayDeque<Runnable>> heldLinks = new HashMap<>();
 
     /** The incarnation whose messages queue, or 0. */
     private long holding;
@@ -39,10 +45,20 @@ public final class SlowLinks implements Links {
         });
     }
 
+    /** The same for only one sender's calls, returns and what follows them. */
+    public Runnable holdThreadsFrom(long sender) {
+        heldLinks.put(sender, new ArrayDeque<>());
+        return () -> process.execute(
+                () -> Objects.requireNonNull(heldLinks.remove(sender)).forEach(Runnable::run));
+    }
+
     @Override
     public void handle(Lane lane, Handler handler) {
         links.handle(lane, (from, message) -> {
-            if (holding == 0 || holding != membership.self()) {
+            ArrayDeque<Runnable> queue = holding != 0 && holding == membership.self()
+                    ? queued
+                    : lane == Lane.THREADS ? heldLinks.get(from) : null;
+            if (queue == null) {
                 handler.receive(from, message);
                 return;
             }
@@ -50,7 +66,7 @@ public final class SlowLinks implements Links {
             int start = message.skip(length);
             In copy = new In(Arrays.copyOfRange(message.array(), start, start + length));
             long self = membership.self();
-            queued.add(() -> {
+            queue.add(() -> {
                 if (membership.self() == self && membership.view().member(from) != null) {
                     handler.receive(from, copy);
                 }

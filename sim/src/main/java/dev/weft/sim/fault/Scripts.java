@@ -57,6 +57,10 @@ public final class Scripts {
         return new StragglerScripts(cluster, faults, workload, this);
     }
 
+    public TravelScripts travels() {
+        return new TravelScripts(cluster, faults, workload, this);
+    }
+
     public ZoneScripts zones() {
         return new ZoneScripts(cluster, faults, workload, this);
     }

@@ -50,7 +50,7 @@ public final class Workload {
     private final boolean steadyTakers;
 
     /** How many versions of the application the nodes have between them. */
-    final int versions;
+    int versions;
 
     private int due;
     private int succeeded;
@@ -85,6 +85,11 @@ public final class Workload {
 
     public void stop() {
         flowing = false;
+    }
+
+    /** Comes before any plan has run. */
+    public void runOneVersion() {
+        versions = 1;
     }
 
     /** From now on, some writes make records that are near or over each bound on a set. */
@@ -532,7 +537,7 @@ public final class Workload {
         launch(plan, timeline.any(origins));
     }
 
-    private void launch(Plan plan, MemberHost origin) {
+    void launch(Plan plan, MemberHost origin) {
         Stack stack = origin.stack();
         if (stack == null || !stack.process.isRunning()) {
             return;

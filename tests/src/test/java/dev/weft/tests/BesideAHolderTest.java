@@ -5,6 +5,7 @@ import static dev.weft.tests.harness.Promises.retrying;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weft.tests.harness.Staying;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashBasedTable;
@@ -1083,6 +1084,7 @@ class BesideAHolderTest {
         private static void stay(Box pause) throws InterruptedException {
             pause.add(1);
             pause.awaitCount(100);
+            Staying.here();
         }
 
         void keepOne() throws InterruptedException {

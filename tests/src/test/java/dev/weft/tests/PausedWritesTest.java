@@ -3,6 +3,7 @@ package dev.weft.tests;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weft.tests.harness.Staying;
 import dev.weft.LogicalThread;
 import dev.weft.RefusedError;
 import dev.weft.Shared;
@@ -58,6 +59,7 @@ class PausedWritesTest {
             other.ping();
             alias.add(number + 1);
             other.ping();
+            Staying.here();
         }
 
         synchronized void spoil() {
@@ -75,6 +77,7 @@ class PausedWritesTest {
             steps.add(1);
             alias.add(1);
             steps.awaitCount(steps.add(1) + 1);
+            Staying.here();
         }
 
         void addAndQueue(Box steps) throws InterruptedException {

@@ -5,6 +5,7 @@ import static dev.weft.tests.harness.Promises.retrying;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weft.tests.harness.Staying;
 import dev.weft.LogicalThread;
 import dev.weft.RefusedError;
 import dev.weft.Shared;
@@ -277,6 +278,7 @@ class RacingWritesTest {
             Order order = find();
             order.ship();
             pause.awaitCount(pause.add(1) + 1);
+            Staying.here();
         }
 
         void await(String gate) {

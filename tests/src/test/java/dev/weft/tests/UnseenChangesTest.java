@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.weft.tests.harness.Staying;
 import com.google.protobuf.Struct;
 import com.google.protobuf.Value;
 import dev.weft.LogicalThread;
@@ -257,6 +258,7 @@ class UnseenChangesTest {
         void readAndStay(Box pause) throws InterruptedException {
             parts.forEach(_ -> {});
             pause.awaitCount(pause.add(1) + 1);
+            Staying.here();
         }
 
         void change(Way way) {

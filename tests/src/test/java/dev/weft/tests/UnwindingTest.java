@@ -7,6 +7,7 @@ import static dev.weft.tests.harness.Promises.startMany;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weft.tests.harness.Staying;
 import dev.weft.LogicalThread;
 import dev.weft.Shared;
 import dev.weft.ThreadFailedError;
@@ -200,6 +201,7 @@ class UnwindingTest {
 
         void callBack(Hop near) {
             near.leaveNote();
+            Staying.here();
         }
 
         void leaveNote() {
@@ -297,7 +299,9 @@ class UnwindingTest {
 
         /** One call, since a dead thread that had brought the gate's unsaved write back could not reach a static in its handlers. */
         long arrivesAndWaits(Box gate) throws InterruptedException {
-            return gate.awaitCount(gate.add(1) + 1);
+            long count = gate.awaitCount(gate.add(1) + 1);
+            Staying.here();
+            return count;
         }
 
         String handled() throws InterruptedException {
@@ -323,6 +327,7 @@ class UnwindingTest {
 
         void callsToSpoil(Hop near) {
             near.dropsTheInnermostLocalsBelow();
+            Staying.here();
         }
 
         void dropsTheInnermostLocalsBelow() {

@@ -5,6 +5,7 @@ import static dev.weft.thread.LoneNode.PEER;
 import static dev.weft.thread.LoneNode.ended;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weft.thread.message.Follow;
 import dev.weft.ThreadFailedError;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.LoneNode.Counter;
@@ -197,10 +198,10 @@ class UnsavedWritesTest {
             ThreadId caller = client.call().thread();
             client.next(Call.class);
             client.hear(new Interrupt(caller, PEER, 1, UNSAVED, Interrupt.Leg.TO_CHAIN));
-            assertThat(client.hasSent(Interrupt.class)).isFalse();
+            assertThat(client.hasSent(Interrupt.class) || client.hasSent(Follow.class)).isFalse();
 
             client.hear(new Interrupt(caller, PEER, 1, Bytes.NONE, Interrupt.Leg.TO_CHAIN));
-            assertThat(client.hasSent(Interrupt.class)).isTrue();
+            assertThat(((Follow) client.next(Follow.class)).inner()).isInstanceOf(Interrupt.class);
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.weft.sim.cluster;
 
+import dev.weft.thread.message.Follow;
 import dev.weft.link.Links;
 import dev.weft.membership.Membership;
 import dev.weft.sim.world.Timeline;
@@ -18,7 +19,8 @@ record CheckedLinks(Links links, Timeline timeline, Membership membership, boole
 
     @Override
     public void send(long to, Lane lane, Writable message) {
-        if (!isNode && message instanceof Interrupt interrupt && interrupt.hasRecords()) {
+        Writable inner = message instanceof Follow follow ? follow.inner() : message;
+        if (!isNode && inner instanceof Interrupt interrupt && interrupt.hasRecords()) {
             timeline.fail("Causality", "client " + membership.self() + " passes on an interrupt's records");
         }
         links.send(to, lane, message);

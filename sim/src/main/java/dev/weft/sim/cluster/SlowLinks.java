@@ -1,5 +1,6 @@
 package dev.weft.sim.cluster;
 
+import dev.weft.thread.message.Follow;
 import java.util.Objects;
 import java.util.HashMap;
 import java.util.Map;
@@ -76,7 +77,7 @@ public final class SlowLinks implements Links {
 
     @Override
     public void send(long to, Lane lane, Writable message) {
-        interruptsSent += message instanceof Interrupt ? 1 : 0;
+        interruptsSent += (message instanceof Follow follow ? follow.inner() : message) instanceof Interrupt ? 1 : 0;
         links.send(to, lane, message);
     }
 

@@ -5,6 +5,7 @@ import static dev.weft.tests.undoing.Undone.outcome;
 import static dev.weft.tests.undoing.Undone.undone;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weft.tests.harness.Staying;
 import dev.weft.LogicalThread;
 import dev.weft.Shared;
 import dev.weft.Weft;
@@ -74,6 +75,7 @@ class BystandersOfAnUndoingTest {
         /** It can be overridden, so its caller keeps its stack. */
         void pause(Box gate) throws InterruptedException {
             gate.awaitCount(gate.add(1) + 1);
+            Staying.here();
         }
     }
 

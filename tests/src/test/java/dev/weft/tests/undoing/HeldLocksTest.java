@@ -7,6 +7,7 @@ import static dev.weft.tests.undoing.Undone.undone;
 import static dev.weft.tests.undoing.Undone.undoneAfter;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weft.tests.harness.Staying;
 import dev.weft.RefusedError;
 import dev.weft.Shared;
 import dev.weft.Weft;
@@ -169,6 +170,7 @@ class HeldLocksTest {
         void lift() throws InterruptedException {
             if (!callsBack) {
                 Turnstile.beside(this).pass();
+            Staying.here();
                 return;
             }
             Yard yard = Weft.get(Yard.class, Weft.keyOf(this));

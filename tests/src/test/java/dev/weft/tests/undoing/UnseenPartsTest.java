@@ -6,6 +6,7 @@ import static dev.weft.tests.undoing.Undone.outcome;
 import static dev.weft.tests.undoing.Undone.undone;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weft.tests.harness.Staying;
 import dev.weft.RefusedError;
 import dev.weft.Shared;
 import dev.weft.Weft;
@@ -65,6 +66,7 @@ class UnseenPartsTest {
     static class Bank {
         void decline() throws InterruptedException {
             Turnstile.beside(this).pass();
+            Staying.here();
             throw new IllegalStateException("declined");
         }
     }

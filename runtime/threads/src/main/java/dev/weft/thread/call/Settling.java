@@ -30,8 +30,8 @@ public final class Settling {
     private static final long LONGEST_NANOS = 500 * Limits.MILLI;
 
     /** To the base: the call of that depth has come to the sender with that hop, past those members. */
-    record Settled(ThreadId thread, int depth, long hop, Passed passed) implements Message {
-        static final int TAG = 76;
+    public record Settled(ThreadId thread, int depth, long hop, Passed passed) implements Message {
+        public static final int TAG = 76;
 
         static Settled read(In in) {
             return new Settled(ThreadId.read(in), in.count(), in.varint(), Passed.read(in));
@@ -49,8 +49,8 @@ public final class Settling {
      *
      * @param reached the depth of the call that it has last followed
      */
-    record Known(ThreadId thread, int depth, long hop, int reached) implements Message {
-        static final int TAG = 77;
+    public record Known(ThreadId thread, int depth, long hop, int reached) implements Message {
+        public static final int TAG = 77;
 
         static Known read(In in) {
             return new Known(ThreadId.read(in), in.count(), in.varint(), in.count());

@@ -2,6 +2,14 @@ package dev.weft.thread.fencing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weft.thread.fencing.PointerMessages.Traced;
+import dev.weft.thread.fencing.PointerMessages.Trace;
+import dev.weft.thread.fencing.PointerMessages.Release;
+import dev.weft.thread.fencing.PointerMessages.Doubt;
+import dev.weft.wire.In;
+import dev.weft.thread.message.Reply;
+import dev.weft.thread.message.Passed;
+import dev.weft.thread.head.Outcall;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.fencing.FencingMessages.Dead;
 import dev.weft.thread.fencing.FencingMessages.Stopped;
@@ -22,9 +30,9 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /**
- * A model of one thread's death, around the product's {@link TerminationEcho} and {@link LostMonitors}. The thread calls, calls back, returns, and enters and
+ * A model of one thread's death, around the product's {@link TerminationEcho}, {@link LostMonitors} and {@link CalleeSearch}. The thread calls, calls back, returns, and enters and
  * leaves monitors on other members. Any member may give up on it or crash at any moment, and views, messages and unwinding
- * take any time. Each seed picks one order of all that.
+ * take any time. In some runs its calls also travel on, and settle. Each seed picks one order of all that.
  *
  * <p>Safety: once a live member frees a monitor, no part of the thread runs on any live member, then or later. The same
  * holds once the barrier frees one that a crashed member had, which it does unless a report lists it. Liveness:
@@ -43,14 +51,25 @@ class TerminationEchoModelTest {
         OUTER_FRAMES,
         LATER_EVICTIONS,
         UNKNOWN_MONITORS,
-        CALLBACK_NOTICE
+        CALLBACK_NOTICE,
+        /** This and the rest are rules of calls that travel. */
+        PASSED_MEMBERS,
+        DOUBTS,
+        LOST_BASES,
+        BASES_LOST_UNSEEN,
+        CALLS_OWN_LINKS,
+        POINTERS_OUT_OF_ORDER;
+
+        boolean isOfTravel() {
+            return compareTo(PASSED_MEMBERS) >= 0;
+        }
     }
 
     @Test
     void monitorsAreFreedOnlyAfterEveryPartHasStoppedAndAlwaysInTheEnd() {
         int frees = 0;
         for (int seed = 0; seed < SEEDS; seed++) {
-            Run run = new Run(seed, Omitted.NOTHING);
+            Run run = new Run(seed, Omitted.NOTHING, false);
             assertThat(run.violation()).as("seed %d", seed).isNull();
             frees += run.freed ? 1 : 0;
         }
@@ -58,15 +77,26 @@ class TerminationEchoModelTest {
     }
 
     @Test
+    void alsoIfCallsTravel() {
+        int traced = 0;
+        for (int seed = 0; seed < 2 * SEEDS; seed++) {
+            Run run = new Run(seed, Omitted.NOTHING, true);
+            assertThat(run.violation()).as("seed %d", seed).isNull();
+            traced += run.hasFollowedAPointer ? 1 : 0;
+        }
+        assertThat(traced).isGreaterThan(SEEDS / 20);
+    }
+
+    @Test
     void aChainOfTwoCallbacksDoesNotStartTheThreadAfresh() {
-        assertThat(new Run(423_694, Omitted.NOTHING).violation()).isNull();
+        assertThat(new Run(423_694, Omitted.NOTHING, false).violation()).isNull();
     }
 
     @Test
     void eachRuleIsNeeded() {
         for (Omitted rule : EnumSet.complementOf(EnumSet.of(Omitted.NOTHING))) {
             int seed = 0;
-            while (seed < 1_000_000 && new Run(seed, rule).violation() == null) {
+            while (seed < 1_000_000 && new Run(seed, rule, rule.isOfTravel()).violation() == null) {
                 seed++;
             }
             assertThat(seed).as("the first seed that fails without %s", rule).isLessThan(1_000_000);
@@ -79,12 +109,38 @@ class TerminationEchoModelTest {
         EXIT
     }
 
-    private record Call(Kind kind, CallChain callChain) {}
+    /** @param base 0 unless it has travelled on */
+    private record Call(Kind kind, CallChain callChain, int depth, long base, int baseDepth, Passed passed) {}
+
+    private record Settled(int depth, long hop, Passed passed) {}
+
+    private record Known(int depth, long hop) {}
+
+    private record Released(int depth, long hop) {}
+
+    /** It is in doubt from the eviction of its next member on. */
+    private static final class ModelPointer {
+        final long base;
+        final Doubt doubt;
+        boolean isInDoubt;
+        boolean locks;
+        int reportable;
+        int baseFence = Integer.MAX_VALUE;
+
+        ModelPointer(long base, Doubt doubt) {
+            this.base = base;
+            this.doubt = doubt;
+        }
+
+        boolean is(int depth, long hop) {
+            return doubt.depth() == depth && doubt.hop() == hop;
+        }
+    }
 
     /** A stuck thread's entry in a report. */
     private record Listing(List<Long> monitors, boolean unknown) {}
 
-    private record Return(long monitor) {}
+    private record Return(long monitor, Passed passed) {}
 
     /** As on the real links, a message waits until its receiver has the view that its sender had. */
     private record Letter(int fence, Object message) {}
@@ -93,9 +149,69 @@ class TerminationEchoModelTest {
     private sealed interface Entry {}
 
     /** The monitor of a method that is not synchronized is 0. */
-    private record Serving(long caller, long monitor) implements Entry {}
+    private record Serving(long caller, long monitor, int depth, int baseDepth, long hop) implements Entry {}
 
-    private record Calling(Kind kind, long callee, int sizeBefore, int size) implements Entry {}
+    private static final class Calling implements Entry, Outcall {
+        final Kind kind;
+        final int sizeBefore;
+        final int size;
+        final int depth;
+        final @Nullable Calling outer;
+        long callee;
+        long hop;
+
+        Calling(Kind kind, int sizeBefore, int size, int depth, @Nullable Calling outer) {
+            this.kind = kind;
+            this.sizeBefore = sizeBefore;
+            this.size = size;
+            this.depth = depth;
+            this.outer = outer;
+        }
+
+        @Override
+        public long target() {
+            return callee;
+        }
+
+        @Override
+        public long hop() {
+            return hop;
+        }
+
+        @Override
+        public void retarget(long member, long later) {
+            callee = member;
+            hop = later;
+        }
+
+        @Override
+        public @Nullable Outcall outerOutcall() {
+            return outer;
+        }
+
+        @Override
+        public int chainSize() {
+            return size;
+        }
+
+        @Override
+        public int depth() {
+            return depth;
+        }
+
+        @Override
+        public boolean enters() {
+            return kind == Kind.ENTER;
+        }
+
+        @Override
+        public @Nullable Reply reply() {
+            return null;
+        }
+
+        @Override
+        public void answer(Reply returned) {}
+    }
 
     private record Block(long holder, int sizeBefore) implements Entry {}
 
@@ -104,6 +220,8 @@ class TerminationEchoModelTest {
         CallChain callChain = new CallChain(1);
         final List<Long> holds = new ArrayList<>();
         boolean head;
+        Passed passed = Passed.NONE;
+        final List<Serving> unsettled = new ArrayList<>();
         long afterEpoch;
         List<Long> monitorsAtDeath = List.of();
 
@@ -112,6 +230,39 @@ class TerminationEchoModelTest {
 
         @Nullable
         LostMonitors lostMonitors;
+
+        @Nullable
+        CalleeSearch search;
+
+        CalleeSearch search() {
+            return Objects.requireNonNull(search);
+        }
+
+        @Nullable
+        Calling outcall() {
+            return stack.stream()
+                    .filter(Calling.class::isInstance)
+                    .map(Calling.class::cast)
+                    .findFirst()
+                    .orElse(null);
+        }
+
+        /** The living thread's call of that depth, if it has not been known to make that hop. */
+        @Nullable
+        Calling callBefore(int depth, long hop) {
+            Calling call = echo == null ? outcall() : null;
+            while (call != null && !(call.depth == depth && call.hop != Outcall.STAYS && call.hop < hop)) {
+                call = call.outer;
+            }
+            return call;
+        }
+
+        int depth() {
+            return stack.stream()
+                    .mapToInt(entry -> entry instanceof Serving serving ? serving.depth : 0)
+                    .max()
+                    .orElse(0);
+        }
 
         LostMonitors lostMonitors() {
             return Objects.requireNonNull(lostMonitors);
@@ -132,11 +283,14 @@ class TerminationEchoModelTest {
         private int stable;
         private long monitors;
         private boolean freed;
+        private final boolean travels;
+        private boolean hasFollowedAPointer;
 
         /** Set once the head has died on a member. From then on its list may stand in for the unknown monitors. */
         private @Nullable List<Long> headsMonitors;
 
-        Run(int seed, Omitted omitted) {
+        Run(int seed, Omitted omitted, boolean travels) {
+            this.travels = travels;
             this.random = new SplittableRandom(seed);
             this.omitted = omitted;
             movesLeft = random.nextInt(1, 25);
@@ -164,7 +318,8 @@ class TerminationEchoModelTest {
                 }
             }
             boolean anyDead = anyLive(member -> member.part != null && member.part.echo != null);
-            return anyDead ? "a dead thread is never fenced" : null;
+            boolean anyDoubt = anyLive(member -> member.pointers.stream().anyMatch(pointer -> pointer.isInDoubt));
+            return anyDead ? "a dead thread is never fenced" : anyDoubt ? "a doubt never ends" : null;
         }
 
         /** An evicted member's list lasts until its eviction is stable. */
@@ -204,7 +359,9 @@ class TerminationEchoModelTest {
             private boolean listedSeen;
             private long reported;
             private @Nullable Listing listing;
+            private @Nullable Listing ownListing;
             private @Nullable Part part;
+            private final List<ModelPointer> pointers = new ArrayList<>();
 
             Member(long self) {
                 this.self = self;
@@ -249,19 +406,32 @@ class TerminationEchoModelTest {
                     addReport(steps, fence, null);
                     return;
                 }
-                if (listing == null) {
+                if (ownListing == null) {
                     addReport(steps, here.afterEpoch, null);
                 }
-                boolean unknown = omitted != Omitted.UNKNOWN_MONITORS
-                        && here.lostMonitors().areUnknown();
-                addReport(steps, fence, new Listing(here.monitorsAtDeath, unknown));
+                addReport(steps, fence, listingOf(here));
             }
 
-            private void addReport(List<Runnable> steps, long epoch, @Nullable Listing listed) {
-                if (epoch > reported || !Objects.equals(listed, listing)) {
+            private Listing listingOf(Part here) {
+                boolean unknown = omitted != Omitted.UNKNOWN_MONITORS
+                        && here.lostMonitors().areUnknown();
+                return new Listing(here.monitorsAtDeath, unknown);
+            }
+
+            /** Adds what the pointers in doubt want to what the part here does. */
+            private void addReport(List<Runnable> steps, long ownEpoch, @Nullable Listing own) {
+                long epoch = pointers.stream()
+                        .filter(pointer -> pointer.isInDoubt && !pointer.locks)
+                        .mapToLong(pointer -> pointer.reportable)
+                        .reduce(ownEpoch, Math::min);
+                Listing listed = pointers.stream().anyMatch(pointer -> pointer.locks)
+                        ? new Listing(own == null ? List.of() : own.monitors, true)
+                        : own;
+                if (epoch > reported || !Objects.equals(listed, listing) || !Objects.equals(own, ownListing)) {
                     steps.add(() -> {
                         reported = Math.max(reported, epoch);
                         listing = listed;
+                        ownListing = own;
                     });
                 }
             }
@@ -278,6 +448,7 @@ class TerminationEchoModelTest {
                     steps.add(this::applyView);
                 }
                 addReports(steps);
+                addTravelSteps(steps);
                 if (here != null && here.echo == null && here.head && movesLeft > 0) {
                     steps.add(() -> move(here));
                 } else if (here != null && here.echo != null && here.runs()) {
@@ -288,6 +459,53 @@ class TerminationEchoModelTest {
                 }
             }
 
+            private void addTravelSteps(List<Runnable> steps) {
+                pointers.stream()
+                        .filter(pointer -> pointer.isInDoubt && !pointer.locks)
+                        .forEach(pointer -> steps.add(() -> pointer.locks = true));
+                Part here = part;
+                if (here != null && here.echo == null && !here.unsettled.isEmpty()) {
+                    steps.add(() -> {
+                        if (random.nextInt(4) == 0) {
+                            Serving call = here.unsettled.removeFirst();
+                            post(call.caller, new Settled(call.baseDepth, call.hop, here.passed));
+                        }
+                    });
+                } else if (here != null && here.echo != null && here.search().hasDoubts()) {
+                    if (!isUnstopped(here) || listingOf(here).equals(ownListing)) {
+                        steps.add(here.search()::releaseDoubts);
+                    }
+                }
+            }
+
+            private void reviewPointers(int before) {
+                pointers.removeIf(pointer -> pointer.baseFence <= stableSeen);
+                for (ModelPointer pointer : List.copyOf(pointers)) {
+                    if (!isGone(pointer.doubt.next()) || omitted == Omitted.DOUBTS) {
+                        continue;
+                    }
+                    boolean mayHaveGoneLater = evictedAt.getOrDefault(pointer.base, 0) > before && fence > before + 1;
+                    boolean outlivesBase = pointer.isInDoubt
+                            ? omitted != Omitted.LOST_BASES
+                            : mayHaveGoneLater && omitted != Omitted.BASES_LOST_UNSEEN;
+                    if (isGone(pointer.base) && !outlivesBase) {
+                        pointers.remove(pointer);
+                    } else if (isGone(pointer.base)) {
+                        pointer.locks = true;
+                        pointer.baseFence = Math.min(pointer.baseFence, fence);
+                    } else if (!pointer.isInDoubt) {
+                        pointer.reportable = before;
+                        post(pointer.base, pointer.doubt);
+                    }
+                    pointer.isInDoubt = true;
+                }
+                pointers.removeIf(pointer -> pointer.baseFence <= stableSeen);
+            }
+
+            private boolean hasPassedALoss(Part here) {
+                return omitted != Omitted.PASSED_MEMBERS && here.passed.find(this::isGone) != 0;
+            }
+
             private void applyView() {
                 Part here = part;
                 int before = fence;
@@ -295,13 +513,15 @@ class TerminationEchoModelTest {
                 stableSeen = stable;
                 listedSeen = anyListing(_ -> true);
                 mustReview = true;
+                reviewPointers(before);
                 if (here != null && here.echo == null) {
                     boolean calleeGone = callees(here).stream().anyMatch(callee -> isGone(callee.member()));
-                    if (calleeGone || names(here.callChain, this::isGone)) {
+                    if (calleeGone || hasPassedALoss(here) || names(here.callChain, this::isGone)) {
                         die(here, true);
                         here.afterEpoch = before;
                     }
                 } else if (here != null && omitted != Omitted.LATER_EVICTIONS) {
+                    here.search().memberLost();
                     boolean wasStopped = !isUnstopped(here);
                     if (here.lostMonitors().askIfNeeded() && wasStopped) {
                         here.afterEpoch = before;
@@ -313,14 +533,19 @@ class TerminationEchoModelTest {
                 movesLeft--;
                 long other = (self + random.nextInt(MEMBERS - 1)) % MEMBERS + 1;
                 int choice = random.nextInt(10);
-                if (choice < 3 && here.stack.peek() instanceof Serving(long caller, long monitor)) {
+                if (travels && choice >= 5 && here.stack.peek() instanceof Serving serving && !isGone(other)) {
                     here.stack.pop();
-                    release(here, monitor);
-                    reply(here, caller, 0);
+                    release(here, serving.monitor);
+                    travelOn(here, serving, other);
+                } else if (choice < 3 && here.stack.peek() instanceof Serving serving) {
+                    here.stack.pop();
+                    here.unsettled.remove(serving);
+                    release(here, serving.monitor);
+                    reply(here, serving.caller, 0);
                 } else if (choice < 3 && here.stack.peek() instanceof Block block) {
                     call(here, Kind.EXIT, block.holder);
                 } else if (!isGone(other)) {
-                    call(here, choice < 6 ? Kind.ENTER : Kind.INVOKE, other);
+                    call(here, choice < (travels ? 4 : 6) ? Kind.ENTER : Kind.INVOKE, other);
                 }
             }
 
@@ -329,13 +554,28 @@ class TerminationEchoModelTest {
                 if (!here.callChain.names(self)) {
                     here.callChain.push(self, 0);
                 }
-                here.stack.push(new Calling(kind, callee, before, here.callChain.size()));
+                Calling call = new Calling(kind, before, here.callChain.size(), here.depth() + 1, here.outcall());
+                call.retarget(callee, travels && kind == Kind.INVOKE ? here.passed.hops : Outcall.STAYS);
+                here.stack.push(call);
                 here.head = false;
+                post(callee, new Call(kind, copy(here.callChain), call.depth, 0, call.depth, here.passed));
+            }
+
+            private void travelOn(Part here, Serving call, long next) {
+                here.unsettled.remove(call);
+                Passed passed = here.passed.leaving(self, call.baseDepth, call.hop);
+                pointers.add(new ModelPointer(
+                        call.caller, new Doubt(THREAD, call.baseDepth, call.hop, next, passed.hops)));
+                post(next, new Call(Kind.INVOKE, copy(here.callChain), call.depth + 1, call.caller, call.baseDepth, passed));
+                leave(here);
+            }
+
+            private static CallChain copy(CallChain callChain) {
                 CallChain copy = new CallChain(1);
-                for (int i = 0; i < here.callChain.size(); i++) {
-                    copy.push(here.callChain.member(i), here.callChain.monitor(i));
+                for (int i = 0; i < callChain.size(); i++) {
+                    copy.push(callChain.member(i), callChain.monitor(i));
                 }
-                post(callee, new Call(kind, copy));
+                return copy;
             }
 
             private long hold(Part here) {
@@ -351,12 +591,17 @@ class TerminationEchoModelTest {
             }
 
             private void reply(Part here, long caller, long monitor) {
+                post(caller, new Return(monitor, here.passed));
+                leave(here);
+            }
+
+            private void leave(Part here) {
                 here.head = false;
+                here.passed = here.passed.outside(here.stack.peek() instanceof Calling call ? call.depth : 0);
                 here.callChain.leave(self, here.stack.peek() instanceof Calling call ? call.size : 0);
                 if (here.stack.isEmpty() && here.holds.isEmpty()) {
                     part = null;
                 }
-                post(caller, new Return(monitor));
             }
 
             void receive(long from, Object message) {
@@ -366,7 +611,22 @@ class TerminationEchoModelTest {
                 }
                 switch (message) {
                     case Call call -> called(from, call);
-                    case Return(long monitor) when here != null && here.echo == null -> returned(here, monitor);
+                    case Return answer when here != null && here.echo == null -> returned(here, answer);
+                    case Settled news when here != null -> settled(here, from, news);
+                    case Known(int depth, long hop) when here != null -> here.passed = here.passed.without(depth, hop);
+                    case Released(int depth, long hop) -> pointers.removeIf(pointer -> pointer.is(depth, hop));
+                    case Release release -> {
+                        In in = new In(release.pointers().toBytes());
+                        var _ = ThreadId.read(in);
+                        receive(from, new Released(in.count(), in.varint()));
+                    }
+                    case Doubt doubt -> judge(from, doubt);
+                    case Trace trace -> follow(trace);
+                    case Traced answer
+                    when here != null && here.echo != null -> {
+                        here.search().answered(from, answer);
+                        mustReview = true;
+                    }
                     case Dead dead when here == null -> TerminationEcho.answerAtOnce(this, from, THREAD, dead.answer());
                     case Dead dead
                     when dead.answer() == Dead.Answer.WHEN_STOPPED_THERE -> {
@@ -382,6 +642,58 @@ class TerminationEchoModelTest {
                 }
             }
 
+            private void settled(Part here, long from, Settled news) {
+                Calling call = here.callBefore(news.depth, news.hop);
+                if (call != null) {
+                    call.retarget(from, news.hop);
+                    post(from, new Known(news.depth, news.hop));
+                    releasePointers(news.passed, news.depth, news.hop);
+                }
+            }
+
+            private void releasePointers(Passed passed, int depth, long beforeHop) {
+                for (int i = 0; i < passed.size(); i++) {
+                    if (passed.depth(i) == depth && passed.hop(i) < beforeHop) {
+                        post(passed.member(i), new Released(depth, passed.hop(i)));
+                    }
+                }
+            }
+
+            private void judge(long from, Doubt doubt) {
+                Part here = part;
+                Calling call = here == null ? null : here.callBefore(doubt.depth(), doubt.nextHop());
+                if (here != null && call != null) {
+                    call.retarget(doubt.next(), doubt.nextHop());
+                    die(here, true);
+                }
+                if (here == null || here.echo == null || !here.search().needs(from, doubt)) {
+                    post(from, doubt.release());
+                    return;
+                }
+                boolean wasStopped = !isUnstopped(here);
+                if (here.lostMonitors().askIfNeeded() && wasStopped) {
+                    here.afterEpoch = fence;
+                }
+                mustReview = true;
+            }
+
+            private void follow(Trace trace) {
+                ModelPointer pointer = pointers.stream()
+                        .filter(it -> it.is(trace.depth(), trace.hop()))
+                        .findFirst()
+                        .orElse(null);
+                if (pointer != null) {
+                    hasFollowedAPointer = true;
+                    Member sender = omitted == Omitted.CALLS_OWN_LINKS ? members.get((int) trace.base() - 1) : this;
+                    sender.post(pointer.doubt.next(), trace.withHop(pointer.doubt.nextHop()));
+                } else if (part != null) {
+                    die(part, false);
+                }
+                if (trace.isFirst() == (pointer != null)) {
+                    post(trace.base(), new Traced(THREAD, trace.depth(), trace.hop(), pointer == null));
+                }
+            }
+
             private void called(long from, Call call) {
                 if ((part != null && part.echo != null) || names(call.callChain, this::isGone)) {
                     return;
@@ -390,8 +702,15 @@ class TerminationEchoModelTest {
                 part = here;
                 here.callChain = call.callChain;
                 here.head = true;
+                Calling outer = here.outcall();
+                here.passed = outer == null ? call.passed : here.passed.afterCallback(call.passed, outer.depth);
+                if (hasPassedALoss(here)) {
+                    here.head = false; // it runs nothing of this call
+                    die(here, true);
+                    return;
+                }
                 switch (call.kind) {
-                    case INVOKE -> here.stack.push(new Serving(from, random.nextBoolean() ? hold(here) : 0));
+                    case INVOKE -> serve(here, call.base == 0 ? from : call.base, call);
                     case ENTER -> reply(here, from, hold(here));
                     case EXIT -> {
                         release(here, here.holds.getLast());
@@ -400,8 +719,27 @@ class TerminationEchoModelTest {
                 }
             }
 
-            private void returned(Part here, long monitor) {
+            private void serve(Part here, long caller, Call call) {
+                if (omitted == Omitted.POINTERS_OUT_OF_ORDER) {
+                    for (int i = 0; i < call.passed.size(); i++) {
+                        if (!here.callChain.names(call.passed.member(i))) {
+                            here.callChain.push(call.passed.member(i), 0);
+                        }
+                    }
+                }
+                Serving serving = new Serving(
+                        caller, random.nextBoolean() ? hold(here) : 0, call.depth, call.baseDepth, call.passed.hops);
+                here.stack.push(serving);
+                if (call.base != 0) {
+                    here.unsettled.add(serving);
+                }
+            }
+
+            private void returned(Part here, Return answer) {
+                long monitor = answer.monitor;
                 Calling call = (Calling) here.stack.pop();
+                here.passed = here.passed.afterReturn(answer.passed);
+                releasePointers(answer.passed, call.depth, Long.MAX_VALUE);
                 here.head = true;
                 here.callChain.truncate(call.kind == Kind.ENTER ? call.size : call.sizeBefore);
                 if (call.kind == Kind.ENTER) {
@@ -414,6 +752,8 @@ class TerminationEchoModelTest {
 
             private TerminationEcho die(Part here, boolean discovered) {
                 if (here.echo == null) {
+                    here.search = new CalleeSearch(
+                            this, listenerFor(here), THREAD, "", here.callChain, here.outcall(), here.head);
                     here.echo = new TerminationEcho(this, THREAD, "");
                     here.afterEpoch = fence;
                     here.echo.begin(here.callChain, callees(here));
@@ -429,6 +769,20 @@ class TerminationEchoModelTest {
                     }
                 }
                 return here.echo;
+            }
+
+            private static CalleeSearch.Listener listenerFor(Part here) {
+                return new CalleeSearch.Listener() {
+                    @Override
+                    public void alsoCalls(long member, boolean isInnermost) {
+                        here.lostMonitors().alsoCalls(member, isInnermost);
+                    }
+
+                    @Override
+                    public void alsoAsk(long member, boolean isCallback) {
+                        var _ = Objects.requireNonNull(here.echo).alsoAsk(member, isCallback);
+                    }
+                };
             }
 
             private List<TerminationEcho.Callee> callees(Part here) {
@@ -451,7 +805,11 @@ class TerminationEchoModelTest {
             private void review(Part here, TerminationEcho echo) {
                 mustReview = false;
                 here.lostMonitors().stoppedHere();
-                if (!isUnstopped(here) && echo.advance(!here.holds.isEmpty() && omitted != Omitted.ORIGINS_ANSWER)) {
+                if (isUnstopped(here)) {
+                    return;
+                }
+                here.search().releaseDoubts();
+                if (here.search().isOver() && echo.advance(!here.holds.isEmpty() && omitted != Omitted.ORIGINS_ANSWER)) {
                     freed |= !here.holds.isEmpty();
                     part = null;
                 }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.weft.tests.harness.Staying;
 import dev.weft.LogicalThread;
 import dev.weft.RefusedError;
 import dev.weft.Retry;
@@ -148,7 +149,9 @@ class ObjectFailoverTest {
             synchronized (this) {
                 recent[visits++ % 16] = visits;
             }
-            return onward.awaitCount(1);
+            long count = onward.awaitCount(1);
+            Staying.here();
+            return count;
         }
 
         synchronized int ask() throws InterruptedException {

@@ -29,7 +29,7 @@ import java.util.SplittableRandom;
  * The messages and syncs of {@code peak}, and nothing else: no objects, locks, threads, encryption, resending or faults.
  * So its CPU and latency are a floor for each way to send and to save. Every node starts its share of the plans.
  *
- * <p>Arguments: HOSTS(comma) PER_HOST SELF tcp|udp none|wait|relay|overlap RATE START_UNIX_S WARM_S TIMED_S DATA_DIR
+ * <p>Arguments: HOSTS(comma) PER_HOST SELF tcp|udp none|wait|relay|overlap|travel RATE START_UNIX_S WARM_S TIMED_S DATA_DIR
  */
 @SuppressWarnings({"NullAway", "NonFinalStaticField"}) // One thread runs one node, whose fields main sets first.
 public final class Floor {
@@ -45,7 +45,7 @@ public final class Floor {
     record Timer(long at, Runnable run) {}
 
     static int self, count, b1, b2, nextId, lazyRecords, unsynced;
-    static boolean udp, lazyArmed;
+    static boolean udp, lazyArmed, travels;
     static String mode;
     static InetSocketAddress[] address;
     static SocketChannel[] link;
@@ -70,7 +70,8 @@ public final class Floor {
         count = hosts.length * perHost;
         self = Integer.parseInt(a[2]);
         udp = a[3].equals("udp");
-        mode = a[4];
+        travels = a[4].equals("travel"); // frames leave with their calls, so a plan returns through no facility
+        mode = travels ? "overlap" : a[4];
         double gap = 1e9 * count / Double.parseDouble(a[5]);
         long start = System.nanoTime() + (Long.parseLong(a[6]) * 1000 - System.currentTimeMillis()) * 1_000_000;
         long from = start + Long.parseLong(a[7]) * 1_000_000_000, to = from + Long.parseLong(a[8]) * 1_000_000_000;
@@ -159,9 +160,10 @@ public final class Floor {
         Arrays.setAll(facilities, Floor::facility);
         List<Integer> steps = new ArrayList<>(List.of(self, shipment));
         for (int f : facilities) steps.add(f | SAVE);
-        if (random.nextInt(10) < 6) steps.addAll(List.of(shipment, facilities[facilities.length - 1]));
+        if (random.nextInt(10) < 6) 
+            steps.addAll(travels ? List.of(shipment) : List.of(shipment, facilities[facilities.length - 1]));
         steps.add(quote | SLEEP);
-        for (int i = facilities.length - 1; i >= 0; i--) steps.add(facilities[i]);
+        for (int i = facilities.length - 1; i >= 0 && !travels; i--) steps.add(facilities[i]);
         steps.addAll(List.of(shipment | SAVE, self));
         started++;
         leave(new Plan(due, 0, 0, steps.stream().mapToInt(i -> i).toArray(), true), 0);

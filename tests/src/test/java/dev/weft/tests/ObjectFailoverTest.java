@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.weft.tests.harness.Staying;
 import dev.weft.LogicalThread;
 import dev.weft.RefusedError;
 import dev.weft.Retry;
@@ -18,6 +17,7 @@ import dev.weft.tests.FailedCallsWritesTest.Stop;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
+import dev.weft.tests.harness.Staying;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;

@@ -3,7 +3,6 @@ package dev.weft.tests;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.weft.tests.harness.Staying;
 import dev.weft.LogicalThread;
 import dev.weft.RefusedError;
 import dev.weft.Shared;
@@ -12,6 +11,7 @@ import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.OnCluster;
 import dev.weft.tests.harness.Promises;
+import dev.weft.tests.harness.Staying;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;

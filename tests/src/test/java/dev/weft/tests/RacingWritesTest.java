@@ -5,7 +5,6 @@ import static dev.weft.tests.harness.Promises.retrying;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.weft.tests.harness.Staying;
 import dev.weft.LogicalThread;
 import dev.weft.RefusedError;
 import dev.weft.Shared;
@@ -15,6 +14,7 @@ import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Faults;
 import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
+import dev.weft.tests.harness.Staying;
 import dev.weft.tests.harness.Strangers;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

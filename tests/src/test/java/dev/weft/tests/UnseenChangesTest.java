@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.weft.tests.harness.Staying;
 import com.google.protobuf.Struct;
 import com.google.protobuf.Value;
 import dev.weft.LogicalThread;
@@ -18,6 +17,7 @@ import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Faults;
 import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
+import dev.weft.tests.harness.Staying;
 import dev.weft.tests.harness.Unwoven;
 import java.io.ObjectOutputStream;
 import java.io.Serializable;

@@ -7,7 +7,6 @@ import static dev.weft.tests.harness.Promises.startMany;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.weft.tests.harness.Staying;
 import dev.weft.LogicalThread;
 import dev.weft.Shared;
 import dev.weft.ThreadFailedError;
@@ -19,6 +18,7 @@ import dev.weft.tests.Indirections.Remote;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Faults;
 import dev.weft.tests.harness.OnCluster;
+import dev.weft.tests.harness.Staying;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.SavedLocals;
 import java.util.ArrayList;

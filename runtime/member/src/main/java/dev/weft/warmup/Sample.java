@@ -1,6 +1,5 @@
 package dev.weft.warmup;
 
-import org.jspecify.annotations.Nullable;
 import dev.weft.LogicalThread;
 import dev.weft.Shared;
 import dev.weft.ThreadFailedError;
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Does once what most applications do. Loaded only by name, from a weaving loader. */
 @Shared

@@ -1,9 +1,7 @@
 package dev.weft.warmup;
 
-import dev.weft.thread.state.ThreadSegment;
-import dev.weft.inspect.MethodName;
-import dev.weft.thread.api.Tails;
 import dev.weft.ThreadFailedError;
+import dev.weft.inspect.MethodName;
 import dev.weft.model.Ref;
 import dev.weft.model.Replaced;
 import dev.weft.model.StateDiff;
@@ -12,12 +10,14 @@ import dev.weft.thread.api.Encoding;
 import dev.weft.thread.api.Invoking;
 import dev.weft.thread.api.Lifecycle;
 import dev.weft.thread.api.Locking;
+import dev.weft.thread.api.Tails;
 import dev.weft.thread.api.Threads;
 import dev.weft.thread.api.Undoing;
 import dev.weft.thread.base.Retention;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FramePath;
+import dev.weft.thread.state.ThreadSegment;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;

@@ -80,7 +80,8 @@ class TravellingCallsTest {
 
     private static boolean holdsUpADrain(LoneNode node) {
         AtomicBoolean holds = new AtomicBoolean();
-        node.underLock(wiring -> holds.set(wiring.threadParts().fencing().pointers.holdUpADrain()));
+        node.underLock(
+                wiring -> holds.set(wiring.threadParts().fencing().pointers.holdUpADrain()));
         return holds.get();
     }
 }

@@ -5,12 +5,12 @@ import static dev.weft.thread.LoneNode.PEER;
 import static dev.weft.thread.LoneNode.ended;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weft.thread.message.Follow;
 import dev.weft.ThreadFailedError;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.LoneNode.Counter;
 import dev.weft.thread.interrupt.InterruptMessages.Raised;
 import dev.weft.thread.message.Call;
+import dev.weft.thread.message.Follow;
 import dev.weft.thread.message.Interrupt;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.state.Frame;
@@ -198,7 +198,8 @@ class UnsavedWritesTest {
             ThreadId caller = client.call().thread();
             client.next(Call.class);
             client.hear(new Interrupt(caller, PEER, 1, UNSAVED, Interrupt.Leg.TO_CHAIN));
-            assertThat(client.hasSent(Interrupt.class) || client.hasSent(Follow.class)).isFalse();
+            assertThat(client.hasSent(Interrupt.class) || client.hasSent(Follow.class))
+                    .isFalse();
 
             client.hear(new Interrupt(caller, PEER, 1, Bytes.NONE, Interrupt.Leg.TO_CHAIN));
             assertThat(((Follow) client.next(Follow.class)).inner()).isInstanceOf(Interrupt.class);

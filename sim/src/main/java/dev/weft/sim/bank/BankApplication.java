@@ -1,6 +1,5 @@
 package dev.weft.sim.bank;
 
-import dev.weft.thread.api.Tails;
 import dev.weft.RefusedError;
 import dev.weft.model.Ref;
 import dev.weft.model.Replaced;
@@ -10,6 +9,7 @@ import dev.weft.thread.api.Application;
 import dev.weft.thread.api.Encoding;
 import dev.weft.thread.api.Invoking;
 import dev.weft.thread.api.Lifecycle;
+import dev.weft.thread.api.Tails;
 import dev.weft.thread.api.Undoing;
 import dev.weft.thread.api.Viewer;
 import dev.weft.thread.base.Retention;

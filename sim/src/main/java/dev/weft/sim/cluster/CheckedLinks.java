@@ -1,9 +1,9 @@
 package dev.weft.sim.cluster;
 
-import dev.weft.thread.message.Follow;
 import dev.weft.link.Links;
 import dev.weft.membership.Membership;
 import dev.weft.sim.world.Timeline;
+import dev.weft.thread.message.Follow;
 import dev.weft.thread.message.Interrupt;
 import dev.weft.wire.Writable;
 

@@ -1,17 +1,17 @@
 package dev.weft.sim.cluster;
 
-import dev.weft.thread.message.Follow;
-import java.util.Objects;
-import java.util.HashMap;
-import java.util.Map;
 import dev.weft.link.Links;
 import dev.weft.membership.Membership;
 import dev.weft.sim.world.SimProcess;
+import dev.weft.thread.message.Follow;
 import dev.weft.thread.message.Interrupt;
 import dev.weft.wire.In;
 import dev.weft.wire.Writable;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 
 /** The thread runtime's links, whose messages can be made to queue as they do on a member that has too much to do. */
 public final class SlowLinks implements Links {

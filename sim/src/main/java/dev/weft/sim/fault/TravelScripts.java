@@ -67,7 +67,11 @@ public final class TravelScripts {
     public void headLostUnsettled() {
         whenCalm(() -> {
             holdBack(last, base, 9 * SECOND);
-            Plan plan = stuckToBase().pass(first, second).lock(last).work(9 * SECOND).start(origin);
+            Plan plan = stuckToBase()
+                    .pass(first, second)
+                    .lock(last)
+                    .work(9 * SECOND)
+                    .start(origin);
             faults.after(300 * MILLI, () -> {
                 kill(last);
                 expectToWait(last);
@@ -88,7 +92,8 @@ public final class TravelScripts {
                 if (timeline.chance(0.7)) {
                     faults.after(timeline.between(500 * MILLI, 3 * SECOND), () -> kill(base));
                 } else {
-                    faults.after(5 * SECOND, () -> scripts.expect(scripts.isServed(last), "Progress", "no barrier ends"));
+                    faults.after(
+                            5 * SECOND, () -> scripts.expect(scripts.isServed(last), "Progress", "no barrier ends"));
                 }
             });
         });
@@ -189,7 +194,10 @@ public final class TravelScripts {
         MemberHost receiver = scripts.owner(to);
         long sender = stack(scripts.owner(from)).membership.self();
         faults.strike(
-                Fault.BACKLOG, List.of(receiver), nanos, () -> stack(receiver).links.holdThreadsFrom(sender));
+                Fault.BACKLOG,
+                List.of(receiver),
+                nanos,
+                () -> stack(receiver).links.holdThreadsFrom(sender));
     }
 
     private void kill(Ref ref) {

@@ -1,6 +1,5 @@
 package dev.weft.sim.load;
 
-import dev.weft.thread.api.Tails;
 import dev.weft.ThreadFailedError;
 import dev.weft.model.Ref;
 import dev.weft.model.Replaced;
@@ -9,6 +8,7 @@ import dev.weft.sim.cluster.Stack;
 import dev.weft.thread.api.Encoding;
 import dev.weft.thread.api.Invoking;
 import dev.weft.thread.api.Lifecycle;
+import dev.weft.thread.api.Tails;
 import dev.weft.thread.api.Undoing;
 import dev.weft.thread.base.Retention;
 import dev.weft.thread.message.Reply;

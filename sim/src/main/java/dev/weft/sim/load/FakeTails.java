@@ -30,7 +30,11 @@ final class FakeTails implements Tails {
 
     byte[] pack(Step step, long member) {
         workload.timeline.trace(() -> step + " leaves " + stack);
-        return new Out().varint(step.plan.id).varint(step.id).varint(versionOf(member)).toBytes();
+        return new Out()
+                .varint(step.plan.id)
+                .varint(step.id)
+                .varint(versionOf(member))
+                .toBytes();
     }
 
     @Override
@@ -46,7 +50,9 @@ final class FakeTails implements Tails {
                 In in = new In(frame);
                 Step step = workload.plans.get(in.count()).steps.get(in.count());
                 Step callee = step.children.getLast();
-                if (step.isFinished || (callee.hasLeft && !callee.isFinished) || !object.equals(Planner.ref(step.object))) {
+                if (step.isFinished
+                        || (callee.hasLeft && !callee.isFinished)
+                        || !object.equals(Planner.ref(step.object))) {
                     workload.timeline.fail("Travel", "the rest of " + step + " runs out of turn");
                 }
                 if (in.varint() != versionOf(segment.member())) {

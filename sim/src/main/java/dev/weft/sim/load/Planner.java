@@ -58,7 +58,8 @@ final class Planner {
     /** Holds a shipment, and waits at a gate for a permit. */
     void taker(Plan plan, int gate) {
         Step head = wander(plan);
-        Step call = handled(relay(timeline.chance(0.3) ? head.add(Kind.BLOCK, gate) : head).add(Kind.CALL, gate));
+        Step call = handled(
+                relay(timeline.chance(0.3) ? head.add(Kind.BLOCK, gate) : head).add(Kind.CALL, gate));
         if (timeline.chance(0.3)) {
             call.add(Kind.WRITE, gate);
         }

@@ -5,13 +5,13 @@ import static dev.weft.tests.undoing.Undone.outcome;
 import static dev.weft.tests.undoing.Undone.undone;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weft.tests.harness.Staying;
 import dev.weft.LogicalThread;
 import dev.weft.Shared;
 import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
+import dev.weft.tests.harness.Staying;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

@@ -7,12 +7,12 @@ import static dev.weft.tests.undoing.Undone.undone;
 import static dev.weft.tests.undoing.Undone.undoneAfter;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weft.tests.harness.Staying;
 import dev.weft.RefusedError;
 import dev.weft.Shared;
 import dev.weft.Weft;
 import dev.weft.tests.harness.Faults;
 import dev.weft.tests.harness.OnCluster;
+import dev.weft.tests.harness.Staying;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -170,7 +170,7 @@ class HeldLocksTest {
         void lift() throws InterruptedException {
             if (!callsBack) {
                 Turnstile.beside(this).pass();
-            Staying.here();
+                Staying.here();
                 return;
             }
             Yard yard = Weft.get(Yard.class, Weft.keyOf(this));

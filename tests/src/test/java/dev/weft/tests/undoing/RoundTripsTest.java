@@ -5,12 +5,12 @@ import static dev.weft.tests.undoing.Undone.outcome;
 import static dev.weft.tests.undoing.Undone.undone;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weft.tests.harness.Staying;
 import dev.weft.LogicalThread;
 import dev.weft.Shared;
 import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.OnCluster;
+import dev.weft.tests.harness.Staying;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.ConcurrentModificationException;

@@ -160,7 +160,7 @@ public final class Floor {
         Arrays.setAll(facilities, Floor::facility);
         List<Integer> steps = new ArrayList<>(List.of(self, shipment));
         for (int f : facilities) steps.add(f | SAVE);
-        if (random.nextInt(10) < 6) 
+        if (random.nextInt(10) < 6)
             steps.addAll(travels ? List.of(shipment) : List.of(shipment, facilities[facilities.length - 1]));
         steps.add(quote | SLEEP);
         for (int i = facilities.length - 1; i >= 0 && !travels; i--) steps.add(facilities[i]);

@@ -183,7 +183,8 @@ final class ThreadRules {
                         FAILURE_LIMIT + timeline.clockError(),
                         () -> "after " + fault.toLine() + ": " + touches.describe(op)));
         if (op.failed() && op.to() <= waitedUntil && !timeline.wideFault(op.to(), op.to())) {
-            // The objects beyond its route have frames that leave, unless their nodes cannot tell that the next has the same code.
+            // The objects beyond its route have frames that leave, unless their nodes cannot tell that the next has the
+            // same code.
             boolean mayHaveStayed =
                     op.objects().length > parked.nodes().size() && touches.any(op, parked.at(), op.to());
             verdict.check(

@@ -58,7 +58,8 @@ public class Cell {
             if (stop.held()) {
                 Trip rest = onward(route, step, seen, released);
                 rest.views().add(stop.writes() ? close(stop, saw, rest.released()) : view(stop, false));
-                return new Trip(rest.views(), stop.writes() ? write : rest.released(), rest.sawOwnWrite(), rest.couriers());
+                return new Trip(
+                        rest.views(), stop.writes() ? write : rest.released(), rest.sawOwnWrite(), rest.couriers());
             }
             view = stop.writes() ? close(stop, saw, released) : view(stop, false);
         }

@@ -8,7 +8,6 @@ import static java.lang.constant.ConstantDescs.CD_float;
 import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_long;
 
-import java.util.stream.Collectors;
 import dev.weft.thread.state.SavedLocals;
 import dev.weft.weave.code.Names;
 import java.lang.classfile.CodeBuilder;
@@ -23,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The live locals and the operands of a method at one call, and the code that moves them into {@link SavedLocals} and back. */

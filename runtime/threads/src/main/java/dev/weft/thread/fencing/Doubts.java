@@ -116,7 +116,8 @@ final class Doubts {
             long now = local.loop.nanoTime();
             local.loop.schedule(
                     LONGEST_HOLD_NANOS,
-                    () -> lockIf(pointer -> holding.containsKey(pointer) && holding.get(pointer).sinceNanos - now <= 0));
+                    () -> lockIf(
+                            pointer -> holding.containsKey(pointer) && holding.get(pointer).sinceNanos - now <= 0));
         }
         reportSoon();
     }

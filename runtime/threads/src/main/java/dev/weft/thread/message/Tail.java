@@ -45,7 +45,11 @@ public record Tail(
     /** Writes this one, and then those further out. */
     public void writeBefore(byte[] outer, Out out) {
         out.u8(0).bytes(object.bytes()).u8(0).bytes(frame);
-        out.varint(leftNanos).varint(nanos).varint(onwardNanos).varint(lockNanos).varint(waitNanos);
+        out.varint(leftNanos)
+                .varint(nanos)
+                .varint(onwardNanos)
+                .varint(lockNanos)
+                .varint(waitNanos);
         if (outer.length > 0) {
             In in = new In(outer);
             shorten(in, object.bytes(), out);

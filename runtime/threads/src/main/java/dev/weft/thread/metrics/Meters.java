@@ -1,6 +1,5 @@
 package dev.weft.thread.metrics;
 
-import dev.weft.thread.message.Tail;
 import dev.weft.ThreadFailedError;
 import dev.weft.inspect.CallTime;
 import dev.weft.inspect.Histogram;
@@ -14,6 +13,7 @@ import dev.weft.latency.CallTimes;
 import dev.weft.model.Ref;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.message.Op;
+import dev.weft.thread.message.Tail;
 import dev.weft.thread.records.RecordCounts;
 import dev.weft.thread.resident.ResidentObjects;
 import dev.weft.thread.state.Frame;

@@ -1,16 +1,16 @@
 package dev.weft.thread.tools;
 
-import dev.weft.thread.api.Tails;
-import dev.weft.thread.head.Journey;
-import dev.weft.thread.message.Tail;
 import dev.weft.inspect.Presence;
 import dev.weft.jdk.JdkClass;
 import dev.weft.model.Ref;
+import dev.weft.thread.api.Tails;
 import dev.weft.thread.call.Calls;
 import dev.weft.thread.call.Invocations;
 import dev.weft.thread.call.Operations;
+import dev.weft.thread.head.Journey;
 import dev.weft.thread.head.Outcall;
 import dev.weft.thread.head.PendingCall;
+import dev.weft.thread.message.Tail;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.ThreadSegment;
@@ -231,8 +231,9 @@ final class StackSections {
             return;
         }
         for (Tail tail : Tail.readAll(journeys.pop().tails()).reversed()) {
-            List<String> stack =
-                    tails.stackOf(tail.frame()).stream().map(StackSections::line).toList();
+            List<String> stack = tails.stackOf(tail.frame()).stream()
+                    .map(StackSections::line)
+                    .toList();
             object = tail.object().toString();
             stack.stream().skip(1).forEach(lines::add);
             end(stack.isEmpty() ? "" : stack.getFirst(), 0, next == null ? Integer.MAX_VALUE : next.chainSize());

@@ -1,6 +1,5 @@
 package dev.weft.thread.tools;
 
-import dev.weft.thread.api.Application;
 import dev.weft.inspect.Births;
 import dev.weft.inspect.CallTime;
 import dev.weft.inspect.HotObject;
@@ -12,6 +11,7 @@ import dev.weft.inspect.ThreadState;
 import dev.weft.inspect.Witness.Answer;
 import dev.weft.loop.Loop;
 import dev.weft.model.ThreadId;
+import dev.weft.thread.api.Application;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.SlicedScan;
 import dev.weft.thread.head.Outcall;
@@ -54,7 +54,12 @@ public final class ThreadQueries {
     private final Migration migration;
 
     public ThreadQueries(
-            Loop loop, Application app, ThreadSegments segments, Meters meters, Interrupts interrupts, Migration migration) {
+            Loop loop,
+            Application app,
+            ThreadSegments segments,
+            Meters meters,
+            Interrupts interrupts,
+            Migration migration) {
         this.loop = loop;
         this.app = app;
         this.segments = segments;

@@ -2,19 +2,19 @@ package dev.weft.thread.fencing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weft.thread.fencing.PointerMessages.Traced;
-import dev.weft.thread.fencing.PointerMessages.Trace;
-import dev.weft.thread.fencing.PointerMessages.Release;
-import dev.weft.thread.fencing.PointerMessages.Doubt;
-import dev.weft.wire.In;
-import dev.weft.thread.message.Reply;
-import dev.weft.thread.message.Passed;
-import dev.weft.thread.head.Outcall;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.fencing.FencingMessages.Dead;
 import dev.weft.thread.fencing.FencingMessages.Stopped;
+import dev.weft.thread.fencing.PointerMessages.Doubt;
+import dev.weft.thread.fencing.PointerMessages.Release;
+import dev.weft.thread.fencing.PointerMessages.Trace;
+import dev.weft.thread.fencing.PointerMessages.Traced;
+import dev.weft.thread.head.Outcall;
 import dev.weft.thread.message.CallChain;
 import dev.weft.thread.message.Message;
+import dev.weft.thread.message.Passed;
+import dev.weft.thread.message.Reply;
+import dev.weft.wire.In;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -564,9 +564,17 @@ class TerminationEchoModelTest {
             private void travelOn(Part here, Serving call, long next) {
                 here.unsettled.remove(call);
                 Passed passed = here.passed.leaving(self, call.baseDepth, call.hop);
-                pointers.add(new ModelPointer(
-                        call.caller, new Doubt(THREAD, call.baseDepth, call.hop, next, passed.hops)));
-                post(next, new Call(Kind.INVOKE, copy(here.callChain), call.depth + 1, call.caller, call.baseDepth, passed));
+                pointers.add(
+                        new ModelPointer(call.caller, new Doubt(THREAD, call.baseDepth, call.hop, next, passed.hops)));
+                post(
+                        next,
+                        new Call(
+                                Kind.INVOKE,
+                                copy(here.callChain),
+                                call.depth + 1,
+                                call.caller,
+                                call.baseDepth,
+                                passed));
                 leave(here);
             }
 
@@ -809,7 +817,8 @@ class TerminationEchoModelTest {
                     return;
                 }
                 here.search().releaseDoubts();
-                if (here.search().isOver() && echo.advance(!here.holds.isEmpty() && omitted != Omitted.ORIGINS_ANSWER)) {
+                if (here.search().isOver()
+                        && echo.advance(!here.holds.isEmpty() && omitted != Omitted.ORIGINS_ANSWER)) {
                     freed |= !here.holds.isEmpty();
                     part = null;
                 }

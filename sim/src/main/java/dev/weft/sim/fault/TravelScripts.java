@@ -207,7 +207,7 @@ public final class TravelScripts {
     /** Others try for the lost monitor all the time. The invariants show if one gets it under the handler. */
     private void expectToWait(Ref lost) {
         for (int i = 1; i < 20; i++) {
-            faults.after(i * 400 * MILLI, () -> workload.call(lost, true, cluster.clients.getLast()));
+            faults.after(400 * MILLI * i, () -> workload.call(lost, true, cluster.clients.getLast()));
         }
     }
 

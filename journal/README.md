@@ -103,6 +103,8 @@ Each file records one design decision: the problem, the options with their numbe
 - [Splitting messages, operations and `Threads` by concern](wiring.md)
 - [One place for the JDK's private names](jdk-names.md)
 - [Testing in ten minutes](test-time.md)
+- [The whole suite in a quarter of an hour](side-by-side.md)
+- [The three loads, beside release 0.4.0](against-0.4.0.md)
 - [Simulating the whole product, and judging it from outside](simulation.md)
 - [Checking from outside](checking-from-outside.md)
 - [An independent check of stored data and operations](checking-stored-data.md)

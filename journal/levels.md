@@ -19,3 +19,11 @@ It ran once, with 2,021 transactions and no failure. A rolling replacement of ke
 
 Given a commit, that script rolls from it to the checkout. It failed for a commit with a new message and no new level: the receiving node died.
 It is run by hand, and sees only what its load uses, so nothing yet checks every message.
+
+## Level 3 takes a full stop
+
+0.7.0 changes the frames' bytes and the log. Speaking level 2 as well would have meant two forms of every call, so it speaks only level 3, and the wire version rose to 8.
+An earlier process is then refused at the handshake, before it can send a message that would be misread. The versions of the controllers' messages and of the questions lie behind that, and stayed.
+
+A stopped cluster's level rises in `ClusterState.beginEra`. Every member is forgotten there, so nobody is left who could lack the level, and the raised state is the era's first entry.
+Raising it as the state is read would have changed how the old log replays: its admissions name levels 1 and 2, and would have been refused.

@@ -21,3 +21,14 @@ A getter waited 13 s for a signaller in `BigInteger`, so these saves give up aft
 
 **Narrowed.** A call that ran for long, such as a worker's loop, never saved before a signal again once it had used up its 16 or 64. It now does while such saves have taken under a tenth of the time since its first
 (`UnlockedCallsTest.aCallThatHasSignalledOftenSavesAgainOnceItHasTheTime`). So a loop that signals all the time can spend that tenth on saves, and reads the clock at each signal. A burst still has the gap.
+
+## Sends have no ration
+
+A signal that threads tell each other things by now always has its save, and that waits for as long as it must. Three things keep ordinary loops fast, and none is a guess at time: to take from a queue sends nothing, nor does a latch
+that is open, nor a `StringBuffer` that its frame has made since its last signal. A loop that writes and sends in each round does save in each.
+
+**Still rationed,** on purpose: I/O, counters, concurrent maps and plain statics. A batch that logs or counts each element is ordinary Java, and a save for each makes it quadratic. The test is `orByACounterAfterManyOthers`.
+
+**Not chosen.** Whoever hears could save for the signaller, as a reader of its object does. But nothing shows who has heard a static or a file, so each call on the node would pay for a busy loop's state.
+
+**A wrong guess.** A new buffer seemed private until the next signal. One that `computeIfAbsent` makes is published by the signal before it.

@@ -16,3 +16,6 @@ A future's stage that such a callback ran completed with its write unsaved. If t
 **Left.** `signal-inside-a-sort`: a list that is being sorted may have lost elements, so it cannot be saved. To save only the other fields would give a state that never existed, and a refusal would hit every log line in a comparator.
 
 **What failed.** We let a task try its save in a sort, for a list that is not in the state. The save was still refused: without a table of the last save, a container that is not found counts as in every field that the frame has used.
+
+**The sort is closed.** We had taken it as given that a list is torn during its sort. Code without the monitor now sorts a copy, and stores the result with no callback in between (`SortHooks`). So its comparator saves as any callback does, and
+other threads' saves do not wait for it. That costs two more passes over the list. In any other torn update a signal that can wake a thread is refused (`aSignalFromAnUpdateThatCannotBeSavedIsRefused`).

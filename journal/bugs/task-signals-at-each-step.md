@@ -16,3 +16,5 @@ Nothing tells a metric or a scratch buffer from a signal that somebody waits for
 **Narrowed.** A `StringBuffer` that has not left its method tells nobody, so it now gets no hook and uses up no saves (`localBuffersDoNotUseUpATasksSaves`, `PrivateLocalsTest`). One that is passed to another method still counts.
 A task that skips a save is marked, so that whoever reads the object saves for it (`aReaderSavesForATaskThatHasUsedUpItsSaves`).
 At most 10 s of a task's past count, or a worker that had been idle for an hour could save for six minutes. No test covers that.
+
+**Closed** for [all that a task sends](call-signals-before-its-save.md#sends-have-no-ration), `StringBuffer`s too. Counters and I/O are left, under that bug's name.

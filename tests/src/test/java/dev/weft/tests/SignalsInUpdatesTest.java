@@ -4,11 +4,16 @@ import static dev.weft.tests.harness.Promises.EVENTUALLY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weft.RefusedError;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Collections;
+import java.util.Arrays;
+import java.util.Queue;
 import dev.weft.LogicalThread;
 import dev.weft.Shared;
 import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
-import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -20,7 +25,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A write is saved before its signal, also if that comes from a callback of a collection, or goes by a {@code StringBuffer}. */
@@ -34,6 +38,7 @@ class SignalsInUpdatesTest {
         final CountDownLatch told = new CountDownLatch(1);
         final StringBuffer text = new StringBuffer();
         final CompletableFuture<Integer> news = new CompletableFuture<>();
+        final Queue<Integer> steps = new ConcurrentLinkedQueue<>();
         final AtomicInteger metric = new AtomicInteger();
         CompletableFuture<?> stage;
         volatile boolean isOver;
@@ -59,13 +64,16 @@ class SignalsInUpdatesTest {
         COMPUTE,
         REMOVE_IF,
         REPLACE_ALL,
-        SORT
+        SORT,
+        SORT_BY_A_STATIC,
+        SORT_OF_AN_ARRAY
     }
 
     @Shared
     static class Ledger {
         private final List<Integer> items = new ArrayList<>(List.of(2, 1));
         private final Map<String, Integer> counts = new ConcurrentHashMap<>();
+        private final Integer[] ranks = {2, 1};
         private int paid;
 
         @SuppressWarnings("UnusedVariable")
@@ -81,6 +89,8 @@ class SignalsInUpdatesTest {
                 case REMOVE_IF -> items.removeIf(item -> order.compare(item, 1) == 0);
                 case REPLACE_ALL -> items.replaceAll(item -> order.compare(item, -1));
                 case SORT -> items.sort(order);
+                case SORT_BY_A_STATIC -> Collections.sort(items, order);
+                case SORT_OF_AN_ARRAY -> Arrays.sort(ranks, order);
             }
         }
 
@@ -233,6 +243,36 @@ class SignalsInUpdatesTest {
                     .join();
         }
 
+        /** Each step tells of its payment, and only the last is listened to. */
+        void payAndSendOften(boolean byTask) {
+            Wire wire = wire(Weft.keyOf(this));
+            Runnable work = () -> items.removeIf(_ -> {
+                wire.steps.add(++paid);
+                if (paid == items.size()) {
+                    wire.tellAndStay();
+                }
+                return false;
+            });
+            CompletableFuture.runAsync(work, byTask ? ForkJoinPool.commonPool() : Runnable::run)
+                    .join();
+        }
+
+        void payAndAppend() {
+            Wire wire = wire(Weft.keyOf(this));
+            paid = 1;
+            wire.text.append("paid");
+            wire.stay();
+        }
+
+        void payInABulkChange() {
+            Wire wire = wire(Weft.keyOf(this));
+            items.subList(0, 2).sort((one, other) -> {
+                paid = 1;
+                wire.told.countDown();
+                return one - other;
+            });
+        }
+
         int paid() {
             return paid;
         }
@@ -296,31 +336,24 @@ class SignalsInUpdatesTest {
         assertThat(unsaved).as("the updates that kept a write unsaved").isEmpty();
     }
 
-    private static List<Update> allButASort() {
-        return Stream.of(Update.values())
-                .filter(update -> update != Update.SORT)
-                .toList();
-    }
-
     @Test
     void aTaskSavesBeforeItSignalsFromACallback() throws Exception {
-        assertSavedIn(allButASort(), (ledger, update) -> savedOnceHeard(ledger, () -> ledger.payByTask(update)));
+        assertSavedIn(List.of(Update.values()), (ledger, update) -> savedOnceHeard(ledger, () -> ledger.payByTask(update)));
     }
 
     @Test
     void soDoesACall() throws Exception {
-        assertSavedIn(allButASort(), (ledger, update) -> savedOnceHeard(ledger, () -> ledger.pay(update)));
+        assertSavedIn(List.of(Update.values()), (ledger, update) -> savedOnceHeard(ledger, () -> ledger.pay(update)));
     }
 
     @Test
-    @KnownBug(value = "signal-inside-a-sort", failsWith = "the updates that kept a write unsaved")
     void soDoesATaskThatIsSortingAListOfTheState() throws Exception {
         assertSavedIn(List.of(Update.SORT), (ledger, update) -> savedOnceHeard(ledger, () -> ledger.payByTask(update)));
     }
 
     @Test
     void aStageThatACallbackRunsIsSavedWhenItEnds() throws Exception {
-        assertSavedIn(allButASort(), (ledger, update) -> {
+        assertSavedIn(List.of(Update.values()), (ledger, update) -> {
             ledger.subscribe();
             return savedOnceHeard(ledger, () -> ledger.publishAndStay(update));
         });
@@ -359,14 +392,36 @@ class SignalsInUpdatesTest {
         }
     }
 
-    /** A long pause of the task earns it another save. */
     @Test
-    @KnownBug(value = "task-signals-at-each-step", failsWith = "the saved payment", racy = true)
     void alsoAfterManySuchSaves() throws Exception {
         Ledger ledger = fresh();
         assertThat(savedOnceHeard(ledger, ledger::payAfterManySteps))
                 .as("the saved payment")
                 .isOne();
+    }
+
+    @Test
+    void everySendHasItsSave() throws Exception {
+        for (boolean byTask : new boolean[] {false, true}) {
+            Ledger ledger = fresh();
+            ledger.fill(500);
+            assertThat(savedOnceHeard(ledger, () -> ledger.payAndSendOften(byTask)))
+                    .as("by a task: %s", byTask)
+                    .isEqualTo(500);
+        }
+    }
+
+    @Test
+    void aCallSavesBeforeItAppendsToAStringBuffer() throws Exception {
+        Ledger ledger = fresh();
+        assertThat(savedOnceHeard(ledger, ledger::payAndAppend)).isOne();
+    }
+
+    @Test
+    void aSignalFromAnUpdateThatCannotBeSavedIsRefused() {
+        assertThatThrownBy(fresh()::payInABulkChange)
+                .isInstanceOf(RefusedError.class)
+                .hasMessageContaining("Signal after the update");
     }
 
     @Test

@@ -927,8 +927,8 @@ class UndoingTest {
             });
         }
 
-        void sort(Box gate) {
-            names.sort((one, other) -> {
+        void sort(Box gate, boolean byAView) {
+            (byAView ? names.subList(0, 2) : names).sort((one, other) -> {
                 if (gate.add(0) == 0) {
                     pauseIn(gate);
                 }
@@ -943,12 +943,21 @@ class UndoingTest {
 
     /** In one process the comparator could wait for whatever the counter does next. */
     @Test
-    @KnownBug(value = "save-waits-for-a-sort", failsWith = "TimeoutException: thread .* has not ended")
     void aReleaseDoesNotWaitForASortOfAnotherField() throws Exception {
+        assertReleaseDoesNotWait(false);
+    }
+
+    @Test
+    @KnownBug(value = "save-waits-for-a-sort", failsWith = "TimeoutException: thread .* has not ended")
+    void norForOneOfAView() throws Exception {
+        assertReleaseDoesNotWait(true);
+    }
+
+    private static void assertReleaseDoesNotWait(boolean byAView) throws Exception {
         Board board = Weft.get(Board.class, UUID.randomUUID().toString());
         Box gate = Box.fresh();
         Weft.start(() -> {
-            board.sort(gate);
+            board.sort(gate, byAView);
             return null;
         });
         gate.awaitCount(1);

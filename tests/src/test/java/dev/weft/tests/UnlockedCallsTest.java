@@ -5,6 +5,7 @@ import static dev.weft.tests.harness.Promises.retrying;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import dev.weft.LogicalThread;
 import dev.weft.Shared;
 import dev.weft.Weft;
@@ -148,6 +149,7 @@ class UnlockedCallsTest {
         static volatile boolean holderPolls;
         static volatile boolean isSearching = true;
         static volatile int round;
+        static final AtomicInteger COUNTED = new AtomicInteger();
     }
 
     @Shared
@@ -199,6 +201,18 @@ class UnlockedCallsTest {
                 Local.round = ++best;
             }
             Thread.sleep(600_000);
+        }
+
+        void improveAndCount(int rounds) throws InterruptedException {
+            while (best < rounds) {
+                best++;
+                Local.COUNTED.incrementAndGet();
+            }
+            Thread.sleep(600_000);
+        }
+
+        int counted() {
+            return Local.COUNTED.get();
         }
 
         /** The last round takes far longer than all before it, with their saves. */
@@ -397,7 +411,6 @@ class UnlockedCallsTest {
 
     @Test
     @Tag("long")
-    @KnownBug(value = "call-signals-before-its-save", failsWith = "the last round that was heard of")
     void soDoesOneThatItHasToldOfInAStaticAfterManyOthers() throws Exception {
         Solver solver = Weft.get(Solver.class, "{rounds}solver");
         Weft.start(() -> {
@@ -408,6 +421,24 @@ class UnlockedCallsTest {
             Thread.sleep(20);
         }
         Faults.kill(Weft.get(Box.class, "{rounds}").node());
+        assertThat(retrying(solver::best))
+                .as("the last round that was heard of")
+                .isEqualTo(100);
+    }
+
+    @Test
+    @Tag("long")
+    @KnownBug(value = "call-signals-before-its-save", failsWith = "the last round that was heard of")
+    void orByACounterAfterManyOthers() throws Exception {
+        Solver solver = Weft.get(Solver.class, "{counts}solver");
+        Weft.start(() -> {
+            solver.improveAndCount(100);
+            return null;
+        });
+        while (Weft.get(Solver.class, "{counts}listener").counted() != 100) {
+            Thread.sleep(20);
+        }
+        Faults.kill(Weft.get(Box.class, "{counts}").node());
         assertThat(retrying(solver::best))
                 .as("the last round that was heard of")
                 .isEqualTo(100);

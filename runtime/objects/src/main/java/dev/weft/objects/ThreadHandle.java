@@ -45,14 +45,14 @@ public final class ThreadHandle<V> implements LogicalThread<V> {
     @Override
     public void interrupt() {
         ScratchCopy.refuse("interrupts the thread", id);
-        TaskSignals.publishing(null);
+        TaskSignals.publishing(null, true);
         space().threads.interrupt(id);
     }
 
     @Override
     public void cancel() {
         ScratchCopy.refuse("cancels the thread", id);
-        TaskSignals.publishing(null);
+        TaskSignals.publishing(null, true);
         space().threads.cancel(id);
     }
 

@@ -389,7 +389,7 @@ public final class BarrierHooks {
         return frame;
     }
 
-    private static @Nullable Frame beginUpdate(
+    static @Nullable Frame beginUpdate(
             @Nullable Object container, boolean tears, @Nullable BooleanSupplier awake) {
         Frame frame = container == null ? null : CurrentThreads.frame();
         if (frame != null && container != null) {

@@ -26,12 +26,21 @@ public final class ThreadHooks {
 
     /** Before a call on that object, or some other step, may tell another thread or the outside that this went on. */
     public static void publishing(@Nullable Object via) {
+        publishing(via, false);
+    }
+
+    /** The same before a store into a volatile static, or a call that may be meant for another thread, as a queue's {@code add} is. */
+    public static void sending(@Nullable Object via) {
+        publishing(via, true);
+    }
+
+    private static void publishing(@Nullable Object via, boolean maySend) {
         boolean isSilent = via != null && (via.getClass() == ArrayList.class || via.getClass() == HashMap.class);
         if (!isSilent) {
             if (LockWatch.any() && via != null && JdkTypes.isConcurrent(via.getClass())) {
                 BorrowingCall.signallingBy(via);
             }
-            TaskSignals.publishing(via);
+            TaskSignals.publishing(via, maySend);
         }
     }
 
@@ -48,7 +57,11 @@ public final class ThreadHooks {
     /** Before a store into a volatile field of that object. */
     public static void publishingIn(@Nullable Object target) {
         BorrowingCall.signallingBy(target);
-        TaskSignals.publishingIn(target);
+        TaskSignals.publishingIn(target, true);
+    }
+
+    public static void madeBuffer(Object buffer) {
+        TaskSignals.made(buffer);
     }
 
     /** Before a change to a {@code StringBuffer}. */

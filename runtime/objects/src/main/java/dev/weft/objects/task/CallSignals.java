@@ -1,5 +1,9 @@
 package dev.weft.objects.task;
 
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.CountDownLatch;
+import java.util.Queue;
 import dev.weft.thread.api.Threads;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FrameLocks;
@@ -12,8 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Has the writes of a running call without the monitor saved once it signals. Whoever reads the object afterwards saves for it. A signal
- * outside the state may reach a thread that reads nothing there, so the call also saves before that. Past the limits below, it does so
- * only while that takes a small share of its time.
+ * outside the state may reach a thread that reads nothing there, so the call also saves before that. It always does before it
+ * <em>sends</em>: by a latch, a queue, a future, a flag or the like. A loop may log, count or take a job in each round, so past the limits
+ * below it saves before those only while that takes a small share of its time.
  */
 final class CallSignals {
     /** A loop may count in a static or draw an ID in each round, and each save is a pass over the state. */
@@ -47,12 +52,19 @@ final class CallSignals {
     /** Leaving a private lock saves anyway, so a log line must not split its section. */
     private static boolean maySave(Frame call, @Nullable Object via) {
         boolean wakes = via != null && wakes(via);
-        return (wakes || !FrameLocks.mayHoldPrivateLock(call))
+        return call.saves().isSending() ? wakes || !FrameLocks.mayHoldPrivateLock(call) : (wakes || !FrameLocks.mayHoldPrivateLock(call))
                 && (call.countSignal(wakes ? MOST_SAVES : MOST_SAVES_THAT_WAKE_NOBODY)
                         || call.saves().canAffordSignalSave());
     }
 
-    private static boolean wakes(Object via) {
+    /** A latch that is open has nothing more to tell. */
+    static boolean carriesMessages(Object via) {
+        return via.getClass() == CountDownLatch.class
+                ? ((CountDownLatch) via).getCount() > 0
+                : wakes(via) || via instanceof Queue || via instanceof AtomicBoolean || via instanceof AtomicReference;
+    }
+
+    static boolean wakes(Object via) {
         return HandedParts.canBeAwaited(via)
                 || via instanceof Future
                 || via instanceof Phaser

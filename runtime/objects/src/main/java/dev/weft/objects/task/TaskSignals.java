@@ -1,5 +1,7 @@
 package dev.weft.objects.task;
 
+import dev.weft.thread.state.ContainerUpdate;
+import dev.weft.RefusedError;
 import dev.weft.objects.barrier.PartType;
 import dev.weft.objects.barrier.Parts;
 import dev.weft.objects.shared.CurrentThreads;
@@ -69,41 +71,60 @@ public final class TaskSignals {
     }
 
     /** Before the thread signals by a call on that object, or in a way that is not known. */
-    public static void publishing(@Nullable Object via) {
+    public static void publishing(@Nullable Object via, boolean maySend) {
         if (FrameMemo.isInNoFrame()) {
             return;
         }
         if (via == null || SIGNALS.get(via.getClass())) {
-            publishingIn(via);
+            publishingIn(via, maySend && (via == null || CallSignals.carriesMessages(via)));
         } else if (WRAPS.get(via.getClass())) {
             Object wrapped = PartType.behind(via, each -> JdkTypes.isConcurrent(each.getClass()));
             if (wrapped != null) {
-                publishingIn(wrapped);
+                publishingIn(wrapped, maySend && CallSignals.carriesMessages(wrapped));
             }
         }
     }
 
-    /** As {@link #publishing}, for a {@code StringBuffer}. Most are scratch, so only a task that has something new saves for one. */
+    /** No other thread can have this {@code StringBuffer} before the calling one next signals. */
+    public static void made(Object buffer) {
+        Frame frame = FrameMemo.isInNoFrame() ? null : CurrentThreads.frame();
+        ContainerUpdate update = frame == null ? null : frame.updates().innermost();
+        // What computeIfAbsent makes is published with no further signal.
+        if (frame != null && frame.segment != null && !frame.isInHold() && (update == null || !update.storesOnce())) {
+            FrameSaves.noteScratch(frame, buffer);
+        }
+    }
+
+    /** As {@link #publishing}, for a {@code StringBuffer}. Most are scratch, so only a frame that has something new saves for one. */
     public static void appending(Object buffer) {
-        Frame frame = any && !FrameMemo.isInNoFrame() ? CurrentThreads.frame() : null;
+        Frame frame = FrameMemo.isInNoFrame() ? null : CurrentThreads.frame();
         if (frame != null
-                && frame.tasks().isVisiting()
-                && (frame.hasSeenChanges() || TaskRun.current().changesUnseen)) {
-            if (isInState(buffer)) {
-                publishingIn(buffer);
-            } else {
-                FrameSaves.rationed(frame, () -> publishingIn(buffer));
-            }
+                && (frame.tasks().isVisiting()
+                        ? frame.hasSeenChanges() || TaskRun.current().changesUnseen
+                        : frame.isExposed() && !frame.isInHold() && frame.hasNewsForSignal())
+                && !frame.saves().isScratch(buffer)) {
+            publishingIn(buffer, true);
         }
     }
 
-    /** As {@link #publishing}, whatever the object's class. A change to a part is saved by whoever reads it. */
-    public static void publishingIn(@Nullable Object via) {
+    /**
+     * As {@link #publishing}, whatever the object's class. A change to a part is saved by whoever reads it.
+     *
+     * @param sends whether the signal is one that threads tell each other things by. Its save is never left out
+     */
+    public static void publishingIn(@Nullable Object via, boolean sends) {
         Threads threads = CurrentThreads.maybe();
         if (threads == null || FrameMemo.isInNoFrame()) {
             return;
         }
         Frame frame = threads.frame();
+        if (frame != null) {
+            boolean isOutside = sends && !frame.isInHold() && (via == null || !isInState(via));
+            FrameSaves.signalling(frame, isOutside);
+            if (isOutside && via != null && CallSignals.wakes(via) && frame.updates().anyIsTorn()) {
+                refuseInUpdate(frame, via);
+            }
+        }
         if (frame != null && !frame.tasks().isVisiting()) {
             CallSignals.publishing(threads, frame, via);
             return;
@@ -122,6 +143,15 @@ public final class TaskSignals {
             if (frame != null && !(via instanceof Appendable || via instanceof Closeable)) {
                 FrameTasks.failWaitersIfLost(frame);
             }
+        }
+    }
+
+    /** A container that is half done cannot be saved, and nor can the writes beside it. */
+    private static void refuseInUpdate(Frame frame, Object via) {
+        if (frame.touched() != 0 && !frame.isDead()) {
+            throw new RefusedError("Code without the monitor may not signal by a "
+                    + via.getClass().getName() + " while the JDK is reordering or filling a collection, since its writes to "
+                    + frame.ref() + " cannot be saved first. Signal after the update.");
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.weft.weave.code;
 
+import dev.weft.objects.hooks.SortHooks;
 import dev.weft.objects.hooks.AtomicHooks;
 import dev.weft.objects.hooks.BarrierHooks;
 import dev.weft.objects.hooks.CallHooks;
@@ -73,6 +74,7 @@ public final class Names {
                 IteratorHooks.class,
                 LeaseHooks.class,
                 SignalHooks.class,
+                SortHooks.class,
                 TaskHooks.class,
                 LoaderHooks.class,
                 LockHooks.class,

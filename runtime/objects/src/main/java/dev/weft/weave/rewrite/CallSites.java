@@ -81,6 +81,8 @@ final class CallSites {
             substitution.call(site.code);
         } else if (readsTheClock(site.owner, owner, name)) {
             site.hook("nanoTime");
+        } else if (SortSites.applies(site, index, call)) {
+            SortSites.weave(site, call);
         } else if (ofLock != null) {
             wrapSuperLock(site, call);
             ofLock.call(site.code);

@@ -153,6 +153,7 @@ final class MethodWeaver {
                 paths.after(i, call);
                 CallSites.after(site, call);
             }
+            signals.after(i);
             updates.after(i);
             guards.after(i);
             if (ClassDefining.mayGiveLoader(owner.hierarchy, listing.at(i))) {

@@ -44,6 +44,9 @@ final class SignalSites {
     private static final Pattern ONLY_SIGNALS = Pattern.compile(
             "java/util/concurrent/(Phaser|Exchanger|CyclicBarrier|locks/StampedLock|\\w*Future)|java/lang/AutoCloseable");
 
+    /** These take what another thread has sent. */
+    private static final Pattern RECEIVES = Pattern.compile("(take|poll|drain|acquire|tryAcquire|remove|pop|peek|await).*|get|join");
+
     private final WovenMethod site;
 
     SignalSites(WovenMethod site) {
@@ -68,7 +71,28 @@ final class SignalSites {
         }
     }
 
+    /** Writes what goes after it. */
+    void after(int index) {
+        if (makesABuffer(index)) {
+            site.hook("madeBuffer");
+        }
+    }
+
+    private boolean makesABuffer(int index) {
+        return site.listing.at(index) instanceof InvokeInstruction call
+                && call.name().equalsString(Names.CONSTRUCTOR)
+                && call.owner().name().equalsString("java/lang/StringBuffer")
+                && !site.isNamed(Names.INITIALISER)
+                && site.initialised;
+    }
+
     private void call(int index, InvokeInstruction call) {
+        if (makesABuffer(index)) {
+            int[] slots = site.storeArguments(call.typeSymbol());
+            site.code.dup();
+            site.loadArguments(call.typeSymbol(), slots);
+            return;
+        }
         String name = call.name().stringValue();
         String named = call.owner().asInternalName();
         boolean constructs = name.equals(Names.CONSTRUCTOR);
@@ -98,12 +122,13 @@ final class SignalSites {
         } else if (isContainer
                 ? signals(owner, name) && !site.locals.isPrivate(index, 0)
                 : hasReceiver && OUTPUT.matcher(owner).matches()) {
-            showReceiver(call, owner.endsWith("/StampedLock") ? "usingStamps" : "publishing");
+            boolean maySend = isContainer && (!RECEIVES.matcher(name).matches() || owner.endsWith("/CyclicBarrier"));
+            showReceiver(call, owner.endsWith("/StampedLock") ? "usingStamps" : maySend ? "sending" : "publishing");
         } else if (!isContainer
                 && site.owner.purity.exposes(owner, name, call.typeSymbol())
                 && !CallSites.blocks(owner, name)) {
             site.code.aconst_null();
-            site.hook("publishing");
+            site.hook(name.equals("unpark") || name.equals("interrupt") ? "sending" : "publishing");
         }
     }
 
@@ -149,7 +174,7 @@ final class SignalSites {
         }
         if (access.opcode() == Opcode.PUTSTATIC) {
             site.code.aconst_null();
-            site.hook("publishing");
+            site.hook(field.is(ClassFile.ACC_VOLATILE) ? "sending" : "publishing");
         } else if (field.is(ClassFile.ACC_VOLATILE) && !site.isNamed(Names.CONSTRUCTOR)) {
             if (TypeKind.from(access.typeSymbol()).slotSize() == 2) {
                 site.code.dup2_x1().pop2().dup_x2();

@@ -400,7 +400,9 @@ public final class UnlockedWrites {
 
         @Override
         public byte[] encode(ThreadSegment saver, ResidentObject resident) {
-            Snapshots.freezeOrGiveUp(saver, resident);
+            if (saver != rule.frame.segment || !rule.frame.saves().isSending()) {
+                Snapshots.freezeOrGiveUp(saver, resident);
+            }
             return super.encode(saver, resident);
         }
 

@@ -1,5 +1,6 @@
 package dev.weft.thread.state;
 
+import java.util.Arrays;
 import dev.weft.thread.change.ChangeLog;
 import dev.weft.thread.jvm.WriteBarrier;
 import java.util.Objects;
@@ -29,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FrameSaves {
     private static final int FREE_SAVES = 64;
+
+    private static final int SCRATCH_BUFFERS = 8;
 
     /** How much of its past pays for a task's further saves. A worker may have been idle for days. */
     private static final long MOST_CREDIT_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -79,6 +82,12 @@ public final class FrameSaves {
     /** How many saves the task has asked for by {@link #rationed}. */
     private long rationedSaves;
 
+    /** Whether its last signal sends something to another thread. Only its own thread uses this and the next. */
+    private boolean isSending;
+
+    /** The newest {@code StringBuffer}s that it has made since that signal. */
+    private @Nullable Object @Nullable [] scratch;
+
     private FrameSaves() {}
 
     private static FrameSaves inflate(Frame frame) {
@@ -106,10 +115,40 @@ public final class FrameSaves {
         part.nanosInSignalSaves += Math.max(1, System.nanoTime() - began);
     }
 
+    /** The frame is about to signal. */
+    public static void signalling(Frame frame, boolean sends) {
+        FrameSaves part = frame.saves();
+        if (sends || part.isSending || part.scratch != null) {
+            part = inflate(frame);
+            part.isSending = sends;
+            part.scratch = null;
+        }
+    }
+
+    public boolean isSending() {
+        return isSending;
+    }
+
+    /** A buffer that is forgotten only costs a save. */
+    public static void noteScratch(Frame frame, Object buffer) {
+        FrameSaves part = inflate(frame);
+        @Nullable Object[] newest = part.scratch == null ? new Object[SCRATCH_BUFFERS] : part.scratch;
+        System.arraycopy(newest, 0, newest, 1, newest.length - 1);
+        newest[0] = buffer;
+        part.scratch = newest;
+    }
+
+    /** A buffer's {@code equals} is its identity. */
+    public boolean isScratch(Object buffer) {
+        return scratch != null && Arrays.asList(scratch).contains(buffer);
+    }
+
     /** Runs a task's save of a kind that a loop may ask for at each step. After the first few, it is left out unless it can be afforded. */
     public static void rationed(Frame task, Runnable save) {
         FrameSaves part = inflate(task);
-        if (part.rationedSaves++ < FREE_SAVES || part.canAffordSignalSave()) {
+        if (part.isSending) {
+ save.run();
+} else if (part.rationedSaves++ < FREE_SAVES || part.canAffordSignalSave()) {
             long began = System.nanoTime();
             save.run();
             long credit = began - part.firstSignalSave - 10 * part.nanosInSignalSaves;

@@ -16,3 +16,11 @@ It was a known issue (K38), and a model's test showed it.
 A plain JVM can do neither. Nor is an interrupt heard that comes within the microsecond in which `within` ends.
 
 **Tests.** `MixedSignalsTest.theInterruptOfACancelledFutureOutlastsADeadline`, the two after it, and `SignalsTest.anInterruptOfAnOrdinaryThreadOutlastsItsDeadline`.
+
+## Closed: the thread puts its watch back
+
+Woven code names the watch again after each call that may have blocked in a channel or a selector, if its status is set (`SignalHooks.leftChannel`). The tests are `andAfterOneThatTheDeadlineHasEnded` and `orAWriteToAChannel`.
+
+**Not chosen.** Weaving `Future.cancel(true)` misses the cancels that the JDK makes itself, as in a timed `invokeAll`. And an interrupt that follows the cancel could hit the pool's next task.
+
+An interrupt is still unheard in the moment between the deadline and the end of the wait that this ends.

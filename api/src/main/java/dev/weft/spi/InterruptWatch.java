@@ -40,6 +40,12 @@ public final class InterruptWatch implements AutoCloseable {
         return isOpen ? selector : null;
     }
 
+    void listenAgain() {
+        if (isOpen && thread.equals(Thread.currentThread())) {
+            selector.listen();
+        }
+    }
+
     @Override
     public void close() {
         isOpen = false;

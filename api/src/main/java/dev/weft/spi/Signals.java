@@ -180,6 +180,14 @@ public abstract class Signals {
         });
     }
 
+    /** The thread has been in a channel or a selector, which takes the watch's place. A signal that comes later puts it back by itself. */
+    public final void listenAgain() {
+        InterruptWatch innermost = watch;
+        if (innermost != null) {
+            innermost.listenAgain();
+        }
+    }
+
     /** False if {@link #refresh} cannot find a signal used up. It takes no lock. */
     public final boolean mayBeStale() {
         return shown;

@@ -92,6 +92,14 @@ public final class JavaThreads {
         over.join();
     }
 
+    /** Follows a call in which the thread may have blocked in a channel or a selector. */
+    public static void listenAgain() {
+        Signals own = ownSignals();
+        if (own != null) {
+            own.listenAgain();
+        }
+    }
+
     /** Comes before the calling thread reads its own status, which another signal may be waiting to set, and after it has cleared that. */
     public static void refreshStatus() {
         Signals own = ownSignals();

@@ -11,6 +11,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import java.nio.channels.ClosedByInterruptException;
+import java.nio.ByteBuffer;
+import java.nio.channels.Pipe;
 import dev.weft.LogicalThread;
 import dev.weft.Shared;
 import dev.weft.Weft;
@@ -335,6 +338,21 @@ class MixedSignalsTest {
         assertOutlastsADeadline(Duration.ZERO, () -> {}, (pool, _) -> pool.shutdownNow());
     }
 
+    @Test
+    void orAWriteToAChannel() throws Exception {
+        assertOutlastsADeadline(SHORT, MixedSignalsTest::fillAPipe, (_, task) -> task.cancel(true));
+    }
+
+    private static void fillAPipe() {
+        assertThatThrownBy(() -> {
+                    Pipe pipe = Pipe.open();
+                    try (var _ = pipe.source()) {
+                        pipe.sink().write(ByteBuffer.allocate(4 << 20));
+                    }
+                })
+                .isInstanceOf(ClosedByInterruptException.class);
+    }
+
     private static void select(long millis) {
         try (Selector selector = Selector.open()) {
             selector.select(millis);
@@ -349,8 +367,6 @@ class MixedSignalsTest {
     }
 
     @Test
-    @Tag("long")
-    @KnownBug(value = "jdk-interrupt-merges", failsWith = "whether the pool's interrupt is left")
     void andAfterOneThatTheDeadlineHasEnded() throws Exception {
         assertOutlastsADeadline(SHORT, () -> select(EVENTUALLY.toMillis()), (_, task) -> task.cancel(true));
     }

@@ -11,4 +11,11 @@ public final class SignalHooks {
         ThreadHooks.woke();
         JavaThreads.refreshStatus();
     }
+
+    /** A call that may have blocked in a channel or a selector has ended. Only a status that is set can merge with an interrupt. */
+    public static void leftChannel() {
+        if (Thread.currentThread().isInterrupted()) {
+            JavaThreads.listenAgain();
+        }
+    }
 }

@@ -1,6 +1,5 @@
 package dev.weft.objects.task;
 
-import dev.weft.thread.state.ContainerUpdate;
 import dev.weft.RefusedError;
 import dev.weft.objects.barrier.PartType;
 import dev.weft.objects.barrier.Parts;
@@ -88,9 +87,8 @@ public final class TaskSignals {
     /** No other thread can have this {@code StringBuffer} before the calling one next signals. */
     public static void made(Object buffer) {
         Frame frame = FrameMemo.isInNoFrame() ? null : CurrentThreads.frame();
-        ContainerUpdate update = frame == null ? null : frame.updates().innermost();
         // What computeIfAbsent makes is published with no further signal.
-        if (frame != null && frame.segment != null && !frame.isInHold() && (update == null || !update.storesOnce())) {
+        if (frame != null && frame.segment != null && !frame.isInHold() && !frame.updates().isInAnEntry()) {
             FrameSaves.noteScratch(frame, buffer);
         }
     }

@@ -30,6 +30,9 @@ final class HandlerSites {
     private static final Pattern WAITING = Pattern.compile(
             "(read|transfer|accept|connect|receive|send|select|waitFor|force|copy|startHandshake|getResponseCode).*");
 
+    private static final Pattern IN_CHANNEL =
+            Pattern.compile("java/nio/(channels/[\\w$]*Channel|file/Files)[.].*|java/io/(OutputStream|Writer|BufferedWriter)[.](write|flush)");
+
     private record Guard(Label start, Label end, Label handler, Runnable hook) {}
 
     private final WovenMethod site;
@@ -43,7 +46,12 @@ final class HandlerSites {
             if (site.listing.at(i) instanceof InvokeInstruction call && isInterruptible(call)) {
                 guard(i, InterruptedException.class, () -> site.hook("waitInterrupted"));
             } else if (waitsForOutside(i)) {
-                guard(i, IOException.class, () -> site.hook("woke"));
+                guard(i, IOException.class, () -> {
+                    site.hook("leftChannel");
+                    site.hook("woke");
+                });
+            } else if (mayUseAChannel(i)) {
+                guard(i, IOException.class, () -> site.hook("leftChannel"));
             } else if (type != null && isAnotherSharedClass(type)) {
                 guard(i, NoClassDefFoundError.class, () -> Names.hook(site.code.ldc(type), "unusable"));
             }
@@ -95,6 +103,15 @@ final class HandlerSites {
                 && OUTSIDE.matcher(call.owner().asInternalName()).matches();
     }
 
+    /** The other calls that may block in one. A constructor can have no handler before it has called its superclass's. */
+    private boolean mayUseAChannel(int index) {
+        return site.listing.at(index) instanceof InvokeInstruction call
+                && !site.isNamed(Names.CONSTRUCTOR)
+                && !call.name().equalsString(Names.CONSTRUCTOR)
+                && call.owner().asInternalName().startsWith("java/")
+                && IN_CHANNEL.matcher(call.owner().asInternalName() + "." + call.name().stringValue()).matches();
+    }
+
     void before(int index) {
         Guard guard = guards.get(index);
         if (guard != null) {
@@ -110,6 +127,9 @@ final class HandlerSites {
             site.code.labelBinding(guard.end).goto_(done).labelBinding(guard.handler);
             guard.hook.run();
             site.code.athrow().labelBinding(done);
+        }
+        if (waitsForOutside(index) || mayUseAChannel(index)) {
+            site.hook("leftChannel");
         }
         if (waitsForOutside(index)) {
             site.hook("pollLease");

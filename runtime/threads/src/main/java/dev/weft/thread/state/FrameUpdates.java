@@ -53,6 +53,12 @@ public final class FrameUpdates {
         return update != null;
     }
 
+    /** Whether the frame is working out the value of a concurrent map's entry. */
+    public boolean isInAnEntry() {
+        ContainerUpdate update = innermost;
+        return update != null && update.storesOnce();
+    }
+
     /** What the call last gave to the JDK to fill, as by a read or a collector, with all that lies behind that. */
     public List<Object> inputs() {
         return inputs;

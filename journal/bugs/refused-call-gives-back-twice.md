@@ -1,4 +1,4 @@
-# A refused call's handler gives back what the undoing has (open)
+# A refused call's handler gives back what the undoing has
 
 A model's reading of [a like fix](handler-repeats-an-undoing.md) suspected it, and a model's test showed it. Its name is `refused-call-gives-back-twice`.
 
@@ -6,7 +6,8 @@ A model's reading of [a like fix](handler-repeats-an-undoing.md) suspected it, a
 
 **Cause.** The refusal undoes the call's writes, but the call lives on. So its handler's write is saved like any other.
 
-**No fix was built.** To fail the object over at any later change, as for a failed call, would also fail a call that catches the refusal and stores something else.
-A fix could undo the later writes if the refusal leaves the call, but a handler that unlocks or calls out has saved them by then.
+**Fix.** The call may change no field again that its refusal has undone (`RefusedCalls`). Its next save is refused, and undoes that too. If another thread's save comes first, the object fails over.
 
-**Test.** `RefusedCallsHandlerTest`, which is marked.
+**Not chosen.** To refuse every later change would also refuse a call that catches the error and counts it in another field. To throw at the store would cut its handlers short.
+
+**Test.** `RefusedCallsHandlerTest`.

@@ -8,7 +8,6 @@ import dev.weft.RefusedError;
 import dev.weft.Shared;
 import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
-import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +21,8 @@ class RefusedCallsHandlerTest {
     static class Theatre {
         private final AtomicInteger tickets = new AtomicInteger(3);
         private final List<Object> notes = new ArrayList<>();
+        private int seats = 3;
+        private int refusals;
 
         void sell(Box account) {
             boolean isPaid = false;
@@ -36,16 +37,53 @@ class RefusedCallsHandlerTest {
             }
         }
 
+        void sellByCount(Box account) {
+            seats--;
+            try {
+                notes.add(new ThreadLocal<>());
+                account.add(1);
+            } catch (RefusedError refused) {
+                seats++;
+            }
+        }
+
+        /** It notes the refusal in a field that the call had not changed. */
+        void tryToSell(Box account) {
+            try {
+                notes.add(new ThreadLocal<>());
+                account.add(1);
+            } catch (RefusedError refused) {
+                refusals++;
+            }
+        }
+
+        String counts() {
+            return seats + " " + refusals;
+        }
+
         String show() {
             return tickets + " " + notes;
         }
     }
 
     @Test
-    @KnownBug(value = "refused-call-gives-back-twice", failsWith = "but was: \"4 ")
     void theyDoNotGiveBackWhatTheUndoingHas() throws Exception {
         Theatre theatre = Weft.get(Theatre.class, Undone.freshKey());
         assertThatThrownBy(() -> theatre.sell(Box.fresh())).isInstanceOf(RefusedError.class);
         assertThat(retrying(theatre::show)).isEqualTo("3 []");
+    }
+
+    @Test
+    void norDoesOneThatSwallowsTheRefusal() throws Exception {
+        Theatre theatre = Weft.get(Theatre.class, Undone.freshKey());
+        assertThatThrownBy(() -> theatre.sellByCount(Box.fresh())).isInstanceOf(RefusedError.class);
+        assertThat(retrying(theatre::counts)).isEqualTo("3 0");
+    }
+
+    @Test
+    void theyMayChangeOtherFields() throws Exception {
+        Theatre theatre = Weft.get(Theatre.class, Undone.freshKey());
+        theatre.tryToSell(Box.fresh());
+        assertThat(theatre.counts()).isEqualTo("3 1");
     }
 }

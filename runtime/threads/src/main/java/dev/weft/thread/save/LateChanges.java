@@ -41,6 +41,8 @@ public final class LateChanges {
     /** Every field counts as changed since. It is for a call that is half undone, and for a step whose failed call has left. */
     private static final long FORGOTTEN = -1;
 
+    final RefusedCalls refused;
+
     private final Loop loop;
     private final Application app;
     private final ResidentObjects residents;
@@ -51,6 +53,7 @@ public final class LateChanges {
 
     LateChanges(Loop loop, Application app, ResidentObjects residents) {
         this.loop = loop;
+        this.refused = new RefusedCalls(loop);
         this.app = app;
         this.residents = residents;
     }
@@ -181,6 +184,12 @@ public final class LateChanges {
      * that after the field was undone. That would bring the undone write back, so it is never saved.
      */
     void encoding(ThreadSegment saver, ResidentObject resident) {
+        if (refused.anyHasChanged(resident, saver)) {
+            try (var _ = loop.lock()) {
+                residents.failOver(resident, "a call changed what its refusal had undone");
+            }
+            saver.checkAlive();
+        }
         Object body = resident.body();
         byte[] last = resident.state();
         if (!resident.locks().hasMisledLockers() || body == null || last == null) {

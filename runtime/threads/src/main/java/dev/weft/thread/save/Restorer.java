@@ -142,10 +142,12 @@ public final class Restorer {
 
     /** For a call whose save was refused. It is the object's saver, and is spared. */
     void undoCall(Frame frame) {
+        long[] undone = {0};
         restore(
                 frame.segment,
                 frame.resident,
-                changes -> changes.diff.sharing(changes.of(frame).all()));
+                changes -> undone[0] = changes.diff.sharing(changes.of(frame).all()));
+        lateChanges.refused.note(frame, undone[0]);
     }
 
     private void restore(ThreadSegment saver, ResidentObject resident, ToLongFunction<UnsavedChanges> fields) {

@@ -597,6 +597,7 @@ public final class UnlockedWrites {
         @Override
         public byte[] encode(ThreadSegment saver, ResidentObject resident) {
             try {
+                restorer.lateChanges.refused.refuseChangesOf(frame);
                 return encodeChanges(saver, resident);
             } catch (RefusedError refusal) {
                 throw lost(frame, refusal); // as the saver, before a reader can find nothing left to save

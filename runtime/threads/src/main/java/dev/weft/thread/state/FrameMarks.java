@@ -168,6 +168,14 @@ public abstract sealed class FrameMarks extends FrameTimes permits FramePath {
         hasRead = false;
     }
 
+    /** The call's changes to these fields have been undone. It may still have their parts. */
+    public final void forgetChanges(long fields) {
+        aliased |= (written | filled | admitted) & fields;
+        written &= ~fields;
+        filled &= ~fields;
+        admitted &= ~fields;
+    }
+
     /** All that the call has changed so far is saved. */
     public final void markSaved() {
         FrameFailure.noteChanges(frame());

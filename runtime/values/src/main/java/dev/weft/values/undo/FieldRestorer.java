@@ -176,7 +176,7 @@ final class FieldRestorer {
                     then, element -> tokens.of(partners.getOrDefault(element, element)), this::isWhole)) {
                 mendings.put(now, mending);
                 pair(then, now, true);
-            } else if (!(now instanceof Queue && JdkTypes.isConcurrent(now.getClass()))) {
+            } else if (!(now instanceof Queue && JdkTypes.isConcurrent(now.getClass())) || QueueChains.canRefill(now)) {
                 pair(then, now, true);
             } else if (QueueChains.canRechain(now)) {
                 rechained.add(now);

@@ -13,3 +13,8 @@ Find `objects/17`, by a model's test. What is left keeps the name `constructors-
 **Cost.** A constructor that parses with such a field counts as changing it.
 
 **Left.** This only lengthens a list. Native memory cannot be compared, and the other parts of the JDK's objects may belong to the whole process. To refuse every use of such an object would refuse constructors that only read it.
+
+## Closed by the call, not the comparison
+
+A call that is made only for its effect, on a JDK object that a comparison cannot see into, now counts as a change unless it is output, a read or scratch work (`TransientSites.isCommanded`). A name that is missing from that list costs a refusal.
+The object is followed through locals, casts and getters, but not into a helper's parameter. The tests are `aSettingInNativeMemory` and `aSettingThatAConstructorsHelperMakes`.

@@ -19,3 +19,8 @@ that points to itself to the old chain, and only then gives the queue its new on
 
 **Cost.** Each walk of a claimed state goes through a linked queue once more, and each node gets one more weak reference. That was not timed.
 By the code, an iterator that stands at an element which the undone hold had both added and taken starts again at the new head, and so can give an element twice.
+
+## Queues with an array
+
+An `ArrayBlockingQueue` or a heap that outside code can hold is now filled afresh in place. It is still replaced if a thread is blocked in it, or if it is a ring with iterators, since clearing it would end those early.
+`orAnIteratorIsAtWorkInIt` is marked. To refuse reads of the replaced queue would take a hook at each `size` and `peek`, or a poisoned lock, which a linked queue's `size` does not take.

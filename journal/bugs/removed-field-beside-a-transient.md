@@ -1,4 +1,4 @@
-# A removed field's value is dropped beside a superclass's transient one (open)
+# A removed field's value is dropped beside a superclass's transient one
 
 What [an earlier fix](superclass-static-drops-a-removed-field.md) left. A model's test has now shown it.
 
@@ -6,6 +6,7 @@ What [an earlier fix](superclass-static-drops-a-removed-field.md) left. A model'
 
 **Cause.** The saved layout does not say which class declared a field. So these bytes and classes are just those of a superclass that has made its own field transient, which is the way to delete data.
 
-**Why it is open.** To carry the value would keep data that the manual promises to delete, in the far more common edit. Only a mark in the layout tells the two apart. That is a new format, and it would not help what is stored already. It was not built.
+**Fix.** A field that hides an unsaved one of its type is stored with its class's name, as one that hides a saved field already was (`Namesakes`). We had thought that only a new format could tell the two edits apart.
+A state gets that name at its next save, so the removal is safe once this release has saved it.
 
 **Test.** `MisreadingTest.alsoIfThatHasItsType`.

@@ -4,25 +4,25 @@ import static dev.weft.tests.harness.Promises.EVENTUALLY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.weft.RefusedError;
-import java.util.concurrent.ForkJoinPool;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Collections;
-import java.util.Arrays;
-import java.util.Queue;
 import dev.weft.LogicalThread;
+import dev.weft.RefusedError;
 import dev.weft.Shared;
 import dev.weft.Weft;
 import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.OnCluster;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -338,7 +338,8 @@ class SignalsInUpdatesTest {
 
     @Test
     void aTaskSavesBeforeItSignalsFromACallback() throws Exception {
-        assertSavedIn(List.of(Update.values()), (ledger, update) -> savedOnceHeard(ledger, () -> ledger.payByTask(update)));
+        assertSavedIn(
+                List.of(Update.values()), (ledger, update) -> savedOnceHeard(ledger, () -> ledger.payByTask(update)));
     }
 
     @Test

@@ -32,7 +32,11 @@ class TwoVersionsTest {
                 interface Taxed extends Priced { default int price() { return 120; } }
                 static class Base<T> { String label(T value) { return "base"; } }
 
-                static class Booking { int seats; String note = "window"; }
+                static class Booking implements Cloneable {
+                    int seats;
+                    String note = "window";
+                    Booking copy() throws CloneNotSupportedException { return (Booking) super.clone(); }
+                }
 
                 @Shared static class Desk {
                     Booking booking = new Booking();
@@ -61,6 +65,7 @@ class TwoVersionsTest {
                         Booking booking = desk.get();
                         booking.seats++;
                         System.out.println("booked " + desk.put(booking));
+                        System.out.println("cloned " + desk.put(booking.copy()));
                         Weft.get(Tables.class, "t").toString();
                     }
                 }
@@ -156,6 +161,11 @@ class TwoVersionsTest {
             assertThat(check.awaitExit()).as(check::output).isEqualTo(exit);
             return check.output();
         }
+    }
+
+    @Test
+    void aCloneHasItsOriginalsCarriedValues() {
+        assertThat(olderClient).contains("cloned 1 at window");
     }
 
     /** Shows connect/06. */

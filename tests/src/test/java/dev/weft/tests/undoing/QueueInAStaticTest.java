@@ -15,11 +15,15 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.LinkedTransferQueue;
+import java.util.concurrent.PriorityBlockingQueue;
 import org.junit.jupiter.api.Test;
 
 @OnCluster(nodes = 1)
 class QueueInAStaticTest {
     private static volatile Queue<String> published;
+
+    @SuppressWarnings("UnusedVariable")
+    private static Object place;
 
     @Shared
     static class Desk {
@@ -29,12 +33,14 @@ class QueueInAStaticTest {
             case "blocking queue" -> new LinkedBlockingQueue<>(3);
             case "blocking deque" -> new LinkedBlockingDeque<>(3);
             case "transfer queue" -> new LinkedTransferQueue<>();
+            case "heap" -> new PriorityBlockingQueue<>();
             default -> new ArrayBlockingQueue<>(3);
         };
 
         synchronized void publish() {
             jobs.addAll(List.of("a", "b"));
             published = jobs;
+            place = Weft.keyOf(this).endsWith("iterator") ? jobs.iterator() : null;
         }
 
         synchronized String take() {
@@ -73,8 +79,14 @@ class QueueInAStaticTest {
     }
 
     @Test
-    @KnownBug(value = "queue-in-a-static", failsWith = "in the static.*but was: \"1 \\[b]")
     void alsoIfItHasNoNodes() {
         undoATake("array");
+        undoATake("heap");
+    }
+
+    @Test
+    @KnownBug(value = "queue-in-a-static", failsWith = "in the static.*but was: \"1 \\[b]")
+    void orAnIteratorIsAtWorkInIt() {
+        undoATake("array with an iterator");
     }
 }

@@ -389,8 +389,7 @@ public final class BarrierHooks {
         return frame;
     }
 
-    static @Nullable Frame beginUpdate(
-            @Nullable Object container, boolean tears, @Nullable BooleanSupplier awake) {
+    static @Nullable Frame beginUpdate(@Nullable Object container, boolean tears, @Nullable BooleanSupplier awake) {
         Frame frame = container == null ? null : CurrentThreads.frame();
         if (frame != null && container != null) {
             FrameUpdates.begin(frame, container, tears, awake);

@@ -4,6 +4,7 @@ import dev.weft.objects.ThreadHandle;
 import dev.weft.objects.shared.Constructions;
 import dev.weft.objects.shared.Identity;
 import dev.weft.objects.shared.SharedObject;
+import dev.weft.values.object.Clones;
 import java.lang.invoke.VarHandle;
 import org.jspecify.annotations.Nullable;
 
@@ -72,5 +73,11 @@ public final class IdentityHooks {
         return identity != null
                 ? identity.hashCode()
                 : value instanceof ThreadHandle ? value.hashCode() : System.identityHashCode(value);
+    }
+
+    /** Follows a {@code clone} that may be the JDK's, and gives its result. */
+    public static @Nullable Object cloned(Object original, @Nullable Object clone) {
+        Clones.made(original, clone);
+        return clone;
     }
 }

@@ -28,7 +28,9 @@ public final class SortHooks {
 
     /** As {@link BarrierHooks#updating}. */
     public static @Nullable Frame sorting(@Nullable Object container) {
-        return sortsACopy(container) ? BarrierHooks.beginUpdate(container, false, null) : BarrierHooks.updating(container);
+        return sortsACopy(container)
+                ? BarrierHooks.beginUpdate(container, false, null)
+                : BarrierHooks.updating(container);
     }
 
     public static void sortList(List<@Nullable Object> list, @Nullable Comparator<@Nullable Object> order) {

@@ -34,6 +34,13 @@ public final class TransientHooks {
         return Births.begin(target, ClassInits.isRunning(Thread.currentThread()));
     }
 
+    /** The code is about to make a setting in the field's object, which the JDK may keep in native memory. */
+    public static void commandingTransient(@Nullable Object target, String field) {
+        if (target != null) {
+            Births.commanding(target, field);
+        }
+    }
+
     /** A constructor itself is about to read the field. */
     public static void readingAtBirth(Object target, String field) {
         Births.using(target, field, false);

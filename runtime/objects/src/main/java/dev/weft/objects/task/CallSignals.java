@@ -1,17 +1,17 @@
 package dev.weft.objects.task;
 
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.CountDownLatch;
-import java.util.Queue;
 import dev.weft.thread.api.Threads;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FrameLocks;
 import dev.weft.thread.state.FrameSaves;
+import java.util.Queue;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.Exchanger;
 import java.util.concurrent.Future;
 import java.util.concurrent.Phaser;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,9 +52,11 @@ final class CallSignals {
     /** Leaving a private lock saves anyway, so a log line must not split its section. */
     private static boolean maySave(Frame call, @Nullable Object via) {
         boolean wakes = via != null && wakes(via);
-        return call.saves().isSending() ? wakes || !FrameLocks.mayHoldPrivateLock(call) : (wakes || !FrameLocks.mayHoldPrivateLock(call))
-                && (call.countSignal(wakes ? MOST_SAVES : MOST_SAVES_THAT_WAKE_NOBODY)
-                        || call.saves().canAffordSignalSave());
+        return call.saves().isSending()
+                ? wakes || !FrameLocks.mayHoldPrivateLock(call)
+                : (wakes || !FrameLocks.mayHoldPrivateLock(call))
+                        && (call.countSignal(wakes ? MOST_SAVES : MOST_SAVES_THAT_WAKE_NOBODY)
+                                || call.saves().canAffordSignalSave());
     }
 
     /** A latch that is open has nothing more to tell. */

@@ -88,7 +88,10 @@ public final class TaskSignals {
     public static void made(Object buffer) {
         Frame frame = FrameMemo.isInNoFrame() ? null : CurrentThreads.frame();
         // What computeIfAbsent makes is published with no further signal.
-        if (frame != null && frame.segment != null && !frame.isInHold() && !frame.updates().isInAnEntry()) {
+        if (frame != null
+                && frame.segment != null
+                && !frame.isInHold()
+                && !frame.updates().isInAnEntry()) {
             FrameSaves.noteScratch(frame, buffer);
         }
     }
@@ -119,7 +122,10 @@ public final class TaskSignals {
         if (frame != null) {
             boolean isOutside = sends && !frame.isInHold() && (via == null || !isInState(via));
             FrameSaves.signalling(frame, isOutside);
-            if (isOutside && via != null && CallSignals.wakes(via) && frame.updates().anyIsTorn()) {
+            if (isOutside
+                    && via != null
+                    && CallSignals.wakes(via)
+                    && frame.updates().anyIsTorn()) {
                 refuseInUpdate(frame, via);
             }
         }
@@ -148,7 +154,8 @@ public final class TaskSignals {
     private static void refuseInUpdate(Frame frame, Object via) {
         if (frame.touched() != 0 && !frame.isDead()) {
             throw new RefusedError("Code without the monitor may not signal by a "
-                    + via.getClass().getName() + " while the JDK is reordering or filling a collection, since its writes to "
+                    + via.getClass().getName()
+                    + " while the JDK is reordering or filling a collection, since its writes to "
                     + frame.ref() + " cannot be saved first. Signal after the update.");
         }
     }

@@ -1,6 +1,5 @@
 package dev.weft.weave.code;
 
-import dev.weft.objects.hooks.SortHooks;
 import dev.weft.objects.hooks.AtomicHooks;
 import dev.weft.objects.hooks.BarrierHooks;
 import dev.weft.objects.hooks.CallHooks;
@@ -16,6 +15,7 @@ import dev.weft.objects.hooks.LockHooks;
 import dev.weft.objects.hooks.MonitorHooks;
 import dev.weft.objects.hooks.RecursionHooks;
 import dev.weft.objects.hooks.SignalHooks;
+import dev.weft.objects.hooks.SortHooks;
 import dev.weft.objects.hooks.TaskHooks;
 import dev.weft.objects.hooks.ThreadHooks;
 import dev.weft.objects.hooks.TransientHooks;

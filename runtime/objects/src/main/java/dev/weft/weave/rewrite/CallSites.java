@@ -75,6 +75,10 @@ final class CallSites {
         if (pauses) {
             site.hook("pausing");
         }
+        boolean clones = mayCloneInTheJdk(call);
+        if (clones) {
+            site.code.dup();
+        }
         var substitution = Substitutions.find(site.owner.hierarchy, call.opcode(), owner, name, type);
         var ofLock = substituteForSuperLock(site, call);
         if (substitution != null) {
@@ -101,6 +105,9 @@ final class CallSites {
         } else {
             site.code.with(call);
         }
+        if (clones) {
+            site.hook("cloned");
+        }
         if (swaps && type.returnType().equals(ConstantDescs.CD_boolean)) {
             site.code.dup().aload(accessor).swap().aload(accessor + 1).swap();
             site.hook("reflecting");
@@ -109,6 +116,14 @@ final class CallSites {
             site.code.aload(accessor).aload(accessor + 1).iconst_1();
             site.hook("reflecting");
         }
+    }
+
+    /** An override with a narrower result gets to such a call in the end. An array carries no values. */
+    private static boolean mayCloneInTheJdk(InvokeInstruction call) {
+        return call.name().equalsString("clone")
+                && call.type().equalsString("()Ljava/lang/Object;")
+                && call.opcode() != Opcode.INVOKESTATIC
+                && !call.owner().asInternalName().startsWith("[");
     }
 
     /** Follows the call, once it is known not to unwind. */

@@ -30,8 +30,8 @@ final class HandlerSites {
     private static final Pattern WAITING = Pattern.compile(
             "(read|transfer|accept|connect|receive|send|select|waitFor|force|copy|startHandshake|getResponseCode).*");
 
-    private static final Pattern IN_CHANNEL =
-            Pattern.compile("java/nio/(channels/[\\w$]*Channel|file/Files)[.].*|java/io/(OutputStream|Writer|BufferedWriter)[.](write|flush)");
+    private static final Pattern IN_CHANNEL = Pattern.compile(
+            "java/nio/(channels/[\\w$]*Channel|file/Files)[.].*|java/io/(OutputStream|Writer|BufferedWriter)[.](write|flush)");
 
     private record Guard(Label start, Label end, Label handler, Runnable hook) {}
 
@@ -109,7 +109,10 @@ final class HandlerSites {
                 && !site.isNamed(Names.CONSTRUCTOR)
                 && !call.name().equalsString(Names.CONSTRUCTOR)
                 && call.owner().asInternalName().startsWith("java/")
-                && IN_CHANNEL.matcher(call.owner().asInternalName() + "." + call.name().stringValue()).matches();
+                && IN_CHANNEL
+                        .matcher(call.owner().asInternalName() + "."
+                                + call.name().stringValue())
+                        .matches();
     }
 
     void before(int index) {

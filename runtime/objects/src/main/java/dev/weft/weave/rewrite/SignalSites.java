@@ -45,7 +45,8 @@ final class SignalSites {
             "java/util/concurrent/(Phaser|Exchanger|CyclicBarrier|locks/StampedLock|\\w*Future)|java/lang/AutoCloseable");
 
     /** These take what another thread has sent. */
-    private static final Pattern RECEIVES = Pattern.compile("(take|poll|drain|acquire|tryAcquire|remove|pop|peek|await).*|get|join");
+    private static final Pattern RECEIVES =
+            Pattern.compile("(take|poll|drain|acquire|tryAcquire|remove|pop|peek|await).*|get|join");
 
     private final WovenMethod site;
 

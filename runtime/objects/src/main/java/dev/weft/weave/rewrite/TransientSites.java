@@ -11,16 +11,33 @@ import java.lang.classfile.TypeKind;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LoadInstruction;
+import java.lang.classfile.instruction.StoreInstruction;
+import java.lang.classfile.instruction.TypeCheckInstruction;
+import java.lang.constant.ConstantDescs;
+import java.util.BitSet;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /** Weaves the uses of transient fields that a load has to rebuild, and the constructors that may change what those hold. */
 final class TransientSites {
+    /** A comparison finds what is done to these. */
+    private static final Pattern COMPARABLE =
+            Pattern.compile("java/(lang|text|time|math|beans|util(?!/(zip|jar|prefs)/))/.*|java/nio/\\w+|javax/xml/.*");
+
+    /** These are output, reads or scratch work. Any other name is taken for a setting. */
+    private static final Pattern SETS_NOTHING = Pattern.compile(
+            "(print|write|append|format|flush|newLine|close|reset|update|digest|doFinal|next|read|get|is|execute|send).*");
+
     private TransientSites() {}
 
     static void before(WovenMethod site, int index, FieldInstruction access) {
         if (!mayBeUnset(site, access)) {
             return;
+        }
+        if (!isPut(access) && isCommanded(site, index, new BitSet())) {
+            site.code.dup().loadConstant(access.name().stringValue());
+            site.hook("commandingTransient");
         }
         if (!site.isNamed(Names.CONSTRUCTOR) || !site.operands.input(index, 0).isThis) {
             guardTransient(site, access);
@@ -28,6 +45,40 @@ final class TransientSites {
             site.code.dup().loadConstant(access.name().stringValue());
             site.hook("readingAtBirth");
         }
+    }
+
+    /**
+     * Whether the value, or one that the JDK gives from it, gets a call that is made only for its effect, on an object that may keep that
+     * where no comparison finds it.
+     */
+    private static boolean isCommanded(WovenMethod site, int producer, BitSet followed) {
+        Operands.Value value = site.operands.output(producer);
+        if (value == null || followed.get(producer)) {
+            return false;
+        }
+        followed.set(producer);
+        return value.consumers.stream()
+                .filter(at -> site.operands.inputs(at).indexOf(value) == 0)
+                .anyMatch(at -> switch (site.listing.at(at)) {
+                    case TypeCheckInstruction _ -> isCommanded(site, at, followed);
+                    case StoreInstruction store ->
+                        site.listing.loadsAfter(at, store.slot()).stream()
+                                .anyMatch(load -> isCommanded(site, load, followed));
+                    case InvokeInstruction call
+                    when call.opcode() != Opcode.INVOKESTATIC
+                            && mayHideItsState(site, call.owner().asInternalName()) ->
+                        (call.typeSymbol().returnType().equals(ConstantDescs.CD_void)
+                                        || site.listing.is(site.listing.next(at), Opcode.POP))
+                                ? !SETS_NOTHING
+                                        .matcher(call.name().stringValue())
+                                        .matches()
+                                : isCommanded(site, at, followed);
+                    case null, default -> false;
+                });
+    }
+
+    private static boolean mayHideItsState(WovenMethod site, String type) {
+        return type.startsWith("java") && !COMPARABLE.matcher(type).matches() && !site.owner.hierarchy.isWoven(type);
     }
 
     /** Initialisers are assignments that follow each other, so the end of one is where the next begins. */

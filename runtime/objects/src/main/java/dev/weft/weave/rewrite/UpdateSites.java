@@ -39,7 +39,9 @@ final class UpdateSites {
     UpdateSites(WovenMethod site) {
         this.site = site;
         for (int i = 0; i < site.listing.size(); i++) {
-            String hook = site.listing.at(i) instanceof InvokeInstruction call ? (SortSites.applies(site, i, call) ? "sorting" : hookFor(call)) : null;
+            String hook = site.listing.at(i) instanceof InvokeInstruction call
+                    ? (SortSites.applies(site, i, call) ? "sorting" : hookFor(call))
+                    : null;
             if (hook != null && (hook.equals(HELPING) || !site.locals.isPrivate(i, 0))) {
                 Bracket bracket = new Bracket(
                         hook,

@@ -31,8 +31,9 @@ final class RefusedCalls {
     /** Comes before the call's own save. The refusal undoes its writes again. */
     void refuseChangesOf(Frame call) {
         if (!undone.isEmpty() && hasChangedThem(call)) {
-            throw new RefusedError("A call has changed a field of " + call.ref() + " again, after a refusal had undone its writes to"
-                    + " that. Its writes since are undone too. Let the RefusedError end the call, or change the field in a new one.");
+            throw new RefusedError(
+                    "A call has changed a field of " + call.ref() + " again, after a refusal had undone its writes to"
+                            + " that. Its writes since are undone too. Let the RefusedError end the call, or change the field in a new one.");
         }
     }
 

@@ -1,8 +1,8 @@
 package dev.weft.thread.state;
 
-import java.util.Arrays;
 import dev.weft.thread.change.ChangeLog;
 import dev.weft.thread.jvm.WriteBarrier;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
@@ -147,8 +147,8 @@ public final class FrameSaves {
     public static void rationed(Frame task, Runnable save) {
         FrameSaves part = inflate(task);
         if (part.isSending) {
- save.run();
-} else if (part.rationedSaves++ < FREE_SAVES || part.canAffordSignalSave()) {
+            save.run();
+        } else if (part.rationedSaves++ < FREE_SAVES || part.canAffordSignalSave()) {
             long began = System.nanoTime();
             save.run();
             long credit = began - part.firstSignalSave - 10 * part.nanosInSignalSaves;

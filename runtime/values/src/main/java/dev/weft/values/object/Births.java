@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
 
 /**
  * Sees which transient fields a constructor changes. Woven code reports each use of such a field. Its contents are noted at the first
@@ -85,6 +86,15 @@ public final class Births {
 
     /** Any code is about to read or assign the field. */
     public static void using(Object object, String field, boolean assigns) {
+        note(object, field, assigns ? FieldContents::markAssigned : _ -> {});
+    }
+
+    /** Code is about to change what the field holds, in a way that no comparison would show. */
+    public static void commanding(Object object, String field) {
+        note(object, field, FieldContents::markCommanded);
+    }
+
+    private static void note(Object object, String field, Consumer<FieldContents> use) {
         WeakReference<Birth> open = OPEN.get(object);
         Birth birth = open == null ? null : open.get();
         if (birth == null) {
@@ -93,10 +103,7 @@ public final class Births {
         for (FieldSlot slot : SLOTS.get(object.getClass())) {
             Object value = slot.field().getName().equals(field) ? slot.get(object) : null;
             if (value != null) {
-                FieldContents contents = birth.noted.computeIfAbsent(slot, _ -> new FieldContents(object, value));
-                if (assigns) {
-                    contents.markAssigned();
-                }
+                use.accept(birth.noted.computeIfAbsent(slot, _ -> new FieldContents(object, value)));
             }
         }
     }

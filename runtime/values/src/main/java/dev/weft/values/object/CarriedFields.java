@@ -41,6 +41,7 @@ final class CarriedFields {
 
     void put(Object owner, TypeCodec codec, Map<String, @Nullable Object> values) {
         CARRIES.get(owner.getClass()).set(true);
+        Clones.carrying(owner.getClass(), this);
         extras.put(owner, new Extra(codec, values));
     }
 

@@ -218,8 +218,9 @@ public final class EvolvedCodec extends TypeCodec {
         for (Class<?> level = today.type(); !Classes.isJdk(level); level = level.getSuperclass()) {
             for (Field field : level.getDeclaredFields()) {
                 if ((field.getModifiers() & (Modifier.TRANSIENT | Modifier.STATIC)) != 0
-                        && field.getName().equals(saved.name())
-                        && (level == today.type() || mayHaveBeen(field, saved, today))) {
+                        && (Fields.name(field).equals(saved.name())
+                                || (field.getName().equals(saved.name())
+                                        && (level == today.type() || mayHaveBeen(field, saved, today))))) {
                     return true;
                 }
             }

@@ -53,6 +53,7 @@ final class FieldContents {
     private final boolean wasEmpty;
     private final SavedData data;
     private boolean isAssigned;
+    private boolean isCommanded;
 
     FieldContents(Object owner, Object value) {
         this.owner = owner;
@@ -88,8 +89,15 @@ final class FieldContents {
         isAssigned = true;
     }
 
+    void markCommanded() {
+        isCommanded = HOLDS_DATA.get(value.getClass());
+    }
+
     /** Scratch space that is empty again has not changed. Nor does a saved object count that the field only shows, as a view does. */
     boolean differFrom(@Nullable Object now) {
+        if (isCommanded) {
+            return true;
+        }
         if (wasEmpty && now != null && now.getClass() == value.getClass() && isEmpty(now)) {
             return false;
         }

@@ -2,12 +2,16 @@ package dev.weft.values.object;
 
 import dev.weft.values.format.TypeLayout;
 import dev.weft.values.format.TypeLayout.FieldEntry;
+import dev.weft.values.reflect.Classes;
 import dev.weft.values.reflect.FieldSlot;
 import dev.weft.values.reflect.Fields;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A field is stored under its name, but with its class's name too if the object has another of that name. So an edit of one class can
@@ -18,6 +22,18 @@ final class Namesakes {
     static final String OUTDATED = "weft$outdated";
 
     private Namesakes() {}
+
+    /** Such a field has its class's name too. Otherwise its removal would pass for the superclass's wish to drop the value. */
+    static boolean hidesAnUnsavedField(Field field) {
+        return Stream.<Class<?>>iterate(
+                        field.getDeclaringClass().getSuperclass(),
+                        level -> level != null && !Classes.isJdk(level),
+                        Class::getSuperclass)
+                .flatMap(level -> Stream.of(level.getDeclaredFields()))
+                .anyMatch(above -> (above.getModifiers() & (Modifier.TRANSIENT | Modifier.STATIC)) != 0
+                        && above.getName().equals(field.getName())
+                        && above.getType() == field.getType());
+    }
 
     /** The layout with those fields under today's names. Their order stays, since it is that of the bytes. */
     static TypeLayout matching(TypeLayout saved, Map<String, FieldSlot> today) {

@@ -140,7 +140,7 @@ public final class ObjectCodec extends TypeCodec {
         }
         SortedMap<String, FieldSlot> slots = new TreeMap<>();
         for (Field field : fields) {
-            boolean hidden = uses.getOrDefault(field.getName(), 0) > 1;
+            boolean hidden = uses.getOrDefault(field.getName(), 0) > 1 || Namesakes.hidesAnUnsavedField(field);
             slots.put(hidden ? Fields.name(field) : field.getName(), new FieldSlot(field));
         }
         List<TypeLayout.FieldEntry> entries = new ArrayList<>();

@@ -18,11 +18,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.DelayQueue;
 import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.LinkedTransferQueue;
+import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -109,10 +113,18 @@ public final class QueueChains {
 
     private QueueChains() {}
 
-    /** Notes the new nodes of a queue that outside code can hold. It does nothing for another class. */
+    /** The JDK's other concurrent queues keep their elements in an array. */
+    private static final Set<Class<?>> WITHOUT_NODES =
+            Set.of(ArrayBlockingQueue.class, PriorityBlockingQueue.class, DelayQueue.class);
+
+    private static final FieldSlot ITERATORS = FieldSlot.of(JdkField.ARRAY_QUEUE_ITERATORS);
+
+    /** Notes that outside code can hold the queue, and its new nodes. It does nothing for another class. */
     public static void note(Queue<?> queue, Predicate<Object> isNew) {
         Kind kind = KINDS.get(queue.getClass());
-        if (kind != null) {
+        if (WITHOUT_NODES.contains(queue.getClass()) && NOTED.get(queue) == null) {
+            var _ = NOTED.putIfAbsent(queue, new Nodes());
+        } else if (kind != null) {
             Nodes known = NOTED.get(queue);
             Nodes nodes = known != null ? known : NOTED.putIfAbsent(queue, new Nodes());
             chainOf(queue, kind).stream().filter(isNew).forEach(nodes::add);
@@ -139,6 +151,17 @@ public final class QueueChains {
 
     /** Whether {@link #rechain} may be used. A thread that is blocked in the queue is failed, and must get nothing of the new chain. */
     static boolean canRechain(Object queue) {
+        return KINDS.containsKey(queue.getClass()) && mayStay(queue);
+    }
+
+    /** Whether a queue without nodes may be filled afresh. A heap's iterators have snapshots, but those of a ring would end early. */
+    static boolean canRefill(Object queue) {
+        return WITHOUT_NODES.contains(queue.getClass())
+                && !(queue instanceof ArrayBlockingQueue && ITERATORS.get(queue) != null)
+                && mayStay(queue);
+    }
+
+    private static boolean mayStay(Object queue) {
         return NOTED.get(queue) != null && !QueueLocks.isAwaited((Queue<?>) queue);
     }
 

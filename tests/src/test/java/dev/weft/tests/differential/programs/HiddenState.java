@@ -5,12 +5,14 @@ import com.google.errorprone.annotations.concurrent.LazyInit;
 import dev.weft.RefusedError;
 import dev.weft.Shared;
 import dev.weft.Weft;
+import dev.weft.tests.differential.Differs;
 import dev.weft.tests.differential.Run;
 import dev.weft.tests.harness.KnownBug;
 import java.io.IOException;
 import java.io.ObjectOutputStream;
 import java.io.Serializable;
 import java.nio.charset.StandardCharsets;
+import java.security.GeneralSecurityException;
 import java.text.NumberFormat;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,6 +26,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32;
 import java.util.zip.Deflater;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
 import javax.xml.XMLConstants;
 import javax.xml.parsers.ParserConfigurationException;
 import javax.xml.parsers.SAXParser;
@@ -240,7 +244,6 @@ public final class HiddenState {
         }
     }
 
-    @KnownBug(value = "constructors-setting-is-lost", failsWith = "but was: \"dictionary: false\"")
     public static Object aSettingInNativeMemory(Run run) {
         try {
             return "dictionary: " + run.get(Packer.class).hasDictionary();
@@ -264,5 +267,36 @@ public final class HiddenState {
 
     public static Object aConstructorThatOnlyReadsASetting(Run run) {
         return run.get(Reader.class).agrees();
+    }
+
+    @Shared
+    static class Signer {
+        private final transient Mac mac = newMac();
+
+        Signer() throws GeneralSecurityException {
+            setUp();
+        }
+
+        private static Mac newMac() {
+            try {
+                return Mac.getInstance("HmacSHA256");
+            } catch (GeneralSecurityException e) {
+                throw new IllegalStateException(e);
+            }
+        }
+
+        private void setUp() throws GeneralSecurityException {
+            Mac own = mac;
+            own.init(new SecretKeySpec(new byte[] {7}, "HmacSHA256"));
+        }
+
+        synchronized int sign() {
+            return mac.doFinal().length;
+        }
+    }
+
+    @Differs({"RefusedError", "Signer.mac"})
+    public static Object aSettingThatAConstructorsHelperMakes(Run run) {
+        return run.get(Signer.class).sign();
     }
 }

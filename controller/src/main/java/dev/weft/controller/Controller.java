@@ -1,5 +1,6 @@
 package dev.weft.controller;
 
+import dev.weft.membership.LeasePath;
 import dev.weft.config.ClusterConfig;
 import dev.weft.config.PrivateFiles;
 import dev.weft.controller.lease.ControllerCore;
@@ -21,11 +22,13 @@ public final class Controller implements AutoCloseable {
     private static final int EXIT_BUG = 70;
 
     private final CarrierLoop loop;
+    private final CarrierLoop leaseLoop;
     private final RatisConsensus consensus;
     private final CompletableFuture<String> refusal;
 
-    private Controller(CarrierLoop loop, RatisConsensus consensus, CompletableFuture<String> refusal) {
+    private Controller(CarrierLoop loop, CarrierLoop leaseLoop, RatisConsensus consensus, CompletableFuture<String> refusal) {
         this.loop = loop;
+        this.leaseLoop = leaseLoop;
         this.consensus = consensus;
         this.refusal = refusal;
     }
@@ -49,13 +52,15 @@ public final class Controller implements AutoCloseable {
                     "cannot use the data folder " + dataDir + " (" + e.getMessage() + "): choose a writable place", e);
         }
         CarrierLoop loop = CarrierLoop.start(bug -> Runtime.getRuntime().halt(EXIT_BUG));
-        NettyNetwork network = new NettyNetwork(loop, config);
+        CarrierLoop leaseLoop = CarrierLoop.startBeside(bug -> Runtime.getRuntime().halt(EXIT_BUG));
+        NettyNetwork network = new NettyNetwork(leaseLoop, config);
         try {
             // Holding the port shows that no earlier process on this host still uses the folder.
             network.listen(config.controllers().get(index));
             requireFree(config.controllers().get(index).host(), logPort);
         } catch (RuntimeException e) {
             loop.close();
+            leaseLoop.close();
             throw e;
         }
         RatisConsensus consensus = new RatisConsensus(loop, config, index, logPort, dataDir);
@@ -67,9 +72,10 @@ public final class Controller implements AutoCloseable {
                 config.shards(),
                 config.nodes(),
                 System::currentTimeMillis);
-        var core = new ControllerCore(loop, network, consensus, new LinuxProcesses(), new SecureRandom(), settings);
+        var core = new ControllerCore(loop, new NettyNetwork(loop, config), new LeasePath(leaseLoop, network), consensus, new LinuxProcesses(), new SecureRandom(), settings);
         loop.execute(core::start);
-        return new Controller(loop, consensus, core.refusal());
+        loop.execute(new LoadLog(loop, leaseLoop, core)::start);
+        return new Controller(loop, leaseLoop, consensus, core.refusal());
     }
 
     /** Returns only if this controller does not fit the cluster, with the cause and the fix. */
@@ -95,6 +101,7 @@ public final class Controller implements AutoCloseable {
     @Override
     public void close() {
         loop.close();
+        leaseLoop.close();
         consensus.close();
     }
 }

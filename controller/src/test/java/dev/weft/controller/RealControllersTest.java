@@ -1,5 +1,6 @@
 package dev.weft.controller;
 
+import dev.weft.membership.LeasePath;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -62,6 +63,7 @@ class RealControllersTest {
     private ClusterConfig config;
     private Admin admin;
     private final CarrierLoop loop = CarrierLoop.start(Throwable::printStackTrace);
+    private final CarrierLoop leaseLoop = CarrierLoop.startBeside(Throwable::printStackTrace);
     private MembershipClient node;
 
     @BeforeEach
@@ -75,6 +77,7 @@ class RealControllersTest {
         node = new MembershipClient(
                 loop,
                 new NettyNetwork(loop, config),
+                new LeasePath(leaseLoop, new NettyNetwork(leaseLoop, config)),
                 config.controllers(),
                 profile,
                 NodeMemory.NONE,
@@ -98,6 +101,7 @@ class RealControllersTest {
     @AfterEach
     void stopCluster() {
         loop.close();
+        leaseLoop.close();
         admin.close();
         for (int index = 0; index < controllers.length; index++) {
             stop(index);

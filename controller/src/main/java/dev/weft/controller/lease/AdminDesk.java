@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
 final class AdminDesk {
     private final Peers peers;
     private final Watch watch;
-    private final Grants grants;
+    private final ViewFeed feed;
     private final CrashProofs proofs;
     private final ZoneWatch zones;
     private final RandomGenerator random;
@@ -49,14 +49,14 @@ final class AdminDesk {
     AdminDesk(
             Peers peers,
             Watch watch,
-            Grants grants,
+            ViewFeed feed,
             CrashProofs proofs,
             ZoneWatch zones,
             RandomGenerator random,
             Consumer<Command> submit) {
         this.peers = peers;
         this.watch = watch;
-        this.grants = grants;
+        this.feed = feed;
         this.proofs = proofs;
         this.zones = zones;
         this.random = random;
@@ -212,7 +212,7 @@ final class AdminDesk {
             Node node = nodes.get(incarnation);
             Layout.Load load = node == null ? new Layout.Load(0, 0) : loads.get(node.id());
             if (node != null
-                    && (grants.session(incarnation) == null
+                    && (feed.session(incarnation) == null
                             || watch.isQuiet(incarnation)
                             || proofs.seesGone(member.profile().process()))) {
                 reasons.add(member.profile().title() + " does not answer");

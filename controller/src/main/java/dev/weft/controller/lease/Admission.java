@@ -1,5 +1,6 @@
 package dev.weft.controller.lease;
 
+import java.util.function.LongSupplier;
 import dev.weft.controller.quorum.Ticks;
 import dev.weft.controller.state.Applied;
 import dev.weft.controller.state.ClusterState;
@@ -26,20 +27,24 @@ final class Admission {
     private final Watch watch;
     private final CrashProofs proofs;
     private final ZoneWatch zones;
+    private final LongSupplier era;
     private final Consumer<Command> submit;
     private final Map<Session, Joiner> joiners = new LinkedHashMap<>();
 
-    Admission(Watch watch, CrashProofs proofs, ZoneWatch zones, Consumer<Command> submit) {
+    Admission(Watch watch, CrashProofs proofs, ZoneWatch zones, LongSupplier era, Consumer<Command> submit) {
         this.watch = watch;
         this.proofs = proofs;
         this.zones = zones;
+        this.era = era;
         this.submit = submit;
     }
 
-    void join(ClusterState state, Session session, ToController.Join join) {
+    /** @param isReady see {@link ToController.Unready} */
+    void join(ClusterState state, Session session, ToController.Join join, boolean isReady) {
         watch.joining(join.ticket());
         Joiner joiner = joiners.computeIfAbsent(session, _ -> new Joiner(session, join));
         joiner.join = join;
+        joiner.isReady = isReady;
         joiner.submitted = false;
         if (settle(state, joiner, true)) {
             joiners.remove(session);
@@ -65,7 +70,7 @@ final class Admission {
     private boolean settle(ClusterState state, Joiner joiner, boolean asked) {
         Registration incumbent = state.incumbent(joiner.join);
         if (incumbent != null && incumbent.ticket().equals(joiner.join.ticket())) {
-            joiner.session.send(new FromController.Welcome(incumbent.incarnation()));
+            joiner.session.send(new FromController.Welcome(incumbent.incarnation(), era.getAsLong()));
             return true;
         }
         if (joiner.submitted) {
@@ -139,7 +144,7 @@ final class Admission {
                             + first.address(),
                     accusers);
         }
-        return null;
+        return joiner.isReady ? null : new FromController.Wait("it is not connected to a majority of the controllers");
     }
 
     private FromController refuseAfter(int ticks, Joiner joiner, String reason) {
@@ -154,6 +159,7 @@ final class Admission {
     private static final class Joiner {
         final Session session;
         ToController.Join join;
+        boolean isReady;
         boolean submitted;
         long blockedSince;
 

@@ -26,9 +26,15 @@ final class Barrier {
     /** Whether a report may have a list that the view does not show yet. */
     private boolean anyUnlisted;
 
-    void reported(long incarnation, ToController.Report report) {
-        reports.merge(incarnation, report, (old, now) -> now.serial() > old.serial() ? now : old);
+    /** Returns whether that is news. */
+    boolean reported(long incarnation, ToController.Report report) {
+        ToController.Report old = reports.get(incarnation);
         anyUnlisted = true;
+        if (old != null && old.serial() >= report.serial()) {
+            return false;
+        }
+        reports.put(incarnation, report);
+        return true;
     }
 
     /** Stuck threads come first, so that no view shows a fence as stable without them. */

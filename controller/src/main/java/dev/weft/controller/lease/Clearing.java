@@ -46,8 +46,14 @@ final class Clearing {
         this.horizons = horizons;
     }
 
-    void reported(long incarnation, Rescued report) {
-        reports.merge(incarnation, report, (old, now) -> now.serial() > old.serial() ? now : old);
+    /** Returns whether that is news. */
+    boolean reported(long incarnation, Rescued report) {
+        Rescued old = reports.get(incarnation);
+        if (old != null && old.serial() >= report.serial()) {
+            return false;
+        }
+        reports.put(incarnation, report);
+        return true;
     }
 
     List<Command> verdicts() {

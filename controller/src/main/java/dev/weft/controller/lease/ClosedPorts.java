@@ -57,7 +57,7 @@ final class ClosedPorts {
         @Override
         public void closed(String reason) {
             if (reason.equals(Network.REFUSED) && isUnheardSince(member, closedAt)) {
-                watch.callSilent(member.incarnation());
+                watch.callSilent(member.incarnation(), Watch.Cause.CLOSED_PORT);
                 proofs.awaitWitness(member);
             }
         }

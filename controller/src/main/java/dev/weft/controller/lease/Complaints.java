@@ -1,5 +1,7 @@
 package dev.weft.controller.lease;
 
+import java.util.stream.Collectors;
+import java.util.ArrayDeque;
 import dev.weft.controller.quorum.PeerMessage.Complained;
 import dev.weft.controller.quorum.Ticks;
 import dev.weft.controller.state.ClusterState;
@@ -24,13 +26,29 @@ import java.util.stream.Stream;
  *
  * <p>TCP can deliver a complaint long after its link has healed. A member repeats a true one, so nothing is done until
  * some complaint has come again, later than the backlog that it may have been part of.
+ *
+ * <p>Each such eviction makes work for every member, which can make more links seem broken. So only a few go at a time. The callers
+ * behind the other links get their errors from their own deadlines meanwhile.
  */
 final class Complaints {
     private static final int GATHER_TICKS = Ticks.ofMillis(300);
     private static final int REPEAT_TICKS = Ticks.ofMillis(150);
     private static final int FORGET_TICKS = Ticks.ofMillis(1_000);
 
+    /** In this time, at most two machines' worth of members go, or one in fifty if that is more. */
+    private static final int QUOTA_TICKS = Ticks.ofMillis(5_000);
+
+    private static final int LEAST_QUOTA = 8;
+    private static final int MEMBERS_PER_QUOTA = 50;
+
+    /** Any more must come again later. */
+    private static final int MOST_OPEN = 8_192;
+
     private final Watch watch;
+
+    /** The ticks of the latest evictions. */
+    private final ArrayDeque<Long> evictedAt = new ArrayDeque<>();
+
     private final Map<Complained, Long> firstAt = new LinkedHashMap<>();
     private final Set<Complained> open = firstAt.keySet();
     private final Set<Complained> repeated = new HashSet<>();
@@ -40,6 +58,9 @@ final class Complaints {
     }
 
     void add(Complained complaint) {
+        if (open.size() >= MOST_OPEN && !open.contains(complaint)) {
+            return;
+        }
         if (watch.now() - firstAt.computeIfAbsent(complaint, _ -> watch.now()) >= REPEAT_TICKS) {
             repeated.add(complaint);
         }
@@ -55,12 +76,16 @@ final class Complaints {
         // A pause explains a complaint. If the link is still broken after it, the complaint will come again.
         open.removeIf(complaint -> complaint.by() == complaint.of()
                 || ends(complaint).anyMatch(end -> state.member(end) == null || watch.justReturned(end)));
+        Set<Long> concerned = open.stream().flatMap(Complaints::ends).collect(Collectors.toSet());
         for (long member : suspicions.quiet()) {
-            if (!close(member).isEmpty()) {
+            if (concerned.contains(member) && !close(member).isEmpty()) {
                 verdicts.add(new Command.Evict(member, "neither its peers nor the controllers could reach it"));
             }
         }
-        while (!open.isEmpty()) {
+        evictedAt.removeIf(tick -> watch.now() - tick >= QUOTA_TICKS);
+        int quota = Math.max(LEAST_QUOTA, state.members().size() / MEMBERS_PER_QUOTA);
+        while (!open.isEmpty() && evictedAt.size() < quota) {
+            evictedAt.add(watch.now());
             long victim = victim(state);
             List<Long> accusers = close(victim);
             String others = accusers.size() > 1 ? " and " + (accusers.size() - 1) + " more" : "";
@@ -68,6 +93,7 @@ final class Complaints {
                     + profile(state, accusers.getFirst()).title() + others + " was broken";
             verdicts.add(new Command.Evict(victim, reason, false, accusers));
         }
+        open.clear();
         return verdicts;
     }
 
@@ -92,13 +118,14 @@ final class Complaints {
         candidates.forEach(member -> counts.merge(member, 1, Integer::sum));
         int most = Collections.max(counts.values());
         counts.values().removeIf(count -> count < most);
+        Set<Long> accused = open.stream().map(Complained::of).collect(Collectors.toSet());
         // Of equals, spare one that this controller hears, then one that holds a shard's second copy, then an accuser,
         // then the one that has served longer.
         return Collections.max(
                 counts.keySet(),
                 Comparator.<Long, Boolean>comparing(watch::isQuiet)
                         .thenComparing(member -> !state.placer().critical(member))
-                        .thenComparing(member -> open.stream().anyMatch(complaint -> complaint.of() == member))
+                        .thenComparing(accused::contains)
                         .thenComparing(Comparator.naturalOrder()));
     }
 

@@ -92,8 +92,8 @@ final class CrashProofs {
     }
 
     /** Looks for members that have missed a renewal, whose connections may not have been seen to break. */
-    void tick(ClusterState state) {
-        if (watch.now() % LOOK_AGAIN_TICKS == 0) {
+    void tick(ClusterState state, long tick) {
+        if (tick % LOOK_AGAIN_TICKS == 0) {
             for (Registration member : state.members()) {
                 if (watch.silenceTicks(member.incarnation()) >= OVERDUE_TICKS) {
                     look(member);

@@ -1,5 +1,6 @@
 package dev.weft.controller.lease;
 
+import dev.weft.membership.protocol.ShardSets;
 import dev.weft.controller.quorum.Ticks;
 import dev.weft.membership.View;
 import dev.weft.membership.protocol.ToController.Claim;
@@ -13,13 +14,18 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Counts this controller's {@link Round}s, and makes its {@link Horizon} from the claims in nodes' renewals. Nothing can
- * make a claim untrue again, so one controller's word is enough, and it needs no log.
+ * make a claim untrue again, so one controller's word is enough, and it needs no log. The lease loop writes it, and the main loop reads it too.
  */
 final class Horizons {
     private static final int ROUND_TICKS = Ticks.ofMillis(250);
 
     /** A shard whose claim has not risen for this long is excepted, so that it holds back no other. */
     private static final int STALLED_TICKS = Ticks.ofMillis(2_000);
+
+    /** A horizon as grants carry it. The exceptions are the same array for as long as they are the same shards. */
+    record Encoded(long round, byte[] excepted) {
+        static final Encoded NONE = new Encoded(0, ShardSets.bytes(IntSet.of()));
+    }
 
     private long now;
     private long epoch;
@@ -33,18 +39,21 @@ final class Horizons {
     /** It is made at most once in a tick. */
     private @Nullable Horizon horizon;
 
-    void tick() {
+    private Horizon lastEncoded = Horizon.NONE;
+    private Encoded encoded = Encoded.NONE;
+
+    synchronized void tick() {
         now++;
         horizon = null;
     }
 
     /** The state was replaced, perhaps by one that is older than the claims. */
-    void reset(View view) {
+    synchronized void reset(View view) {
         forgetClaims(view.shards().count());
         applied(view);
     }
 
-    void applied(View view) {
+    synchronized void applied(View view) {
         epoch = view.epoch();
         epochBegan = now;
         if (claims.length != view.shards().count()) {
@@ -63,7 +72,7 @@ final class Horizons {
      * A claim passes the records that a failover lost. So it counts only once this controller has the claimant's view, and
      * its grants make every other node fetch that view too.
      */
-    void claimed(long claimantsEpoch, List<Claim> made) {
+    synchronized void claimed(long claimantsEpoch, List<Claim> made) {
         if (claimantsEpoch > epoch) {
             return;
         }
@@ -76,21 +85,32 @@ final class Horizons {
     }
 
     /** The second half of the present round. */
-    int count() {
+    synchronized int count() {
         return (int) Math.min((now - epochBegan) / ROUND_TICKS, Round.MAX_COUNT);
     }
 
     /** The shard's records from before this epoch are saved in its own log. It is 0 if no claim has been heard. */
-    long claimedEpoch(int shard) {
+    synchronized long claimedEpoch(int shard) {
         return Round.epoch(claims[shard]);
     }
 
     /** The least {@link #claimedEpoch} of all shards. */
-    long epochClaimedByAll() {
+    synchronized long epochClaimedByAll() {
         return Round.epoch(Arrays.stream(claims).min().orElse(0));
     }
 
-    Horizon horizon() {
+    @SuppressWarnings("ReferenceEquality")
+    synchronized Encoded encoded() {
+        Horizon present = horizon();
+        if (present != lastEncoded) {
+            boolean hasSame = present.excepted().equals(lastEncoded.excepted());
+            encoded = new Encoded(present.round(), hasSame ? encoded.excepted : ShardSets.bytes(present.excepted()));
+            lastEncoded = present;
+        }
+        return encoded;
+    }
+
+    synchronized Horizon horizon() {
         if (horizon == null) {
             IntSet stalled = new IntOpenHashSet();
             long least = Long.MAX_VALUE;

@@ -1,5 +1,6 @@
 package dev.weft.controller.lease;
 
+import dev.weft.membership.protocol.Incarnation;
 import dev.weft.controller.state.Registration;
 import dev.weft.membership.protocol.FromController;
 import dev.weft.net.Network;
@@ -9,9 +10,12 @@ import org.jspecify.annotations.Nullable;
 final class Session {
     final Network.Connection connection;
 
-    /** The member that it speaks for, once a renewal has been granted on it. */
+    /** The member that it speaks for, once this controller knows the one that it follows. */
     @Nullable
     Registration member;
+
+    @Nullable
+    Incarnation follows;
 
     /** The member has this epoch, or will once it has read all that was sent. 0 if it has no view. */
     long sentEpoch;
@@ -19,8 +23,11 @@ final class Session {
     /** A follower sends changes until it has sent this epoch. The leader sends them all. */
     long wantedEpoch;
 
-    /** The last {@link FromController.Noticed} that was sent. */
-    long sentNoticed;
+    /** Up to this epoch, it sends large ones too. */
+    long insistedEpoch;
+
+    /** Of views, since the member's last receipt. */
+    long unconfirmedBytes;
 
     Session(Network.Connection connection) {
         this.connection = connection;

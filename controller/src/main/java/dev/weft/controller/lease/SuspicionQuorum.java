@@ -1,5 +1,7 @@
 package dev.weft.controller.lease;
 
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import dev.weft.controller.quorum.PeerMessage.SuspicionReport;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +17,18 @@ record SuspicionQuorum(List<SuspicionReport> reports, int majority) {
 
     Set<Long> silent() {
         return agreed(SuspicionReport::silent);
+    }
+
+    /**
+     * The silent, and the stranded: those that one controller calls silent while another is away, so that no majority answers them. They would
+     * wait without a lease for as long as that lasts, and so would their shards.
+     */
+    Set<Long> silentOrStranded() {
+        Set<Long> stranded = agreed(report -> Stream.concat(report.silent().stream(), report.lapsed().stream())
+                .distinct()
+                .toList());
+        stranded.retainAll(reports.stream().flatMap(report -> report.silent().stream()).collect(Collectors.toSet()));
+        return stranded;
     }
 
     /**

@@ -1,5 +1,6 @@
 package dev.weft.controller.lease;
 
+import dev.weft.membership.protocol.ToController;
 import dev.weft.controller.quorum.PeerMessage.SuspicionReport;
 import dev.weft.controller.quorum.Ticks;
 import dev.weft.controller.state.ClusterState;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One controller's record of when it heard each member and when it last granted it a lease. Silence is counted in
  * ticks, which can only be too slow to blame; leases are timed by the clock, which does not stop for a pause.
+ *
+ * <p>The ticks are the lease loop's, which also hears the renewals. So a busy main loop, which reads this too, blames nobody.
  */
 final class Watch {
     private static final int QUIET_TICKS = Ticks.ofMillis(1_250);
@@ -32,6 +35,19 @@ final class Watch {
 
     private static final int VERDICT_TICKS = Ticks.ofMillis(500);
     private static final int RECENT_GRANT_TICKS = Ticks.ofMillis(1_000);
+
+    /** Why a member is called silent. */
+    enum Cause {
+        UNHEARD("the controllers heard nothing from it for a whole lease"),
+        CLOSED_PORT("its connections closed, and nothing listens at its address"),
+        STUCK_LOOP("its loop was stuck for over 3 s");
+
+        private final String reason;
+
+        Cause(String reason) {
+            this.reason = reason;
+        }
+    }
 
     private final Loop loop;
     private final Map<Long, Heard> members = new LinkedHashMap<>();
@@ -54,12 +70,12 @@ final class Watch {
     }
 
     /** The voter that this controller replaces may have run at another address, and given a share of any lease, until now. */
-    void seated() {
+    synchronized void seated() {
         lastGrantAt = loop.nanoTime();
     }
 
     /** Counts everybody as heard just now. */
-    void reset(@Nullable ClusterState state) {
+    synchronized void reset(@Nullable ClusterState state) {
         forgottenGrantsAt = lastGrantAt;
         members.clear();
         if (state != null) {
@@ -67,17 +83,17 @@ final class Watch {
         }
     }
 
-    void add(long incarnation) {
+    synchronized void add(long incarnation) {
         Heard joiner = new Heard();
         joiner.isJoiner = true;
         members.put(incarnation, joiner);
     }
 
-    void remove(long incarnation) {
+    synchronized void remove(long incarnation) {
         members.remove(incarnation);
     }
 
-    long now() {
+    synchronized long now() {
         return tick;
     }
 
@@ -86,13 +102,16 @@ final class Watch {
      * has no lease, and must be evicted however often it asks. So a renewal counts from at most a second after the grant
      * that it acknowledges. A joiner's first has none to acknowledge.
      */
-    boolean grant(Registration to, long acknowledgedTick) {
+    synchronized boolean grant(Registration to, ToController.Renew renew) {
+        long acknowledgedTick = renew.grantTick();
         lastGrantAt = loop.nanoTime();
         granted.put(to.ticket(), new Granted(to.incarnation(), lastGrantAt + Timing.LEASE_WAIT, false));
         Heard member = members.get(to.incarnation());
         if (member == null) {
             return false;
         }
+        member.epoch = Math.max(member.epoch, renew.epoch());
+        member.isLapsed = renew.isLapsed();
         boolean isFirst = member.isJoiner;
         member.isJoiner = false;
         if (acknowledgedTick == 0 && !isFirst) {
@@ -103,6 +122,7 @@ final class Watch {
             member.returnedAt = tick;
         }
         member.silence = Math.min(member.silence, unproven);
+        member.cause = Cause.UNHEARD;
         return acknowledgedTick != 0 && unproven == 0;
     }
 
@@ -110,7 +130,7 @@ final class Watch {
      * A process that asks to join has given up the lease of its last attempt. What is left to wait for is the time that
      * its running threads have to notice.
      */
-    void joining(Ticket ticket) {
+    synchronized void joining(Ticket ticket) {
         long noticedAt = loop.nanoTime() + Timing.LEASE_WAIT - Timing.LEASE;
         granted.computeIfPresent(
                 new Ticket(ticket.session(), ticket.attempt() - 1),
@@ -119,19 +139,19 @@ final class Watch {
     }
 
     /** The process is provably gone. */
-    void endLease(Ticket ticket) {
+    synchronized void endLease(Ticket ticket) {
         granted.remove(ticket);
     }
 
     /** The recent incarnations whose processes are joining again, and so have declared their threads dead. */
-    Set<Long> givenUp() {
+    synchronized Set<Long> givenUp() {
         return granted.values().stream()
                 .filter(Granted::givenUp)
                 .map(Granted::incarnation)
                 .collect(Collectors.toSet());
     }
 
-    void tick() {
+    synchronized void tick() {
         tick++;
         // When nearly everybody falls silent at once, the fault is more likely here. Blame at half speed.
         long quiet = members.values().stream()
@@ -148,23 +168,27 @@ final class Watch {
     }
 
     /** Counts the member as silent for long enough to be evicted, until it is heard again. */
-    void callSilent(long incarnation) {
+    synchronized void callSilent(long incarnation, Cause cause) {
         Heard member = members.get(incarnation);
         if (member != null) {
             member.silence = Math.max(member.silence, SILENT_TICKS);
-            member.portClosedAt = tick;
+            member.cause = cause;
         }
     }
 
     /** For a member that a majority calls silent. */
-    String whySilent(long incarnation) {
+    synchronized String whySilent(long incarnation) {
         Heard member = members.get(incarnation);
-        return member != null && member.portClosedAt != 0 && tick - member.portClosedAt <= member.silence - SILENT_TICKS
-                ? "its connections closed, and nothing listens at its address"
-                : "the controllers heard nothing from it for a whole lease";
+        return (member == null ? Cause.UNHEARD : member.cause).reason;
     }
 
-    long silenceTicks(long incarnation) {
+    /** The epoch of the member's view, as of its last renewal. 0 if that is not known. */
+    synchronized long epochOf(long incarnation) {
+        Heard member = members.get(incarnation);
+        return member == null ? 0 : member.epoch;
+    }
+
+    synchronized long silenceTicks(long incarnation) {
         Heard member = members.get(incarnation);
         return member == null ? 0 : member.silence;
     }
@@ -173,27 +197,27 @@ final class Watch {
      * Whether this controller has just begun to call the member silent. Its eviction may be on its way, and a grant now
      * would make the barrier wait out a whole new lease.
      */
-    boolean awaitsVerdict(long incarnation) {
+    synchronized boolean awaitsVerdict(long incarnation) {
         long over = silenceTicks(incarnation) - SILENT_TICKS;
         return over >= 0 && over < VERDICT_TICKS;
     }
 
     /** Whether some member is still in the view, though this controller has long called it silent. */
-    boolean isEvictionOverdue() {
+    synchronized boolean isEvictionOverdue() {
         return evictionIsOverdue;
     }
 
-    boolean isQuiet(long incarnation) {
+    synchronized boolean isQuiet(long incarnation) {
         return silenceTicks(incarnation) >= QUIET_TICKS;
     }
 
     /** Whether the member was quiet until a moment ago, so that complaints by it or of it may be out of date. */
-    boolean justReturned(long incarnation) {
+    synchronized boolean justReturned(long incarnation) {
         Heard member = members.get(incarnation);
         return member != null && member.returnedAt != 0 && tick - member.returnedAt < QUIET_TICKS;
     }
 
-    SuspicionReport suspicionReport(ClusterState state) {
+    synchronized SuspicionReport suspicionReport(ClusterState state) {
         boolean forgottenMayRun = loop.nanoTime() - forgottenGrantsAt < Timing.LEASE_WAIT;
         List<Long> leased = forgottenMayRun
                 ? List.copyOf(state.leaseWaits().keySet())
@@ -201,7 +225,16 @@ final class Watch {
                         .map(Granted::incarnation)
                         .filter(state.leaseWaits()::containsKey)
                         .toList();
-        return new SuspicionReport(state.view().epoch(), silentFor(QUIET_TICKS), silent(state), leased);
+        return new SuspicionReport(state.view().epoch(), silentFor(QUIET_TICKS), silent(state), lapsed(), leased);
+    }
+
+    /** If most members have lapsed, the fault is the controllers'. */
+    private List<Long> lapsed() {
+        List<Long> lapsed = members.entrySet().stream()
+                .filter(member -> member.getValue().isLapsed)
+                .map(Map.Entry::getKey)
+                .toList();
+        return lapsed.size() * 2 > members.size() ? List.of() : lapsed;
     }
 
     private List<Long> silent(ClusterState state) {
@@ -240,7 +273,11 @@ final class Watch {
     private static final class Heard {
         long silence;
         long returnedAt;
-        long portClosedAt;
+        long epoch;
+        Cause cause = Cause.UNHEARD;
+
+        /** By its last renewal, it gets no majority's grants. */
+        boolean isLapsed;
 
         /** It has had no grant from this controller yet. */
         boolean isJoiner;

@@ -25,7 +25,7 @@ public interface Consensus {
 
     /**
      * The newest voters in this instance's log, committed or not. Unlike a {@link Standing} this never lags: it shows a change
-     * before the instance has acknowledged that to the leader.
+     * before the instance has acknowledged that to the leader. The lease loop calls it, without the main loop's lock.
      */
     List<RaftInstance> newestVoters();
 

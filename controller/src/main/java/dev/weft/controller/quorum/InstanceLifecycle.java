@@ -142,9 +142,14 @@ public final class InstanceLifecycle {
         return standing.leads() && state() != null;
     }
 
-    /** Stands for the newest voters that this controller knows of. Their IDs are random, so other voters have another name. */
-    public long nameOfVoters() {
-        return consensus.newestVoters().stream().mapToLong(RaftInstance::id).sum();
+    /** Stands for those voters. Their IDs are random, so other voters have another name. */
+    public static long nameOf(List<RaftInstance> voters) {
+        return voters.stream().mapToLong(RaftInstance::id).sum();
+    }
+
+    /** The random name of this controller's log. */
+    public long era() {
+        return group.nonce();
     }
 
     public Post post() {

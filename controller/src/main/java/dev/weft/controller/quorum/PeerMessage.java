@@ -104,20 +104,22 @@ public sealed interface PeerMessage extends Writable {
      *
      * @param quiet members that it has not heard for over a second
      * @param silent members that it has not heard for long enough to evict them
+     * @param lapsed members that it hears, and that say that no majority answers them
      * @param leased evicted members whose last grant from it may not have run out
      */
-    record SuspicionReport(long epoch, List<Long> quiet, List<Long> silent, List<Long> leased) implements Writable {
-        public static final SuspicionReport NONE = new SuspicionReport(0, List.of(), List.of(), List.of());
+    record SuspicionReport(long epoch, List<Long> quiet, List<Long> silent, List<Long> lapsed, List<Long> leased) implements Writable {
+        public static final SuspicionReport NONE = new SuspicionReport(0, List.of(), List.of(), List.of(), List.of());
 
         static SuspicionReport read(In in) {
             return new SuspicionReport(
-                    in.varint(), Encodings.numbers(in), Encodings.numbers(in), Encodings.numbers(in));
+                    in.varint(), Encodings.numbers(in), Encodings.numbers(in), Encodings.numbers(in), Encodings.numbers(in));
         }
 
         @Override
         public void write(Out out) {
             Encodings.numbers(out.varint(epoch), quiet);
             Encodings.numbers(out, silent);
+            Encodings.numbers(out, lapsed);
             Encodings.numbers(out, leased);
         }
     }

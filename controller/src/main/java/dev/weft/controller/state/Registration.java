@@ -12,8 +12,8 @@ public final class Registration implements Writable {
     private final Ticket ticket;
     private final Profile profile;
 
-    /** How many of its reports the shard map has applied. */
-    long placed;
+    /** How many of its reports the shard map has applied. The lease loop reads it too. */
+    volatile long placed;
 
     /** The serial of the report that its stuck threads were taken from. */
     long stuckSerial;

@@ -239,7 +239,7 @@ final class Step {
         long number = place.before();
         for (byte[] report : place.reports()) {
             if (member != null && number++ == member.placed) {
-                member.placed++;
+                member.placed = number;
                 state.placer.reported(member.incarnation(), report);
             }
         }

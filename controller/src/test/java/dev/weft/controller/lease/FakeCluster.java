@@ -65,7 +65,7 @@ final class FakeCluster {
         var settings = new ControllerCore.Settings(
                 addresses, index, new Location("c" + index, ""), host.id, 8 * firstNodes, firstNodes, () -> 0);
         controllers.set(index, host);
-        cores.set(index, new ControllerCore(host, host, log.on(host, index), host, world.random, settings));
+        cores.set(index, new ControllerCore(host, host, host.leasePath, log.on(host, index), host, world.random, settings));
         host.execute(cores.get(index)::start);
     }
 
@@ -148,7 +148,7 @@ final class FakeCluster {
         Member(String name, String machine, boolean isNode, String digest) {
             host = world.new Host(name + "@" + machine, machine);
             Profile profile = new Profile(name, machine, "", isNode, host.address, digest, host.id);
-            client = new MembershipClient(host, host, addresses, profile, this, host, world.random);
+            client = new MembershipClient(host, host, host.leasePath, addresses, profile, this, host, world.random);
             client.listen(this);
             members.add(this);
             host.execute(client::start);

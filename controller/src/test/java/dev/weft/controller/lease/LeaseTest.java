@@ -34,7 +34,7 @@ class LeaseTest {
     }
 
     @Test
-    void aMemberThatIsCutOffLosesItsLeaseThenIsEvictedThenGivesUpAndRejoins() {
+    void aMemberThatIsCutOffLosesItsLeaseThenIsEvictedAndRejoinsOnceItIsTold() {
         long old = a.client.self();
         long start = world.now;
         cluster.isolate(a.host);
@@ -44,10 +44,12 @@ class LeaseTest {
         world.await(1_000, () -> b.view().member(old) == null && b.isStable());
         assertThat(world.now - start).isLessThan(3_100 * World.MILLI);
         assertThat(b.view().describeGone(old)).contains("node a").contains("heard nothing");
-        world.await(2_000, () -> a.expulsions.size() == 1);
-        assertThat(world.now - start).isBetween(3_600 * World.MILLI, 4_200 * World.MILLI);
-
+        world.run(60_000);
+        assertThat(a.expulsions).isEmpty();
+        assertThat(a.client.leased()).isFalse();
         world.heal();
+        world.await(1_000, () -> a.expulsions.size() == 1);
+        assertThat(a.leasesRegained).isZero();
         cluster.settle();
         assertThat(a.client.self()).isGreaterThan(old);
     }
@@ -191,6 +193,9 @@ class LeaseTest {
 
     @Test
     void aClosedPortEvictsAtOnceButTheBarrierWaitsOutTheLease() {
+        long frames = a.host.framesSent;
+        world.await(600, () -> a.host.framesSent > frames);
+        world.run(100);
         long old = a.client.self();
         a.host.refuses = true;
         a.host.kill();

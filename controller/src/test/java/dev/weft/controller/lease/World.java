@@ -1,5 +1,6 @@
 package dev.weft.controller.lease;
 
+import dev.weft.membership.LeasePath;
 import dev.weft.loop.Loop;
 import dev.weft.membership.Timing;
 import dev.weft.membership.process.ProcessId;
@@ -98,12 +99,14 @@ final class World {
     private record Event(long at, long order, Runnable task) {}
 
     /** One run of a process. Its clock starts anywhere, and may be up to 4% fast or slow. */
-    final class Host implements Loop, Network, Processes {
+    final class Host extends Part implements Processes {
         final Address address;
         final ProcessId id;
         boolean dead;
         boolean refuses;
         long framesSent;
+        long bytesSent;
+        long dials;
 
         /** A cold process on a busy machine is slow to shake hands, and to get round to what it receives. */
         long handshakeMillis;
@@ -113,9 +116,16 @@ final class World {
         private final long clockOrigin = random.nextLong();
         private final double clockRate = 0.96 + 0.08 * random.nextDouble();
         private final Set<End> ends = new LinkedHashSet<>();
-        private final List<Runnable> held = new ArrayList<>();
+        private Part listener = this;
         private Function<Connection, Receiver> acceptor = _ -> new Deaf();
         private boolean paused;
+        private final Part side = new Part() {
+            @Override
+            Host host() {
+                return Host.this;
+            }
+        };
+        final LeasePath leasePath = new LeasePath(side, side);
 
         Host(String name, String machine) {
             address = new Address(name, 1);
@@ -141,7 +151,7 @@ final class World {
         void resetConnections() {
             List.copyOf(ends).forEach(end -> {
                 end.close();
-                execute(() -> end.receiver.closed("reset"));
+                end.part.execute(() -> end.receiver.closed("reset"));
             });
         }
 
@@ -157,15 +167,48 @@ final class World {
 
         void resume() {
             paused = false;
+            runHeld();
+            side.runHeld();
+        }
+
+        /** Its main loop stands still, and its lease loop runs on. */
+        void stall() {
+            stalled = true;
+        }
+
+        void endStall() {
+            stalled = false;
+            resume();
+        }
+
+        @Override
+        Host host() {
+            return this;
+        }
+
+        @Override
+        public boolean isGone(ProcessId process) {
+            return id.sees(process) && processes.get(process).dead;
+        }
+    }
+
+    /** One loop of a process, with its connections. */
+    abstract class Part implements Loop, Network {
+        final List<Runnable> held = new ArrayList<>();
+        boolean stalled;
+
+        abstract Host host();
+
+        final void runHeld() {
             List<Runnable> due = List.copyOf(held);
             held.clear();
             due.forEach(this::run);
         }
 
-        private void run(Runnable task) {
-            if (runs()) {
+        final void run(Runnable task) {
+            if (host().runs() && !stalled) {
                 task.run();
-            } else if (!dead) {
+            } else if (!host().dead) {
                 held.add(task);
             }
         }
@@ -177,7 +220,7 @@ final class World {
 
         @Override
         public long nanoTime() {
-            return clockOrigin + (long) (now * clockRate);
+            return host().clockOrigin + (long) (now * host().clockRate);
         }
 
         @Override
@@ -189,7 +232,7 @@ final class World {
         public Timer schedule(long delayNanos, Runnable task) {
             boolean[] cancelled = {false};
             after(
-                    (long) (delayNanos / clockRate) + 2,
+                    (long) (delayNanos / host().clockRate) + 2,
                     () -> run(() -> {
                         if (!cancelled[0]) {
                             task.run();
@@ -209,20 +252,17 @@ final class World {
         }
 
         @Override
-        public boolean isGone(ProcessId process) {
-            return id.sees(process) && processes.get(process).dead;
-        }
-
-        @Override
         public void accept(Function<Connection, Receiver> newAcceptor) {
-            acceptor = newAcceptor;
+            host().acceptor = newAcceptor;
+            host().listener = this;
         }
 
         @Override
         public Connection connect(Address to, Receiver receiver) {
             Host target = listening.get(to);
+            host().dials++;
             End near = new End(this, receiver);
-            End far = new End(target, new Deaf());
+            End far = new End(target.listener, new Deaf());
             far.wasAccepted = true;
             near.other = far;
             far.other = near;
@@ -230,8 +270,8 @@ final class World {
                 execute(() -> receiver.closed(REFUSED));
                 return near;
             }
-            if (handshakeMillis > 0 && passes(address, to) && !target.dead) {
-                near.opensAt = now + handshakeMillis * MILLI;
+            if (host().handshakeMillis > 0 && passes(host().address, to) && !target.dead) {
+                near.opensAt = now + host().handshakeMillis * MILLI;
                 execute(receiver::reached);
             }
             near.transmit(() -> {
@@ -247,6 +287,7 @@ final class World {
 
     /** One end of a connection. Like TCP, it keeps what it cannot deliver, in order. */
     private final class End implements Network.Connection {
+        final Part part;
         final Host host;
         final ArrayDeque<Runnable> inFlight = new ArrayDeque<>();
         Network.Receiver receiver;
@@ -255,8 +296,9 @@ final class World {
         boolean wasAccepted;
         boolean closed;
 
-        End(Host host, Network.Receiver receiver) {
-            this.host = host;
+        End(Part part, Network.Receiver receiver) {
+            this.part = part;
+            this.host = part.host();
             this.receiver = receiver;
             host.ends.add(this);
         }
@@ -265,6 +307,7 @@ final class World {
         public void send(byte[] frame, int offset, int length) {
             byte[] copy = Arrays.copyOfRange(frame, offset, offset + length);
             host.framesSent++;
+            host.bytesSent += length;
             if (!closed) {
                 transmit(() -> other.receiver.received(new In(copy)));
             }
@@ -282,6 +325,11 @@ final class World {
             }
         }
 
+        @Override
+        public boolean isDelivered() {
+            return inFlight.isEmpty() && passes(other.host.address, host.address);
+        }
+
         void transmit(Runnable arrival) {
             inFlight.add(arrival);
             if (inFlight.size() == 1) {
@@ -297,7 +345,7 @@ final class World {
             }
             List<Runnable> arrivals = List.copyOf(inFlight);
             inFlight.clear();
-            arrivals.forEach(arrival -> other.host.run(() -> {
+            arrivals.forEach(arrival -> other.part.run(() -> {
                 if (!other.closed) {
                     arrival.run();
                 }

@@ -131,10 +131,10 @@ public interface Membership {
         /** {@link #horizon} has changed. */
         default void horizonMoved() {}
 
-        /** The lease had run out, and runs again under the same incarnation. */
+        /** The lease had run out, for however long, and runs again under the same incarnation. */
         default void leaseRegained() {}
 
-        /** The incarnation is over: it was evicted, or had no lease for too long. The member rejoins by itself. */
+        /** The incarnation is over: the controllers have said that it was evicted. A lease that lapses is no reason. The member rejoins by itself. */
         default void expelled(String reason) {}
 
         /** The cluster will not have this process, which has stopped asking. The reason names the fix. */

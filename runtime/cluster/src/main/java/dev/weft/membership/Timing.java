@@ -20,9 +20,6 @@ public final class Timing {
     /** After this long since its last grant, a controller knows that the lease is over. */
     public static final long LEASE_WAIT = 2_750 * MILLI;
 
-    /** A member gives up its incarnation this long after the send of its last granted request. */
-    public static final long EXPEL = 4_000 * MILLI;
-
     private Timing() {}
 
     /** The least that another clock advances while one advances by this much, which may be negative. */

@@ -47,7 +47,7 @@ public interface View {
     /** Threads that an operator or their origin declared dead after {@link #stableEpoch}, with the reasons. */
     Map<ThreadId, String> condemned();
 
-    /** Dead threads that a live member could not stop. Their monitors stay locked while they are listed. */
+    /** Dead threads that a live member could not stop. Their monitors stay locked while they are listed. It is the same list until it changes. */
     List<Stuck> stuck();
 
     /** All that the member last reported. */

@@ -1,5 +1,6 @@
 package dev.weft.member;
 
+import dev.weft.membership.LeasePath;
 import dev.weft.inspect.InspectionDesk;
 import dev.weft.link.Links;
 import dev.weft.link.ReliableLinks;
@@ -33,6 +34,7 @@ public record Layers(
     public static Layers of(
             Loop loop,
             Network network,
+            LeasePath leasePath,
             @Nullable Store store,
             List<Address> controllers,
             Profile profile,
@@ -40,7 +42,7 @@ public record Layers(
             RandomGenerator random) {
         StoredMemory memory = store == null ? null : new StoredMemory(loop, store);
         MembershipClient membership = new MembershipClient(
-                loop, network, controllers, profile, memory == null ? NodeMemory.NONE : memory, processes, random);
+                loop, network, leasePath, controllers, profile, memory == null ? NodeMemory.NONE : memory, processes, random);
         InspectionDesk desk = new InspectionDesk(network, membership::self);
         Links links = new ReliableLinks(desk, loop, membership);
         Shards shards = store == null || memory == null ? null : new Replicator(loop, links, membership, store, memory);

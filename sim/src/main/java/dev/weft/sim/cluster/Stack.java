@@ -41,6 +41,7 @@ public final class Stack {
         Layers layers = Layers.of(
                 process,
                 process.network,
+                process.leasePath(),
                 store,
                 cluster.controllerAddresses(),
                 profile,

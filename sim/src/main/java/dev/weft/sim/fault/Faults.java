@@ -243,7 +243,7 @@ public final class Faults {
         Runnable reset = () -> {
             SimProcess process = host.process();
             if (process != null) {
-                process.network.reset(0.7);
+                process.resetConnections(0.7);
             }
         };
         reset.run();

@@ -1,5 +1,6 @@
 package dev.weft.sim.world;
 
+import dev.weft.membership.LeasePath;
 import dev.weft.loop.Loop;
 import dev.weft.loop.VirtualThreads;
 import dev.weft.membership.process.ProcessId;
@@ -28,6 +29,13 @@ public final class SimProcess implements Loop {
     public final Host host;
     public final ProcessId id;
     public final Sockets network;
+
+    /** The process's main loop, which may be this one. */
+    private final SimProcess main;
+
+    /** Its lease loop, which has the same clock and the same life. Null in that one. */
+    private final @Nullable SimProcess beside;
+
     private final Timeline timeline;
     private final Thread carrier = Thread.currentThread();
     private final long clockOrigin;
@@ -51,6 +59,38 @@ public final class SimProcess implements Loop {
         this.network = new Sockets(this, timeline, wires);
         this.clockOrigin = timeline.random.nextLong();
         this.clockRate = timeline.random.nextDouble(1 - DRIFT, 1 + DRIFT);
+        main = this;
+        beside = new SimProcess(this, wires);
+    }
+
+    private SimProcess(SimProcess main, Wires wires) {
+        this.main = main;
+        timeline = main.timeline;
+        host = main.host;
+        id = main.id;
+        clockOrigin = main.clockOrigin;
+        clockRate = main.clockRate;
+        network = new Sockets(this, timeline, wires);
+        beside = null;
+    }
+
+    public LeasePath leasePath() {
+        SimProcess loop = Objects.requireNonNull(beside);
+        return new LeasePath(loop, loop.network);
+    }
+
+    /** The connections of the loop that has the process's port, if one has. */
+    @Nullable
+    Sockets listener() {
+        return network.listens() ? network : beside == null ? null : beside.listener();
+    }
+
+    /** See {@link Sockets#reset}. */
+    public void resetConnections(double probability) {
+        network.reset(probability);
+        if (beside != null) {
+            beside.resetConnections(probability);
+        }
     }
 
     public boolean isAlive() {
@@ -68,10 +108,25 @@ public final class SimProcess implements Loop {
 
     /** Pauses may overlap. */
     public void pause() {
-        pauses++;
+        stall();
+        if (beside != null) {
+            beside.pause();
+        }
     }
 
     public void resume() {
+        endStall();
+        if (beside != null) {
+            beside.resume();
+        }
+    }
+
+    /** Only the main loop stands still, as in one long turn. */
+    public void stall() {
+        pauses++;
+    }
+
+    public void endStall() {
         if (--pauses == 0) {
             List<Source> sources = new ArrayList<>(backlog.keySet());
             Collections.shuffle(sources, timeline.random);
@@ -94,6 +149,9 @@ public final class SimProcess implements Loop {
         alive = false;
         diedAt = timeline.now();
         network.die();
+        if (beside != null) {
+            beside.die();
+        }
     }
 
     /** Runs the task under the lock: now, when the pause ends, or never. */
@@ -106,7 +164,7 @@ public final class SimProcess implements Loop {
     }
 
     void run(Runnable task) {
-        timeline.running = this;
+        timeline.running = main;
         task.run();
     }
 
@@ -202,7 +260,7 @@ public final class SimProcess implements Loop {
             deliver(Source.SCHEDULER, () -> timeline.after(0, turn));
             return;
         }
-        timeline.running = this;
+        timeline.running = main;
         if (!tasks.isEmpty() && (threads.isEmpty() || timeline.chance(0.5))) {
             run(tasks.remove());
         } else if (!threads.isEmpty() && (batchEnd.isEmpty() || timeline.chance(0.8))) {

@@ -43,8 +43,12 @@ public final class Sockets implements Network {
         acceptor = newAcceptor;
     }
 
+    boolean listens() {
+        return acceptor != null;
+    }
+
     /** Breaks each connection with that probability, losing what is in flight. */
-    public void reset(double probability) {
+    void reset(double probability) {
         for (End end : List.copyOf(ends)) {
             End peer = end.peer;
             if (peer != null && timeline.chance(probability)) {
@@ -81,19 +85,20 @@ public final class Sockets implements Network {
         }
 
         void dial(int attempt) {
-            SimProcess target = remote.process();
+            SimProcess running = remote.process();
+            Sockets target = running == null ? null : running.listener();
             if (closed) {
                 return;
             }
             if (!wires.reaches(process.host, remote) || !wires.reaches(remote, process.host)) {
                 timeline.after(DIAL_AGAIN_NANOS, attempt < DIALS ? () -> dial(attempt + 1) : () -> broken("timed out"));
-            } else if (target == null || target.network.acceptor == null) {
+            } else if (target == null || target.acceptor == null) {
                 timeline.after(wires.delay(), () -> broken(REFUSED));
             } else {
-                End accepted = target.network.new End(process.host);
+                End accepted = target.new End(process.host);
                 accepted.peer = this;
                 peer = accepted;
-                Function<Connection, Receiver> accept = target.network.acceptor;
+                Function<Connection, Receiver> accept = target.acceptor;
                 out.send(() -> accepted.arrive(() -> accepted.accepted(accept)));
                 process.schedule(wires.delay(), () -> {
                     if (!open && !closed) {

@@ -5,238 +5,185 @@ import dev.weft.membership.Levels;
 import dev.weft.membership.Timing;
 import dev.weft.membership.protocol.ClusterView;
 import dev.weft.membership.protocol.FromController;
-import dev.weft.membership.protocol.FromController.Answer;
 import dev.weft.membership.protocol.FromController.Changes;
 import dev.weft.membership.protocol.FromController.Evicted;
 import dev.weft.membership.protocol.FromController.Grant;
-import dev.weft.membership.protocol.FromController.Probe;
-import dev.weft.membership.protocol.FromController.Refuse;
-import dev.weft.membership.protocol.FromController.Wait;
-import dev.weft.membership.protocol.FromController.Welcome;
 import dev.weft.membership.protocol.FromController.Whole;
+import dev.weft.membership.protocol.Incarnation;
 import dev.weft.membership.protocol.ToController;
 import dev.weft.membership.protocol.ViewDelta;
-import dev.weft.model.Horizon;
-import dev.weft.model.Round;
 import dev.weft.wire.In;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One incarnation of a member, from its admission to its end: renews its lease and keeps its view up to date. Once it
- * has ended it sends nothing, and its owner hears nothing.
+ * One incarnation of a member, from its admission to its end: keeps its view up to date, and repeats its requests. Once it
+ * has ended it sends nothing, and its owner hears nothing. The {@link LeaseKeeper} renews its lease.
  */
 final class ControllerSession {
-    /** Generous, because thousands of members may be fetching whole views at once. */
-    private static final long FIRST_LEASE_LIMIT = 15_000 * Timing.MILLI;
-
     private static final long FETCH_FROM_ALL_AFTER = 30 * Timing.MILLI;
+
+    /** The leader needs about this long to send a small change to one member, so that one is not late sooner. */
+    private static final long PUSH_NANOS_PER_MEMBER = 50_000;
 
     /** Hears what becomes of it. */
     interface Owner {
         void viewChanged(ClusterView next);
 
-        /** The lease now runs until then, which is later than before and still to come. */
-        void leased(long end, ClusterView newest);
-
-        void noticedByAll();
-
-        List<ToController.Claim> claims();
-
-        /** The view has reached the epoch of the grant that brought these. */
-        void heard(long round, Horizon horizon);
-
-        void readWallClock(int controller, long millis);
-
         void evicted(String reason);
-
-        /** It has had no lease for too long. */
-        void expired();
     }
 
     final long number;
     final PendingRequests requests;
     final ControllerClocks clocks;
 
-    private final long session;
+    private final Incarnation self;
     private final Loop loop;
-    private final LongSupplier clock;
     private final List<ControllerConnection> controllers;
+    private final LeaseKeeper keeper;
     private final Owner owner;
-    private final Lease lease;
+
+    /** A whole view is large, so only this controller is asked for the first, while it answers. */
+    private @Nullable ControllerConnection source;
 
     private ClusterView view = ClusterView.EMPTY;
     private int level = Levels.OWN.oldest();
     private long wantedEpoch;
-    private long noticedHere;
-    private long noticedByAll;
-    private long leaseStart = Lease.NEVER;
     private boolean ended;
 
-    /** When it is given up unless its lease is renewed. */
-    private long deadline;
-
     ControllerSession(
-            long number,
-            long session,
-            Loop loop,
-            LongSupplier clock,
-            List<ControllerConnection> controllers,
-            Owner owner) {
-        this.number = number;
-        this.session = session;
+            Incarnation self, Loop loop, List<ControllerConnection> controllers, LeaseKeeper keeper, Owner owner) {
+        this.self = self;
         this.loop = loop;
-        this.clock = clock;
         this.controllers = controllers;
+        this.keeper = keeper;
         this.owner = owner;
-        lease = new Lease(controllers.size());
+        number = self.number();
+        wantedEpoch = number;
         clocks = new ControllerClocks(controllers.size());
         requests =
                 new PendingRequests(loop, this::sendToBest, () -> view.shards().isAnyClosed());
-        deadline = clock.getAsLong() + FIRST_LEASE_LIMIT;
+    }
+
+    /** Joiners ask the controllers in turn, so the one that has welcomed each shares the work of the whole views evenly. */
+    void begin(ControllerConnection welcomer) {
+        source = welcomer;
+        controllers.forEach(controller -> follow(controller, 0));
+        insist();
     }
 
     void end() {
         ended = true;
     }
 
-    void tick() {
-        if (!endIfLate()) {
-            controllers.forEach(this::renew);
-            fetch();
-            requests.tick(view, number);
-            long left = deadline - clock.getAsLong();
-            if (left < Timing.RETRY) {
-                loop.schedule(Math.max(0, left), this::endIfLate);
-            }
-        }
-    }
-
-    /** Whether the requests sent since then have renewed the lease, and nothing else is open. */
-    boolean isAnswered(long since) {
-        return leaseStart >= since
-                && wantedEpoch <= view.epoch()
-                && requests.isSettled(view, number)
-                && controllers.stream().noneMatch(ControllerConnection::awaitsAnswer);
-    }
-
-    void renew(ControllerConnection controller) {
-        long grantTick = controller.grant == null ? 0 : controller.grant.tick();
-        controller.request(new ToController.Renew(
-                number, session, clock.getAsLong(), grantTick, view.epoch(), noticedHere, owner.claims()));
-    }
-
-    /** Errors wait for this news, so it does not wait for the next tick. */
-    void notice(long epoch) {
-        if (epoch > Math.max(noticedHere, number)) {
-            noticedHere = epoch;
-            controllers.forEach(this::renew);
-        }
+    ClusterView view() {
+        return view;
     }
 
     int level() {
         return level;
     }
 
-    long noticedByAll() {
-        return noticedByAll;
+    void tick() {
+        for (ControllerConnection controller : controllers) {
+            if (!controller.isOpen()) {
+                follow(controller, 0);
+            }
+        }
+        if (!isSettled()) {
+            insist();
+        }
+        requests.tick(view, number);
     }
 
-    /** Renews ahead of the next tick, once at most. */
+    /** Whether there is nothing to repeat. */
+    boolean isSettled() {
+        return wantedEpoch <= view.epoch()
+                && requests.isSettled(view, number)
+                && controllers.stream().allMatch(ControllerConnection::isOpen);
+    }
+
+    /** Connects again ahead of the next tick, once at most. */
     void hurry(ControllerConnection controller) {
         if (!controller.hurried) {
             controller.hurried = true;
-            renew(controller);
+            follow(controller, 0);
         }
     }
 
     void catchUp(long epoch) {
-        if (epoch > view.epoch() && epoch > wantedEpoch) {
-            wantedEpoch = epoch;
-            fetch();
-            if (view != ClusterView.EMPTY) {
-                loop.schedule(FETCH_FROM_ALL_AFTER, () -> fetchFromAll(epoch));
+        if (epoch <= view.epoch() || epoch <= wantedEpoch) {
+            return;
+        }
+        wantedEpoch = epoch;
+        if (view != ClusterView.EMPTY) {
+            // The leader sends every change unasked.
+            if (!best().leads()) {
+                insist();
             }
+            long patience = FETCH_FROM_ALL_AFTER + PUSH_NANOS_PER_MEMBER * view.members().size();
+            loop.schedule(patience, () -> fetchFromAll(epoch));
         }
     }
 
     void received(ControllerConnection controller, FromController message) {
-        if (endIfLate()) {
-            return;
-        }
         switch (message) {
-            case Grant grant -> granted(controller, grant);
             case Changes changes -> changed(changes.deltas());
             case Whole whole -> adopt(ClusterView.read(new In(whole.view())));
+            case FromController.AskReceipt _ -> controller.send(new ToController.Receipt());
             case Evicted evicted -> owner.evicted(evicted.reason());
-            case FromController.Noticed(long epoch) -> {
-                if (epoch > noticedByAll) {
-                    noticedByAll = epoch;
-                    owner.noticedByAll();
-                }
-            }
-            case Wait _ -> controller.grant = null;
-            case Welcome _, Refuse _, Probe _, Answer _ -> {}
+            default -> {}
         }
+    }
+
+    void granted(ControllerConnection controller, Grant grant, long arrivedAt) {
+        boolean newLeader = grant.leads() && !controller.leads();
+        controller.grant = grant;
+        level = Math.max(level, grant.level());
+        clocks.granted(controller.index, grant.time(), grant.sentAt(), arrivedAt);
+        requests.placed(grant.placed());
+        if (newLeader) {
+            requests.repeat(view, number);
+        }
+        catchUp(grant.epoch());
+    }
+
+    /** Each connection begins with this, which ties it to the incarnation. */
+    private void follow(ControllerConnection controller, long wanted) {
+        controller.connect();
+        controller.send(new ToController.Follow(self, view.epoch(), wanted, false));
+    }
+
+    /** A controller may grant leases while its main loop is stuck. The answer to this shows that it is not. */
+    private void insist() {
+        if (source != null && !source.isResponsive()) {
+            source = null;
+        }
+        ControllerConnection asked = source == null ? best() : source;
+        source = view == ClusterView.EMPTY ? asked : null;
+        asked.request(new ToController.Follow(self, view.epoch(), wantedEpoch, true));
+    }
+
+    private ControllerConnection best() {
+        return Collections.max(
+                controllers,
+                Comparator.comparing(ControllerConnection::isResponsive)
+                        .thenComparingLong(controller -> keeper.rank(controller.index)));
     }
 
     private void sendToBest(ToController message) {
         if (!ended) {
-            Collections.max(controllers, Comparator.comparingLong(ControllerConnection::rank))
-                    .send(message);
-        }
-    }
-
-    private void fetch() {
-        if (wantedEpoch > view.epoch()) {
-            sendToBest(new ToController.Fetch(view.epoch(), wantedEpoch));
+            best().send(message);
         }
     }
 
     /** Messages, interrupts among them, wait for the view, so one slow controller must not hold it up. */
     private void fetchFromAll(long epoch) {
         if (!ended && view.epoch() < epoch) {
-            controllers.forEach(controller -> controller.send(new ToController.Fetch(view.epoch(), epoch)));
+            controllers.forEach(controller -> follow(controller, epoch));
         }
-    }
-
-    private void granted(ControllerConnection controller, Grant grant) {
-        if (controller.grant != null
-                && controller.grant.voters() == grant.voters()
-                && lease.isOutvoted(controller.grant)) {
-            // This process may have been replaced, and its name may now lead to its successor.
-            controller.close();
-            return;
-        }
-        boolean newLeader = grant.leads() && (controller.grant == null || !controller.grant.leads());
-        controller.grant = grant;
-        level = Math.max(level, grant.level());
-        clocks.granted(controller.index, grant.time(), grant.sentAt(), clock.getAsLong());
-        owner.readWallClock(controller.index, grant.wallMillis());
-        lease.add(controller.index, grant);
-        requests.placed(grant.placed());
-        // A horizon passes lost records too. If this member holds one, the view that is missing evicts it.
-        if (grant.epoch() <= view.epoch()) {
-            owner.heard(Round.of(grant.epoch(), grant.count()), grant.horizon());
-        }
-        if (!grant.counted()) {
-            hurry(controller);
-        }
-        if (newLeader) {
-            requests.repeat(view, number);
-        }
-        // A whole view is large, so it is asked for once: from the leader, or else at the next tick.
-        if (view == ClusterView.EMPTY) {
-            wantedEpoch = Math.max(wantedEpoch, grant.epoch());
-            if (newLeader) {
-                fetch();
-            }
-        } else {
-            catchUp(grant.epoch());
-        }
-        extendLease();
     }
 
     private void changed(List<byte[]> deltas) {
@@ -258,28 +205,13 @@ final class ControllerSession {
             owner.evicted(next.describeGone(number));
             return;
         }
+        boolean isFirst = view == ClusterView.EMPTY;
         view = next;
+        if (isFirst) {
+            source = null;
+            controllers.forEach(controller -> follow(controller, 0));
+        }
         owner.viewChanged(next);
-        extendLease();
-    }
-
-    private void extendLease() {
-        long start = lease.start(view.epoch());
-        if (ended || start <= leaseStart) {
-            return;
-        }
-        leaseStart = start;
-        deadline = start + Timing.EXPEL;
-        if (start + Timing.LEASE > clock.getAsLong()) {
-            owner.leased(start + Timing.LEASE, view);
-        }
-    }
-
-    /** Returns whether it has ended. */
-    private boolean endIfLate() {
-        if (!ended && clock.getAsLong() >= deadline) {
-            owner.expired();
-        }
-        return ended;
+        keeper.applied(next.epoch());
     }
 }

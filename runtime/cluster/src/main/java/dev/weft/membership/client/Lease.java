@@ -9,7 +9,7 @@ import java.util.List;
 /**
  * One incarnation's lease, added up from the controllers' grants. Times are nanoseconds since the client was made.
  *
- * <p>A grant counts only once the view has reached its epoch. So a member that holds a lease has applied every eviction
+ * <p>A grant counts only once the view has reached its fence. So a member that holds a lease has applied every eviction
  * that a majority of controllers had applied one lease ago.
  *
  * <p>Grants add up only if they name the same voters. A controller that has been replaced may run on without knowing it. But
@@ -21,40 +21,51 @@ final class Lease {
     /** For each controller, its newest grant that counts. */
     private final Share[] granted;
 
-    /** Grants whose epochs are ahead of the view. */
+    /** For each controller, its newest grant, whether or not it counts yet. */
+    private final Share[] answered;
+
+    /** Grants whose fences are ahead of the view. */
     private final List<Early> early = new ArrayList<>();
 
     Lease(int controllers) {
         granted = new Share[controllers];
         Arrays.fill(granted, Share.NONE);
+        answered = granted.clone();
     }
 
-    void add(int controller, Grant grant) {
-        early.add(new Early(controller, grant.epoch(), new Share(grant.sentAt(), grant.voters())));
+    void add(int controller, Grant grant, long now) {
+        answered[controller] = new Share(grant.sentAt(), grant.voters());
+        early.removeIf(old -> old.share.sentAt + Timing.LEASE < now);
+        early.add(new Early(controller, grant.fence(), answered[controller]));
+    }
+
+    /** When the lease would have started if the view had every fence. */
+    long answeredAt() {
+        return newestOfMajority(answered).sentAt;
     }
 
     /** When the lease started: the latest time such that a majority granted a request sent then or later. */
     long start(long viewEpoch) {
         for (Early grant : early) {
-            if (grant.epoch <= viewEpoch && grant.share.sentAt >= granted[grant.controller].sentAt) {
+            if (grant.fence <= viewEpoch && grant.share.sentAt >= granted[grant.controller].sentAt) {
                 granted[grant.controller] = grant.share;
             }
         }
-        early.removeIf(grant -> grant.epoch <= viewEpoch);
-        return newestOfMajority().sentAt;
+        early.removeIf(grant -> grant.fence <= viewEpoch);
+        return newestOfMajority(granted).sentAt;
     }
 
     /** Whether a majority have named other voters than that grant does, in the same round of requests or a later one. */
     boolean isOutvoted(Grant grant) {
-        Share agreed = newestOfMajority();
+        Share agreed = newestOfMajority(granted);
         return agreed.voters != grant.voters() && agreed.sentAt > grant.sentAt() - Timing.RETRY;
     }
 
-    private Share newestOfMajority() {
+    private static Share newestOfMajority(Share[] shares) {
         Share newest = Share.NONE;
-        for (Share share : granted) {
+        for (Share share : shares) {
             if (share.sentAt > newest.sentAt
-                    && Arrays.stream(granted).filter(share::isBackedBy).count() > granted.length / 2) {
+                    && Arrays.stream(shares).filter(share::isBackedBy).count() > shares.length / 2) {
                 newest = share;
             }
         }
@@ -69,5 +80,5 @@ final class Lease {
         }
     }
 
-    private record Early(int controller, long epoch, Share share) {}
+    private record Early(int controller, long fence, Share share) {}
 }

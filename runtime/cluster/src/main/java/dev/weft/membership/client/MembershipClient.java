@@ -1,5 +1,7 @@
 package dev.weft.membership.client;
 
+import dev.weft.membership.protocol.Incarnation;
+import dev.weft.membership.LeasePath;
 import dev.weft.loop.Loop;
 import dev.weft.loop.log.LoopLog;
 import dev.weft.membership.Levels;
@@ -40,13 +42,15 @@ import org.slf4j.Logger;
  * JOINING  -> ADMITTED   a controller names the incarnation
  * JOINING  -> STOPPED    refused
  * ADMITTED -> MEMBER     it has a view and a lease; listeners hear "joined"
- * ADMITTED -> JOINING    evicted, or still no lease after a long time
- * MEMBER   -> JOINING    evicted, or no lease for too long; listeners hear "expelled"
+ * ADMITTED -> JOINING    a controller says that it was evicted
+ * MEMBER   -> JOINING    the same; listeners hear "expelled"
  * MEMBER   -> SILENT     it is about to leave, and its threads have yet to stop
  * any      -> LEAVING -> STOPPED    a clean exit
  * </pre>
  *
- * Every attempt has new connections, so nothing that a controller sent to one incarnation reaches the next.
+ * A member whose lease has lapsed stays a member, and waits. Its {@link LeaseKeeper} runs on a loop of its own.
+ *
+ * <p>Every attempt has new connections, so nothing that a controller sent to one incarnation reaches the next.
  */
 public final class MembershipClient implements Membership {
     private static final Logger log = LoopLog.of(MembershipClient.class);
@@ -63,6 +67,8 @@ public final class MembershipClient implements Membership {
     }
 
     private final Loop loop;
+    private final LeasePath leasePath;
+    private final List<Address> addresses;
     private final Profile profile;
     private final NodeMemory memory;
     private final Processes processes;
@@ -78,11 +84,11 @@ public final class MembershipClient implements Membership {
     /** Set while the phase is ADMITTED or MEMBER. */
     private @Nullable ControllerSession held;
 
-    private int ticks;
-    private long tickAt;
+    /** That of the present attempt. */
+    private Attempt attempt;
 
-    /** The next tick, unless that has been put off. */
-    private Loop.@Nullable Timer retry;
+    private int ticks;
+    private long renewedAt;
 
     private String waitingFor = "";
     private Runnable whenLeft = () -> {};
@@ -93,22 +99,28 @@ public final class MembershipClient implements Membership {
     /** The newest epoch that every node had noticed while this process was no member. */
     private long noticedWhileOut;
 
+    /** The same, while it has had its present incarnation. */
+    private long noticedByAll;
+
     private long grantedRound;
     private Horizon horizon = Horizon.NONE;
     private Supplier<long[]> claims = () -> new long[0];
 
-    /** Read without the lock. */
+    /** Written under the lease loop's lock, and read under none. */
     private volatile long leaseEnd = Lease.NEVER;
 
     public MembershipClient(
             Loop loop,
             Network network,
+            LeasePath leasePath,
             List<Address> addresses,
             Profile profile,
             NodeMemory memory,
             Processes processes,
             RandomGenerator random) {
         this.loop = loop;
+        this.leasePath = leasePath;
+        this.addresses = addresses;
         this.profile = profile;
         this.memory = memory;
         this.processes = processes;
@@ -121,6 +133,7 @@ public final class MembershipClient implements Membership {
         for (Address address : addresses) {
             controllers.add(new ControllerConnection(controllers.size(), address, network, owner));
         }
+        attempt = new Attempt();
     }
 
     /** Starts joining. The caller holds the loop lock. */
@@ -187,11 +200,7 @@ public final class MembershipClient implements Membership {
 
     @Override
     public boolean evictsInTime() {
-        int overdue = 0;
-        for (ControllerConnection controller : controllers) {
-            overdue += controller.grant != null && controller.grant.overdue() ? 1 : 0;
-        }
-        return leased() && overdue <= controllers.size() / 2;
+        return leased() && !attempt.keeper.isEvictionOverdue();
     }
 
     @Override
@@ -223,14 +232,14 @@ public final class MembershipClient implements Membership {
 
     @Override
     public void notice(long epoch) {
-        if (phase == Phase.MEMBER && held != null && profile.isNode()) {
-            held.notice(epoch);
+        if (phase == Phase.MEMBER && held != null && profile.isNode() && epoch > held.number) {
+            attempt.keeper.notice(epoch);
         }
     }
 
     @Override
     public long noticedEpoch() {
-        return Math.max(view.stableEpoch(), held == null ? 0 : held.noticedByAll());
+        return Math.max(view.stableEpoch(), noticedByAll);
     }
 
     @Override
@@ -308,49 +317,52 @@ public final class MembershipClient implements Membership {
         if (phase == Phase.SILENT || phase == Phase.LEAVING || phase == Phase.STOPPED) {
             return;
         }
-        tickAt = now();
-        retry = loop.schedule(Timing.RETRY, this::tick);
         controllers.forEach(ControllerConnection::tick);
-        if (held != null) {
-            held.tick();
-        }
-        if (phase == Phase.JOINING) {
+        if (held == null) {
             accusers.tick();
             join();
+        } else {
+            held.tick();
+            if (now() - renewedAt > Timing.RENEW - Timing.RETRY / 2) {
+                renewedAt = now();
+                attempt.keeper.renew(claims());
+            }
         }
+        // With nothing to repeat, the next tick is the next renewal's. That saves a wake-up.
+        long untilRenewal = renewedAt + Timing.RENEW - now();
+        loop.schedule(held != null && held.isSettled() ? untilRenewal : Timing.RETRY, this::tick);
     }
 
-    /** With nothing to repeat, the next tick only renews. Moving its timer now saves a wake-up. */
-    private void restIfAnswered() {
-        if (retry != null && held != null && held.isAnswered(tickAt)) {
-            retry.cancel();
-            retry = null;
-            loop.schedule(Math.max(0, tickAt + Timing.RENEW - now()), this::tick);
-        }
+    private List<ToController.Claim> claims() {
+        long[] pairs = phase == Phase.MEMBER ? claims.get() : new long[0];
+        return IntStream.range(0, pairs.length / 2)
+                .mapToObj(i -> new ToController.Claim((int) pairs[2 * i], pairs[2 * i + 1]))
+                .toList();
     }
 
-    /**
-     * Asks the controllers in turn: any of them passes a join on to the leader. It connects to all at once, since its
-     * silence counts from its admission, and a cold process is slow to shake hands.
-     */
+    /** Asks the controllers in turn: any of them passes a join on to the leader. */
     private void join() {
         long floor = Math.max(view.epoch(), memory.highestEpoch());
         controllers.forEach(ControllerConnection::connect);
-        controllers
-                .get(ticks++ % controllers.size())
-                .request(new ToController.Join(ticket, profile, floor, memory.joinBytes(), accusers.reached()));
+        var join = new ToController.Join(ticket, profile, floor, memory.joinBytes(), accusers.reached());
+        attempt.hasAsked = attempt.keeper.reachesMajority();
+        controllers.get(ticks++ % controllers.size()).request(attempt.hasAsked ? join : new ToController.Unready(join));
     }
 
-    private void admitted(long number) {
+    private void admitted(ControllerConnection welcomer, Welcome welcome) {
         phase = Phase.ADMITTED;
-        held = new ControllerSession(number, ticket.session(), loop, this::now, controllers, new Changes());
+        Incarnation self = new Incarnation(welcome.incarnation(), ticket.session(), welcome.era());
+        held = new ControllerSession(self, loop, controllers, attempt.keeper, attempt);
         waitingFor = "admitted, but a majority of the controllers have not granted a lease: " + controllers;
         accusers.reset();
-        controllers.forEach(held::renew);
+        renewedAt = now();
+        attempt.keeper.begin(self);
+        held.begin(welcomer);
     }
 
     private void endIncarnation(Phase next) {
-        leaseEnd = Lease.NEVER;
+        attempt.keeper.end();
+        noticedByAll = 0;
         phase = next;
         if (held != null) {
             held.end();
@@ -362,6 +374,7 @@ public final class MembershipClient implements Membership {
         boolean wasMember = phase == Phase.MEMBER;
         endIncarnation(Phase.JOINING);
         ticket = new Ticket(ticket.session(), ticket.attempt() + 1);
+        attempt = new Attempt();
         controllers.forEach(ControllerConnection::close);
         log.warn("Joining again: {}", reason);
         if (wasMember) {
@@ -370,7 +383,7 @@ public final class MembershipClient implements Membership {
     }
 
     private void stop() {
-        phase = Phase.STOPPED;
+        endIncarnation(Phase.STOPPED);
         accusers.reset();
         controllers.forEach(ControllerConnection::close);
         Runnable done = whenLeft;
@@ -378,9 +391,9 @@ public final class MembershipClient implements Membership {
         done.run();
     }
 
-    private void whileJoining(FromController message) {
+    private void whileJoining(ControllerConnection controller, FromController message) {
         switch (message) {
-            case Welcome welcome -> admitted(welcome.incarnation());
+            case Welcome welcome -> admitted(controller, welcome);
             case Wait wait -> {
                 waitingFor = wait.reason();
                 accusers.reach(wait.accusers());
@@ -395,7 +408,30 @@ public final class MembershipClient implements Membership {
         }
     }
 
-    private final class Changes implements ControllerSession.Owner {
+    /** One attempt to be a member, from its first request to its end. What its keeper has posted may arrive after that. */
+    private final class Attempt implements ControllerSession.Owner, LeaseKeeper.Owner {
+        final LeaseKeeper keeper = new LeaseKeeper(leasePath, loop, addresses, MembershipClient.this::now, this);
+        boolean hasAsked;
+
+        private @Nullable ControllerSession session() {
+            return equals(attempt) ? held : null;
+        }
+
+        @Override
+        public void connected() {
+            if (equals(attempt) && phase == Phase.JOINING && !hasAsked && keeper.reachesMajority()) {
+                join();
+            }
+        }
+
+        @Override
+        public void redialled(int controller) {
+            if (session() instanceof ControllerSession session) {
+                controllers.get(controller).close();
+                session.hurry(controllers.get(controller));
+            }
+        }
+
         @Override
         public void viewChanged(ClusterView next) {
             if (phase == Phase.MEMBER) {
@@ -406,49 +442,19 @@ public final class MembershipClient implements Membership {
         }
 
         @Override
-        public void leased(long end, ClusterView newest) {
-            // Read the clock after the write: a thread may have found the old lease expired just before it.
-            long oldEnd = leaseEnd;
-            leaseEnd = end;
-            if (phase == Phase.ADMITTED) {
-                phase = Phase.MEMBER;
-                view = newest;
-                waitingFor = "";
-                log.info("Joined as {}, incarnation {}", profile.title(), self());
-                // A new incarnation has no threads, so it has stopped all that are dead.
-                report(view.fenceEpoch(), List.of());
-                listeners.forEach(Listener::joined);
-            } else if (oldEnd <= now()) {
-                listeners.forEach(Listener::leaseRegained);
+        public void granted(int controller, FromController.Grant grant, Horizon offered, long arrivedAt) {
+            if (session() instanceof ControllerSession session) {
+                wallClocks.read(controller, grant.wallMillis(), origin + arrivedAt);
+                session.granted(controllers.get(controller), grant, arrivedAt);
+                // A horizon passes lost records too. If this member holds one, the view that is missing evicts it.
+                if (phase == Phase.MEMBER && grant.epoch() <= view.epoch()) {
+                    heard(Round.of(grant.epoch(), grant.count()), offered);
+                }
             }
-        }
-
-        @Override
-        public void noticedByAll() {
-            if (phase == Phase.MEMBER) {
-                listeners.forEach(Listener::noticed);
-            }
-        }
-
-        @Override
-        public List<ToController.Claim> claims() {
-            long[] pairs = phase == Phase.MEMBER ? claims.get() : new long[0];
-            return IntStream.range(0, pairs.length / 2)
-                    .mapToObj(i -> new ToController.Claim((int) pairs[2 * i], pairs[2 * i + 1]))
-                    .toList();
-        }
-
-        @Override
-        public void readWallClock(int controller, long millis) {
-            wallClocks.read(controller, millis, loop.nanoTime());
         }
 
         /** Each controller has its own horizon. One that cannot hear some node must not hide another's that can. */
-        @Override
-        public void heard(long round, Horizon offered) {
-            if (phase != Phase.MEMBER) {
-                return;
-            }
+        private void heard(long round, Horizon offered) {
             grantedRound = Math.max(grantedRound, round);
             if (offered.passesMoreThan(horizon)) {
                 horizon = offered;
@@ -457,13 +463,36 @@ public final class MembershipClient implements Membership {
         }
 
         @Override
-        public void evicted(String reason) {
-            expel(reason);
+        public void leased() {
+            ControllerSession session = session();
+            if (session != null && phase == Phase.MEMBER) {
+                listeners.forEach(Listener::leaseRegained);
+            } else if (session != null && keeper.use(end -> leaseEnd = end)) {
+                phase = Phase.MEMBER;
+                view = session.view();
+                waitingFor = "";
+                log.info("Joined as {}, incarnation {}", profile.title(), self());
+                // A new incarnation has no threads, so it has stopped all that are dead.
+                report(view.fenceEpoch(), List.of());
+                listeners.forEach(Listener::joined);
+            }
         }
 
         @Override
-        public void expired() {
-            expel(profile.title() + " lost its lease: no majority of the controllers answered it in time");
+        public void noticed(long epoch) {
+            if (session() != null && epoch > noticedByAll) {
+                noticedByAll = epoch;
+                if (phase == Phase.MEMBER) {
+                    listeners.forEach(Listener::noticed);
+                }
+            }
+        }
+
+        @Override
+        public void evicted(String reason) {
+            if (session() != null) {
+                expel(reason);
+            }
         }
     }
 
@@ -475,12 +504,11 @@ public final class MembershipClient implements Membership {
                     controller.send(new ToController.Gone(process));
                 }
             } else if (phase == Phase.JOINING) {
-                whileJoining(message);
+                whileJoining(controller, message);
             } else if (phase == Phase.LEAVING && message instanceof Evicted) {
                 stop();
             } else if (held != null) {
                 held.received(controller, message);
-                restIfAnswered();
             }
         }
 

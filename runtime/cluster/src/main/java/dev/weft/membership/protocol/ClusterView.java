@@ -41,7 +41,7 @@ public final class ClusterView implements View, Writable {
     private final Map<ThreadId, String> condemnedReasons;
     private final List<StuckOn> stuckOn;
     private final List<Stuck> stuck;
-    private final LongSet listedShards = new LongOpenHashSet(0);
+    private final LongSet listedShards;
     private final Layout shards;
     private final Restoration restoration;
 
@@ -56,10 +56,12 @@ public final class ClusterView implements View, Writable {
         condemnedReasons = Map.of();
         stuckOn = List.of();
         stuck = List.of();
+        listedShards = LongSet.of();
         shards = Layout.EMPTY;
         restoration = Restoration.NEVER;
     }
 
+    @SuppressWarnings("ReferenceEquality") // lists that did not change are shared
     private ClusterView(ClusterView base, ViewDelta delta) {
         epoch = delta.to();
         fenceEpoch = delta.fenceEpoch();
@@ -79,18 +81,32 @@ public final class ClusterView implements View, Writable {
         condemned.forEach(thread -> reasons.put(thread.thread(), thread.reason()));
         // Every call looks in it, and the empty one hashes nothing.
         condemnedReasons = reasons.isEmpty() ? Collections.emptyMap() : Collections.unmodifiableMap(reasons);
-        Map<Long, StuckOn> byMember = new TreeMap<>();
-        Stream.concat(base.stuckOn.stream(), delta.stuck().stream()).forEach(on -> byMember.put(on.member(), on));
-        // An evicted member may hold its lease, and run its stuck threads, until the eviction is stable.
-        stuckOn = byMember.values().stream()
-                .filter(on -> !on.threads().isEmpty() && !isFenced(on.member()))
-                .toList();
-        List<Stuck> reported =
-                stuckOn.stream().flatMap(on -> on.threads().stream()).toList();
-        stuck = reported.stream().filter(entry -> !entry.isShards()).toList();
-        reported.stream().filter(Stuck::isShards).forEach(entry -> listedShards.addAll(entry.monitors()));
+        stuckOn = stuckAfter(base, delta);
+        if (stuckOn == base.stuckOn) {
+            stuck = base.stuck;
+            listedShards = base.listedShards;
+        } else {
+            List<Stuck> reported =
+                    stuckOn.stream().flatMap(on -> on.threads().stream()).toList();
+            List<Stuck> threads = reported.stream().filter(entry -> !entry.isShards()).toList();
+            stuck = threads.equals(base.stuck) ? base.stuck : threads;
+            listedShards = new LongOpenHashSet(0);
+            reported.stream().filter(Stuck::isShards).forEach(entry -> listedShards.addAll(entry.monitors()));
+        }
         shards = base.shards.updated(new In(delta.shards()));
         restoration = delta.restoration();
+    }
+
+    /** An evicted member may hold its lease, and run its stuck threads, until the eviction is stable. */
+    private List<StuckOn> stuckAfter(ClusterView base, ViewDelta delta) {
+        if (delta.stuck().isEmpty() && base.stuckOn.stream().noneMatch(on -> isFenced(on.member()))) {
+            return base.stuckOn;
+        }
+        Map<Long, StuckOn> byMember = new TreeMap<>();
+        Stream.concat(base.stuckOn.stream(), delta.stuck().stream()).forEach(on -> byMember.put(on.member(), on));
+        return byMember.values().stream()
+                .filter(on -> !on.threads().isEmpty() && !isFenced(on.member()))
+                .toList();
     }
 
     public static ClusterView read(In in) {

@@ -6,7 +6,6 @@ import dev.weft.model.Round;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import dev.weft.wire.Writable;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.List;
 
 /** What a controller sends to members and tools. */
@@ -14,7 +13,7 @@ public sealed interface FromController extends Writable {
     static FromController read(In in) {
         int tag = Encodings.tag(in);
         return switch (tag) {
-            case 1 -> new Welcome(in.varint());
+            case 1 -> new Welcome(in.varint(), in.i64());
             case 2 -> new Wait(in.string(), Encodings.list(in, Peer::read));
             case 3 -> new Refuse(in.string());
             case 11 ->
@@ -25,12 +24,14 @@ public sealed interface FromController extends Writable {
                         in.varint(),
                         in.varint(),
                         in.varint(),
+                        in.varint(),
                         in.bool(),
                         in.bool(),
                         in.bool(),
                         in.count(),
                         in.count(),
-                        new Horizon(in.varint(), new IntOpenHashSet(Encodings.counts(in))),
+                        in.varint(),
+                        in.bytes(),
                         in.i64());
             case 5 -> new Evicted(in.string());
             case 6 -> new Whole(in.bytes());
@@ -38,14 +39,18 @@ public sealed interface FromController extends Writable {
             case 8 -> new Probe(ProcessId.read(in));
             case 9 -> new Answer(in.bytes());
             case 10 -> new Noticed(in.varint());
+            case 12 -> new OtherEra();
+            case 13 -> new Followed();
+            case 14 -> new AskReceipt();
             default -> throw new IllegalArgumentException("malformed input: message type " + tag);
         };
     }
 
-    record Welcome(long incarnation) implements FromController {
+    /** See {@link Incarnation}. */
+    record Welcome(long incarnation, long era) implements FromController {
         @Override
         public void write(Out out) {
-            Encodings.tag(out, 1).varint(incarnation);
+            Encodings.tag(out, 1).varint(incarnation).i64(era);
         }
     }
 
@@ -70,16 +75,18 @@ public sealed interface FromController extends Writable {
     }
 
     /**
-     * One controller's share of a lease. It may be used once the member has applied the epoch.
+     * One controller's share of a lease. It may be used once the member has applied the fence.
      *
      * @param time the controller's {@link ClusterTime} when it granted
      * @param wallMillis its wall clock then
+     * @param fence the newest fence epoch up to the controller's epoch
      * @param placed how many of the member's reports the shard map has applied
      * @param counted false if the renewal acknowledged no recent grant, so that the member still counts as silent
      * @param overdue whether some member should have been evicted for its silence by now
      * @param level see {@link dev.weft.membership.Levels}
      * @param count with the epoch, the controller's {@link Round}
-     * @param horizon it rests on no claim that was made after the epoch
+     * @param horizon the round of a {@link Horizon} that rests on no claim made after the epoch
+     * @param excepted its exceptions as {@link ShardSets}, or empty if they are those of the last grant on this connection
      * @param voters names the processes that this controller takes for the cluster's controllers
      */
     record Grant(
@@ -88,13 +95,15 @@ public sealed interface FromController extends Writable {
             long wallMillis,
             long tick,
             long epoch,
+            long fence,
             long placed,
             boolean leads,
             boolean counted,
             boolean overdue,
             int level,
             int count,
-            Horizon horizon,
+            long horizon,
+            byte[] excepted,
             long voters)
             implements FromController {
         @Override
@@ -105,15 +114,16 @@ public sealed interface FromController extends Writable {
                     .i64(wallMillis)
                     .varint(tick)
                     .varint(epoch)
+                    .varint(fence)
                     .varint(placed)
                     .bool(leads)
                     .bool(counted)
                     .bool(overdue)
                     .varint(level)
                     .varint(count)
-                    .varint(horizon.round());
-            Encodings.counts(out, horizon.excepted());
-            out.i64(voters);
+                    .varint(horizon)
+                    .bytes(excepted)
+                    .i64(voters);
         }
     }
 
@@ -129,6 +139,30 @@ public sealed interface FromController extends Writable {
         @Override
         public void write(Out out) {
             Encodings.tag(out, 5).string(reason);
+        }
+    }
+
+    /** This controller is of another era than the incarnation, and has not reached its number. */
+    record OtherEra() implements FromController {
+        @Override
+        public void write(Out out) {
+            Encodings.tag(out, 12);
+        }
+    }
+
+    /** Answers a {@link ToController.Follow} that insists. The view may still have to wait its turn. */
+    record Followed() implements FromController {
+        @Override
+        public void write(Out out) {
+            Encodings.tag(out, 13);
+        }
+    }
+
+    /** Asks for a {@link ToController.Receipt}. No more of the view is sent until that comes. */
+    record AskReceipt() implements FromController {
+        @Override
+        public void write(Out out) {
+            Encodings.tag(out, 14);
         }
     }
 

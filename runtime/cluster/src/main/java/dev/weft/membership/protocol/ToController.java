@@ -10,8 +10,8 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 
 /**
- * What members and tools send to a controller. A {@link Renew} ties its connection to an incarnation, and the messages
- * that follow speak for that incarnation.
+ * What members and tools send to a controller. A member has two connections to each. One carries only {@link Renew} and {@link Stalled}.
+ * A {@link Follow} ties the other to an incarnation, and the messages after it speak for that incarnation.
  */
 public sealed interface ToController extends Writable {
     /** Reads the rest of a frame whose tag has been read. */
@@ -20,14 +20,14 @@ public sealed interface ToController extends Writable {
             case 1 -> Join.read(in);
             case 2 ->
                 new Renew(
-                        in.varint(),
-                        in.i64(),
-                        in.varint(),
+                        Incarnation.read(in),
                         in.varint(),
                         in.varint(),
                         in.varint(),
+                        in.varint(),
+                        in.bool(),
                         Encodings.list(in, Claim::read));
-            case 3 -> new Fetch(in.varint(), in.varint());
+            case 3 -> new Follow(Incarnation.read(in), in.varint(), in.varint(), in.bool());
             case 4 -> Report.read(in);
             case 5 -> new Complain(in.varint());
             case 6 -> new Suspect(in.varint());
@@ -36,8 +36,16 @@ public sealed interface ToController extends Writable {
             case 10 -> new Leave(in.bool());
             case 11 -> new Ask(Ask.Verb.of(in.u8()), in.string(), in.string());
             case 12 -> Rescued.read(in);
+            case 13 -> new Stalled(Incarnation.read(in));
+            case 14 -> new Receipt();
+            case 15 -> new Unready(Join.read(in));
             default -> throw new IllegalArgumentException("malformed input: message type " + tag);
         };
+    }
+
+    /** Whether the tag is that of a {@link Renew} or a {@link Stalled}. */
+    static boolean isForLeaseLoop(int tag) {
+        return tag == 2 || tag == 13;
     }
 
     /**
@@ -64,6 +72,14 @@ public sealed interface ToController extends Writable {
         }
     }
 
+    /** A joiner that is not connected to a majority of the controllers. It could get no lease, so it is only told where it stands. */
+    record Unready(Join join) implements ToController {
+        @Override
+        public void write(Out out) {
+            join.writeFields(Encodings.tag(out, 15));
+        }
+    }
+
     /**
      * Asks for a grant.
      *
@@ -71,20 +87,24 @@ public sealed interface ToController extends Writable {
      * @param grantTick from the last grant on this connection, or 0: proves that the member hears as well as speaks
      * @param epoch of the member's view
      * @param noticed see {@link Membership#notice}
+     * @param isLapsed whether no majority has answered for as long as a silent member takes to be evicted
      */
     record Renew(
-            long incarnation, long session, long sentAt, long grantTick, long epoch, long noticed, List<Claim> claims)
+            Incarnation by, long sentAt, long grantTick, long epoch, long noticed, boolean isLapsed, List<Claim> claims)
             implements ToController {
         @Override
         public void write(Out out) {
-            Encodings.tag(out, 2)
-                    .varint(incarnation)
-                    .i64(session)
-                    .varint(sentAt)
-                    .varint(grantTick)
-                    .varint(epoch)
-                    .varint(noticed);
+            by.write(Encodings.tag(out, 2));
+            out.varint(sentAt).varint(grantTick).varint(epoch).varint(noticed).bool(isLapsed);
             Encodings.list(out, claims);
+        }
+    }
+
+    /** In place of a renewal, while the member's main loop is stuck. */
+    record Stalled(Incarnation by) implements ToController {
+        @Override
+        public void write(Out out) {
+            by.write(Encodings.tag(out, 13));
         }
     }
 
@@ -100,11 +120,24 @@ public sealed interface ToController extends Writable {
         }
     }
 
-    /** Asks for the changes since {@code have} (0: the whole view), now and until {@code want} has been sent. */
-    record Fetch(long have, long want) implements ToController {
+    /**
+     * Asks for the changes since {@code have} (0: the whole view), now and until {@code want} has been sent.
+     *
+     * @param insists whether it wants an answer, and a follower's changes even if they are large
+     */
+    record Follow(Incarnation by, long have, long want, boolean insists) implements ToController {
         @Override
         public void write(Out out) {
-            Encodings.tag(out, 3).varint(have).varint(want);
+            by.write(Encodings.tag(out, 3));
+            out.varint(have).varint(want).bool(insists);
+        }
+    }
+
+    /** The member has applied all that came before the {@link FromController.AskReceipt}. */
+    record Receipt() implements ToController {
+        @Override
+        public void write(Out out) {
+            Encodings.tag(out, 14);
         }
     }
 

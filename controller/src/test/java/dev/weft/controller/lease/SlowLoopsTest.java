@@ -1,0 +1,136 @@
+package dev.weft.controller.lease;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weft.controller.lease.FakeCluster.Member;
+import dev.weft.membership.protocol.Departure;
+import dev.weft.model.ThreadId;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Leases while main loops are busy or stuck, and while controllers are slow or away. All times are on the fake clock. */
+class SlowLoopsTest {
+    private final FakeCluster cluster = new FakeCluster(1, 3, 3);
+    private final World world = cluster.world;
+    private final Member a = cluster.node("a", "ma");
+    private final Member b = cluster.node("b", "mb");
+    private final Member c = cluster.node("c", "mc");
+
+    @BeforeEach
+    void settle() {
+        cluster.settle();
+        world.run(1_000);
+    }
+
+    @Test
+    void aMemberWhoseTurnsEachOutlastALeaseKeepsIt() {
+        for (int turn = 0; turn < 10; turn++) {
+            a.host.stall();
+            world.run(2_900);
+            assertThat(a.client.leased()).isTrue();
+            a.host.endStall();
+        }
+        world.run(1_000);
+        assertThat(a.leasesRegained).isZero();
+        assertThat(cluster.status().evictions()).isEmpty();
+    }
+
+    @Test
+    void aMemberWhoseLoopIsStuckIsEvictedAndLosesItsLease() {
+        long old = a.client.self();
+        a.host.stall();
+        world.await(4_000, () -> b.view().member(old) == null);
+        assertThat(b.view().describeGone(old)).contains("its loop was stuck");
+        world.await(3_000, b::isStable);
+        assertThat(a.client.leased()).isFalse();
+        a.host.endStall();
+        cluster.settle();
+        assertThat(a.client.self()).isGreaterThan(old);
+    }
+
+    @Test
+    void controllersWhoseMainLoopsAreStuckGoOnGranting() {
+        cluster.controllers.forEach(World.Host::stall);
+        world.run(20_000);
+        cluster.controllers.forEach(World.Host::endStall);
+        cluster.settle();
+        assertThat(cluster.members).allMatch(member -> member.leasesRegained == 0 && member.expulsions.isEmpty());
+    }
+
+    @Test
+    void aGrantWaitsForAFenceButNotForOtherChanges() {
+        a.host.stall();
+        cluster.client("x", "app");
+        world.run(2_900);
+        assertThat(b.view().epoch()).isGreaterThan(a.view().epoch());
+        assertThat(a.client.leased()).isTrue();
+        a.host.endStall();
+        cluster.settle();
+
+        a.host.stall();
+        b.condemn(new ThreadId(1, 1));
+        world.await(2_650, () -> !a.client.leased());
+        a.host.endStall();
+        world.await(50, a.client::leased);
+        assertThat(a.expulsions).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {5_000, 12_000, 120_000})
+    void pausedControllersCostAPauseAndNoRejoin(long millis) {
+        long dials = a.host.dials;
+        cluster.controllers.forEach(World.Host::pause);
+        world.run(millis);
+        assertThat(a.client.leased()).isFalse();
+        cluster.controllers.forEach(World.Host::resume);
+        world.await(600, () -> cluster.members.stream().allMatch(member -> member.client.leased()));
+        world.run(10_000);
+        assertThat(cluster.status().evictions()).isEmpty();
+        assertThat(cluster.members).allMatch(member -> member.leasesRegained == 1 && member.expulsions.isEmpty());
+        assertThat(a.host.dials - dials).as("new handshakes").isLessThanOrEqualTo(millis / 14_000 * 6);
+    }
+
+    @Test
+    void aMemberThatReachesOnlyOneOfTwoControllersIsEvictedOnceAndWaits() {
+        long old = a.client.self();
+        int leader = cluster.status().leader();
+        cluster.controllers.get((leader + 1) % 3).kill();
+        world.separate(a.host, cluster.controllers.get((leader + 2) % 3));
+        world.await(4_500, () -> b.view().member(old) == null);
+        assertThat(b.view().describeGone(old)).contains("could not reach a majority");
+        world.run(30_000);
+        assertThat(cluster.status().evictions()).extracting(Departure::incarnation).containsExactly(old);
+        assertThat(a.client.waitingFor()).contains("not connected to a majority");
+        world.heal();
+        world.await(2_000, a.client::leased);
+    }
+
+    @Test
+    void controllersThatHaveLostEveryDiskEndTheIncarnationsThatTheyForgot() {
+        long old = a.client.self();
+        for (int index = 0; index < 3; index++) {
+            cluster.restartController(index);
+        }
+        cluster.log.disks.clear();
+        cluster.settle();
+        assertThat(a.expulsions).first().asString().contains("do not remember");
+        assertThat(a.client.self()).isGreaterThan(old);
+    }
+
+    @Test
+    void onlyAFewMembersAtATimeGoForBrokenLinks() {
+        List<Member> clients = IntStream.range(0, 30)
+                .mapToObj(i -> cluster.client("x" + i, "app"))
+                .toList();
+        cluster.settle();
+        for (int round = 0; round < 16; round++) {
+            clients.forEach(client -> client.client.complain(a.client.self()));
+            world.run(250);
+        }
+        assertThat(cluster.status().evictions()).hasSize(8);
+    }
+}

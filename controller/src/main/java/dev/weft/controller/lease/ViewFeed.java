@@ -89,14 +89,14 @@ final class ViewFeed {
         session.sentEpoch = Math.max(session.sentEpoch, follow.have());
         session.wantedEpoch = Math.max(session.wantedEpoch, follow.want());
         if (follow.insists()) {
-            session.insistedEpoch = session.wantedEpoch;
+            session.insistedEpoch = Math.max(session.insistedEpoch, follow.want());
         }
         if (state == null) {
             early.add(session);
-            return;
+        } else {
+            tie(state, session);
         }
-        tie(state, session);
-        if (follow.insists()) {
+        if (follow.insists() && state != null) {
             session.send(new FromController.Followed());
         }
     }

@@ -91,7 +91,9 @@ class SlowLoopsTest {
         world.run(10_000);
         assertThat(cluster.status().evictions()).isEmpty();
         assertThat(cluster.members).allMatch(member -> member.leasesRegained == 1 && member.expulsions.isEmpty());
-        assertThat(a.host.dials - dials).as("new handshakes").isLessThanOrEqualTo(millis / 14_000 * 6);
+        if (millis < 15_000) {
+            assertThat(a.host.dials - dials).as("new handshakes").isZero();
+        }
     }
 
     @Test

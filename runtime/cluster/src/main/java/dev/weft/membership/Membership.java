@@ -33,6 +33,11 @@ public interface Membership {
      */
     boolean evictsInTime();
 
+    /** Whether the hosts of a majority of the controllers take none of this member's packets. A paused or dead process is no such case. */
+    default boolean isCutOff() {
+        return false;
+    }
+
     /** Listeners are called in the order they were added. */
     void listen(Listener listener);
 

@@ -28,6 +28,9 @@ final class ControllerSession {
     /** The leader needs about this long to send a small change to one member, so that one is not late sooner. */
     private static final long PUSH_NANOS_PER_MEMBER = 50_000;
 
+    /** Nothing else may be sent to a follower for days, and a firewall forgets an idle connection. */
+    private static final long CHECK_NANOS = 30_000 * Timing.MILLI;
+
     /** Hears what becomes of it. */
     interface Owner {
         void viewChanged(ClusterView next);
@@ -51,6 +54,7 @@ final class ControllerSession {
     private ClusterView view = ClusterView.EMPTY;
     private int level = Levels.OWN.oldest();
     private long wantedEpoch;
+    private long checkedAt;
     private boolean ended;
 
     ControllerSession(
@@ -62,6 +66,7 @@ final class ControllerSession {
         this.owner = owner;
         number = self.number();
         wantedEpoch = number;
+        checkedAt = loop.nanoTime();
         clocks = new ControllerClocks(controllers.size());
         requests =
                 new PendingRequests(loop, this::sendToBest, () -> view.shards().isAnyClosed());
@@ -92,6 +97,10 @@ final class ControllerSession {
                 follow(controller, 0);
             }
         }
+        if (loop.nanoTime() - checkedAt > CHECK_NANOS) {
+            checkedAt = loop.nanoTime();
+            controllers.forEach(this::check);
+        }
         if (!isSettled()) {
             insist();
         }
@@ -111,6 +120,11 @@ final class ControllerSession {
             controller.hurried = true;
             follow(controller, 0);
         }
+    }
+
+    /** Has the connection replaced unless it answers. */
+    void check(ControllerConnection controller) {
+        controller.request(new ToController.Follow(self, view.epoch(), 0, true));
     }
 
     void catchUp(long epoch) {

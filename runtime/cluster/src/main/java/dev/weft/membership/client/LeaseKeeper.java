@@ -42,6 +42,9 @@ final class LeaseKeeper {
         /** That controller's connection has had to be replaced, so any other to it is as useless. */
         void redialled(int controller);
 
+        /** That controller's connection has broken. Another to it may have too, unnoticed while nothing is sent on it. */
+        void broke(int controller);
+
         void granted(int controller, Grant grant, Horizon horizon, long arrivedAt);
 
         /** A lease runs, for the first time or after a lapse. */
@@ -186,6 +189,12 @@ final class LeaseKeeper {
                 overdue += controller.grant != null && controller.grant.overdue() ? 1 : 0;
             }
             return isMajority(overdue);
+        }
+    }
+
+    boolean isCutOff() {
+        try (var _ = loop.lock()) {
+            return isMajority(controllers.stream().filter(ControllerConnection::isOutOfReach).count());
         }
     }
 
@@ -343,6 +352,7 @@ final class LeaseKeeper {
 
         @Override
         public void broke(ControllerConnection controller) {
+            main.execute(() -> owner.broke(controller.index));
             hurry(controller);
         }
 

@@ -204,6 +204,11 @@ public final class MembershipClient implements Membership {
     }
 
     @Override
+    public boolean isCutOff() {
+        return attempt.keeper.isCutOff();
+    }
+
+    @Override
     public void listen(Listener listener) {
         listeners.add(listener);
     }
@@ -429,6 +434,13 @@ public final class MembershipClient implements Membership {
             if (session() instanceof ControllerSession session) {
                 controllers.get(controller).close();
                 session.hurry(controllers.get(controller));
+            }
+        }
+
+        @Override
+        public void broke(int controller) {
+            if (session() instanceof ControllerSession session) {
+                session.check(controllers.get(controller));
             }
         }
 

@@ -82,6 +82,7 @@ public final class Deadlines {
     private final PauseDetector pauses;
     private final Peers peers;
     private final Rests rests;
+    private final CutOff cutOff;
 
     /** Those of the calls that have been seen to last, and are not at rest. The others are swept out once a period. */
     private final Map<ThreadSegment, Watch> watches = new HashMap<>();
@@ -111,6 +112,7 @@ public final class Deadlines {
         this.pauses = pauses;
         peers = new Peers(local, pauses);
         rests = new Rests(local, segments, peers, watch -> watches.put(watch.segment, watch));
+        cutOff = new CutOff(local, segments);
         joinedNanos = local.loop.nanoTime();
         outages = new Outages(joinedNanos);
         busyUntil = joinedNanos;
@@ -431,6 +433,7 @@ public final class Deadlines {
         loadExcuses = busyUntil - peers.clock() > 0 && local.membership.evictsInTime();
         long now = peers.clock();
         rests.tick(now);
+        cutOff.tick(real);
         if (peers.tick(now) || (excusedBefore && !loadExcuses)) {
             new SlicedScan<>(local.loop, this::examine, () -> {}).run(segments.active.copy());
         }

@@ -1,5 +1,6 @@
 package dev.weft.thread.state;
 
+import dev.weft.thread.base.Limits;
 import dev.weft.ThreadFailedError;
 import dev.weft.thread.base.LocalMember;
 import java.util.Objects;
@@ -36,7 +37,9 @@ public abstract sealed class SegmentLease extends SegmentVoucher permits Segment
             return true;
         }
         if (segment().lifetime() != null && pendingCall() == null) {
-            waitsForLease(local.loop.heldNanos());
+            if (waitsForLease(local.loop.heldNanos()) * Limits.MILLI > Limits.FAULT_TIMEOUT_NANOS) {
+                segment().kill(local.nameOf(local.self) + " lost its lease: no majority of the controllers answered it in time");
+            }
         }
         stall();
         return false;

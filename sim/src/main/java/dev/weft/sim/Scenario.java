@@ -71,6 +71,9 @@ enum Scenario {
     CALL_ARRIVES_PAST_A_LOSS(8, scripts -> scripts.travels().callArrivesPastALoss()),
     SETTLED_COMES_LATE(8, scripts -> scripts.travels().settledComesLate()),
     SHORT_LAPSE(40, Scripts::shortLapse),
+    CONTROLLERS_FREEZE(12, scripts -> scripts.lapses().controllersFreeze()),
+    LOOPS_ARE_SLOW(5, scripts -> scripts.lapses().loopsAreSlow()),
+    EVICTED_AND_NOT_TOLD(5, scripts -> scripts.lapses().evictedAndNotTold()),
     COLD_RETURN(40, Scripts::coldReturn);
 
     private final int usualNodes;

@@ -255,6 +255,21 @@ class SimulationTest {
     }
 
     @Test
+    void frozenControllersCostAPauseAndNoRejoin() throws InterruptedException {
+        assertPasses(8, Scenario.CONTROLLERS_FREEZE);
+    }
+
+    @Test
+    void slowMainLoopsCostNoLease() throws InterruptedException {
+        assertPasses(8, Scenario.LOOPS_ARE_SLOW);
+    }
+
+    @Test
+    void aNodeThatKeepsAnEvictedIncarnationHarmsNobody() throws InterruptedException {
+        assertPasses(20, Scenario.EVICTED_AND_NOT_TOLD);
+    }
+
+    @Test
     void aNodeThatReturnsToALargeClusterTakesItsShardsBackOneByOne() throws InterruptedException {
         assertPasses(2, Scenario.COLD_RETURN);
     }

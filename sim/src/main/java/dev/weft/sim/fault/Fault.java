@@ -12,6 +12,8 @@ public enum Fault {
     PAUSE(10),
     /** A process is paused again and again, mostly for less than a lease, and runs only briefly in between. */
     BLIPS(6),
+    /** The main loop of a process stands still, as in one long turn. Its lease loop runs on. */
+    STALL(4),
     /** A machine loses power. */
     MACHINE(5),
     /** Every machine does. */
@@ -59,7 +61,7 @@ public enum Fault {
 
     /** Whether its hosts are dead or wholly out of reach while it lasts. */
     public boolean silences() {
-        return kills() || this == PAUSE || this == ISOLATE;
+        return kills() || this == PAUSE || this == STALL || this == ISOLATE;
     }
 
     /** Whether its hosts die as it begins. */

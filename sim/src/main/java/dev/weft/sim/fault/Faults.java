@@ -137,6 +137,7 @@ public final class Faults {
         return switch (fault) {
             case KILL -> new Strike(List.of(host), controller, () -> kill(List.of(host), () -> {}));
             case PAUSE -> new Strike(List.of(host), controller || nanos < MILD_PAUSE_NANOS, () -> pause(host));
+            case STALL -> new Strike(List.of(host), controller || nanos < MILD_PAUSE_NANOS, () -> stall(host));
             case BLIPS -> new Strike(List.of(host), controller, () -> blip(host));
             case MACHINE -> powerCut(List.of(host.machine));
             case POWER_CUT -> powerCut(cluster.machines);
@@ -233,6 +234,15 @@ public final class Faults {
         }
         process.pause();
         return process::resume;
+    }
+
+    static Runnable stall(Host host) {
+        SimProcess process = host.process();
+        if (process == null) {
+            return () -> {};
+        }
+        process.stall();
+        return process::endStall;
     }
 
     private Runnable blip(Host host) {

@@ -53,6 +53,10 @@ public final class Scripts {
         return new RescueScripts(cluster, faults, workload, this);
     }
 
+    public LapseScripts lapses() {
+        return new LapseScripts(this, cluster, faults, workload);
+    }
+
     public StragglerScripts stragglers() {
         return new StragglerScripts(cluster, faults, workload, this);
     }
@@ -518,7 +522,7 @@ public final class Scripts {
         faults.strike(Fault.KILL, List.of(host), nanos, () -> Faults.kill(List.of(host), () -> {}));
     }
 
-    private void mustStay(MemberHost member) {
+    void mustStay(MemberHost member) {
         stack(member).membership.listen(new Membership.Listener() {
             @Override
             public void expelled(String reason) {
@@ -573,7 +577,7 @@ public final class Scripts {
                 .orElseThrow();
     }
 
-    private static Stack stack(MemberHost member) {
+    static Stack stack(MemberHost member) {
         return Objects.requireNonNull(member.stack());
     }
 }

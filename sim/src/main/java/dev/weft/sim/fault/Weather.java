@@ -78,7 +78,7 @@ public final class Weather {
     public boolean froze(Host host, long since) {
         return storms.stream()
                 .filter(storm ->
-                        storm.fault == Fault.PAUSE || storm.fault == Fault.BLIPS || storm.fault == Fault.BACKLOG)
+                        storm.fault == Fault.PAUSE || storm.fault == Fault.STALL || storm.fault == Fault.BLIPS || storm.fault == Fault.BACKLOG)
                 .anyMatch(storm -> storm.lastsUntil(since) && storm.hosts.contains(host));
     }
 

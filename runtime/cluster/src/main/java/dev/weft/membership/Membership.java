@@ -33,9 +33,12 @@ public interface Membership {
      */
     boolean evictsInTime();
 
-    /** Whether the hosts of a majority of the controllers take none of this member's packets. A paused or dead process is no such case. */
-    default boolean isCutOff() {
-        return false;
+    /**
+     * How long before that time the hosts of a majority of the controllers last took this member's packets. It stays short while the controllers
+     * are only slow, paused or restarting. It needs no lock.
+     */
+    default long cutOffNanos(long nanos) {
+        return renewalOverdueNanos(nanos) + Timing.RENEW;
     }
 
     /** Listeners are called in the order they were added. */

@@ -1,5 +1,6 @@
 package dev.weft.thread;
 
+import dev.weft.membership.Timing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.link.Links;
@@ -186,6 +187,7 @@ final class LoneNode implements AutoCloseable {
             case "horizon" -> Horizon.NONE;
             case "isExpulsionNoticed" -> false;
             case "renewalOverdueNanos" -> -500 * Limits.MILLI; // it has just renewed
+            case "cutOffNanos" -> leased ? 0L : Timing.LEASE;
             case "level" -> Levels.OWN.newest();
             case "agreedMillis" -> arguments[0];
             case "toClusterTime", "toLatestClusterTime" -> FOR_EVER;

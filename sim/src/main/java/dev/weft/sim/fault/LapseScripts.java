@@ -13,7 +13,7 @@ import java.util.List;
 
 /** Leases that lapse for long, and main loops that are slow. */
 public final class LapseScripts {
-    private static final long SLEEP_NANOS = 30 * SECOND;
+    private static final long SLEEP_NANOS = 60 * SECOND;
 
     private final Scripts scripts;
     private final Cluster cluster;

@@ -62,9 +62,10 @@ final class LeaseKeeper {
     private final List<ControllerConnection> controllers = new ArrayList<>();
     private final Lease lease;
 
-    /** By controller: when it was last asked, what its horizon excepts, and whether it is of another era. */
+    /** By controller: when it was last asked, when its host last took that, what its horizon excepts, and whether it is of another era. */
     private final long[] askedAt;
 
+    private final long[] reachedAt;
     private final IntSet[] excepted;
     private final boolean[] disowns;
 
@@ -79,6 +80,7 @@ final class LeaseKeeper {
     private long epoch;
     private long noticed;
     private long leaseEnd = Lease.NEVER;
+    private volatile long reachedByMajorityAt = Lease.NEVER;
     private long roundAt;
     private long answeredAt = Lease.NEVER;
     private int roundsWithoutMainLoop;
@@ -93,6 +95,8 @@ final class LeaseKeeper {
         this.owner = owner;
         lease = new Lease(addresses.size());
         askedAt = new long[addresses.size()];
+        reachedAt = new long[addresses.size()];
+        Arrays.fill(reachedAt, Lease.NEVER);
         excepted = new IntSet[addresses.size()];
         disowns = new boolean[addresses.size()];
         Arrays.fill(excepted, IntSet.of());
@@ -192,10 +196,23 @@ final class LeaseKeeper {
         }
     }
 
-    boolean isCutOff() {
-        try (var _ = loop.lock()) {
-            return isMajority(controllers.stream().filter(ControllerConnection::isOutOfReach).count());
+    /** The latest time such that the hosts of a majority have taken a request that was sent then or later. It needs no lock. */
+    long reachedAt() {
+        return reachedByMajorityAt;
+    }
+
+    private void reached(ControllerConnection controller, long sentAt) {
+        reachedAt[controller.index] = Math.max(reachedAt[controller.index], sentAt);
+        long[] sorted = reachedAt.clone();
+        Arrays.sort(sorted);
+        reachedByMajorityAt = sorted[(sorted.length - 1) / 2];
+    }
+
+    private void tick(ControllerConnection controller) {
+        if (controller.showsItsHost()) {
+            reached(controller, askedAt[controller.index]);
         }
+        controller.tick();
     }
 
     private boolean isMajority(long count) {
@@ -208,13 +225,13 @@ final class LeaseKeeper {
         isResting = false;
         cancelTimer();
         timer = loop.schedule(Timing.RETRY, this::retry);
-        controllers.forEach(ControllerConnection::tick);
+        controllers.forEach(this::tick);
         controllers.forEach(this::ask);
     }
 
     /** A controller whose host has the request is only slow, and a second one would slow it more. */
     private void retry() {
-        controllers.forEach(ControllerConnection::tick);
+        controllers.forEach(this::tick);
         for (ControllerConnection controller : controllers) {
             if (!controller.isOpen() || (controller.awaitsAnswer() && !controller.isDelivered())) {
                 ask(controller);
@@ -278,6 +295,7 @@ final class LeaseKeeper {
         }
         controller.grant = grant;
         disowns[index] = false;
+        reached(controller, grant.sentAt());
         if (grant.excepted().length > 0) {
             excepted[index] = ShardSets.read(grant.excepted());
         }
@@ -339,7 +357,10 @@ final class LeaseKeeper {
                 case FromController.Noticed(long fence) -> main.execute(() -> owner.noticed(fence));
                 case FromController.Evicted(String reason) -> evicted(reason);
                 case FromController.OtherEra _ -> disowned(controller);
-                default -> controller.grant = null;
+                default -> {
+                    controller.grant = null;
+                    reached(controller, askedAt[controller.index]);
+                }
             }
         }
 

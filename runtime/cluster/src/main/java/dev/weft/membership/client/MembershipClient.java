@@ -85,7 +85,7 @@ public final class MembershipClient implements Membership {
     private @Nullable ControllerSession held;
 
     /** That of the present attempt. */
-    private Attempt attempt;
+    private volatile Attempt attempt;
 
     private int ticks;
     private long renewedAt;
@@ -204,8 +204,8 @@ public final class MembershipClient implements Membership {
     }
 
     @Override
-    public boolean isCutOff() {
-        return attempt.keeper.isCutOff();
+    public long cutOffNanos(long nanos) {
+        return nanos - origin - attempt.keeper.reachedAt();
     }
 
     @Override

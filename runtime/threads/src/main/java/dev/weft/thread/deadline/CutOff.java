@@ -1,7 +1,6 @@
 package dev.weft.thread.deadline;
 
 import dev.weft.thread.base.SlicedScan;
-import dev.weft.membership.Timing;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.state.ThreadSegment;
@@ -23,11 +22,9 @@ final class CutOff {
 
     /** A thread that begins later fails when it has waited 4 s for the lease. */
     void tick(long now) {
-        if (local.membership.leasedAt(now)) {
+        if (local.membership.cutOffNanos(now) < Limits.FAULT_TIMEOUT_NANOS) {
             hasFailedThem = false;
-        } else if (!hasFailedThem
-                && local.membership.renewalOverdueNanos(now) + Timing.RENEW >= Limits.FAULT_TIMEOUT_NANOS
-                && local.membership.isCutOff()) {
+        } else if (!hasFailedThem) {
             hasFailedThem = true;
             new SlicedScan<>(local.loop, this::fail, () -> {}).run(segments.own());
         }

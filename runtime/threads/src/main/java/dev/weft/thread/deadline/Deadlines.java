@@ -1,5 +1,6 @@
 package dev.weft.thread.deadline;
 
+import dev.weft.membership.Timing;
 import dev.weft.link.Links;
 import dev.weft.membership.View;
 import dev.weft.model.ThreadId;
@@ -229,7 +230,7 @@ public final class Deadlines {
      */
     long vouchFor(ThreadSegment segment) {
         long now = local.loop.heldNanos();
-        // An origin that loses its membership gives up all its calls.
+        // An origin that is cut off gives up all its calls.
         long used = Math.max(heldUpNanos(segment, now), cutOffNanos(local, now));
         // A new call gains no time for a monitor that the thread holds on a silent member.
         for (int i = 0; i < segment.callChain().size() && !peers.isEmpty(); i++) {
@@ -254,7 +255,7 @@ public final class Deadlines {
      * second before the next was due. With the slack that would leave no time for giving the error.
      */
     static long cutOffNanos(LocalMember local, long now) {
-        return local.membership.renewalOverdueNanos(now) + 2 * Limits.TICK_NANOS;
+        return local.membership.cutOffNanos(now) - Timing.RENEW + 2 * Limits.TICK_NANOS;
     }
 
     static long voucherNanos(long usedNanos) {

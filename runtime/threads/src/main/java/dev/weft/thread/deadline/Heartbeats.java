@@ -1,5 +1,6 @@
 package dev.weft.thread.deadline;
 
+import dev.weft.membership.Timing;
 import dev.weft.link.Links;
 import dev.weft.model.Ref;
 import dev.weft.thread.base.Limits;
@@ -335,6 +336,9 @@ public final class Heartbeats {
     }
 
     private boolean makesProgress(ThreadSegment segment, long now) {
+        if (segment.isBlocked() && segment.releasedMonitor() == null && !local.membership.leasedAt(now)) {
+            return false; // no queue moves without a lease
+        }
         Thread thread = segment.thread();
         if (thread == null) {
             return segment.awaitedMonitor() != null; // it has unwound in wait, or else has not had its turn
@@ -442,9 +446,12 @@ public final class Heartbeats {
         vouchers.ask(); // after the heartbeats, which earn the time
     }
 
-    /** Returns whether it was sent. A member without a lease says nothing, since its threads do not run. */
+    /**
+     * Returns whether it was sent. A member that has no lease and is cut off from the controllers says nothing. While they are only away,
+     * it goes on, so that threads that sleep or wait outlast their pause.
+     */
     private boolean send(long origin, News next) {
-        if (!local.membership.leased()) {
+        if (!local.membership.leased() && local.membership.cutOffNanos(local.loop.nanoTime()) >= Timing.LEASE) {
             return false;
         }
         boolean busy = pauses.isBusy() || transfers.containsKey(origin);

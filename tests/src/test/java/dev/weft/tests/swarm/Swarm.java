@@ -1,0 +1,143 @@
+package dev.weft.tests.swarm;
+
+import dev.weft.config.ClusterConfig;
+import dev.weft.loop.CarrierLoop;
+import dev.weft.membership.LeasePath;
+import dev.weft.membership.Timing;
+import dev.weft.membership.View;
+import dev.weft.membership.protocol.ClusterView;
+import dev.weft.model.Address;
+import dev.weft.net.NettyNetwork;
+import dev.weft.placement.Entry;
+import dev.weft.placement.Layout;
+import dev.weft.placement.Node;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.nio.file.Path;
+import java.time.LocalTime;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+
+/**
+ * A process with a {@link StubNode} for each node of the cluster in the folder that it is given. It prints its state four times a second.
+ * For each line of its input, four more stubs fall silent for good.
+ */
+public final class Swarm {
+    private static final int LOOPS = 3;
+    private static final int SHARED_EPOCHS = 64;
+    private static final long START_GAP_NANOS = 5 * Timing.MILLI;
+
+    /** One node's part of the map. */
+    record Share(Node node, IntList led, IntList copies) {}
+
+    final Queue<String> expulsions = new ConcurrentLinkedQueue<>();
+    final AtomicInteger lapses = new AtomicInteger();
+
+    private final ClusterConfig config;
+    private final List<StubNode> stubs = new ArrayList<>();
+    private final AtomicInteger silenced = new AtomicInteger();
+    private final AtomicReference<View> newest = new AtomicReference<>(ClusterView.EMPTY);
+
+    /** By epoch and incarnation. A thousand searches of each map would take more than the controllers' own work. */
+    private final ConcurrentSkipListMap<Long, Map<Long, Share>> shares = new ConcurrentSkipListMap<>();
+
+    private Swarm(ClusterConfig config) {
+        this.config = config;
+        for (int first = 0; first < LOOPS; first++) {
+            CarrierLoop loop = CarrierLoop.startBeside(_ -> Runtime.getRuntime().halt(1));
+            CarrierLoop leaseLoop = CarrierLoop.startBeside(_ -> Runtime.getRuntime().halt(1));
+            NettyNetwork network = new NettyNetwork(loop, config);
+            LeasePath leasePath = new LeasePath(leaseLoop, new NettyNetwork(leaseLoop, config));
+            Address address = network.listen(new Address("127.0.0.1", 0));
+            for (int index = first; index < config.nodes(); index += LOOPS) {
+                StubNode stub = new StubNode(index, this, loop, network, leasePath, address);
+                long delay = index * START_GAP_NANOS;
+                loop.execute(() -> loop.schedule(delay, stub::start));
+                stubs.add(stub);
+            }
+        }
+    }
+
+    public static void main(String[] args) throws InterruptedException {
+        Swarm swarm = new Swarm(ClusterConfig.load(Path.of(args[0])));
+        Thread.ofPlatform().daemon().start(() -> {
+            while (IO.readln() != null) {
+                swarm.silenceFour();
+            }
+        });
+        while (true) {
+            Thread.sleep(250);
+            IO.println(swarm.state());
+        }
+    }
+
+    List<Address> controllers() {
+        return config.controllers();
+    }
+
+    Share shareOf(long incarnation, View view) {
+        newest.accumulateAndGet(view, (one, other) -> one.epoch() >= other.epoch() ? one : other);
+        Share share = shares.computeIfAbsent(view.epoch(), _ -> shares((Layout) view.shards())).get(incarnation);
+        while (shares.size() > SHARED_EPOCHS) {
+            shares.pollFirstEntry();
+        }
+        return share;
+    }
+
+    private static Map<Long, Share> shares(Layout layout) {
+        List<Share> byId = layout.nodes().stream()
+                .map(node -> new Share(node, new IntArrayList(), new IntArrayList()))
+                .toList();
+        for (int shard = 0; shard < layout.count(); shard++) {
+            Entry entry = layout.entry(shard);
+            if (entry.primary() != Node.NONE) {
+                byId.get(entry.primary()).led.add(shard);
+            }
+            for (int voter : entry.voters()) {
+                byId.get(voter).copies.add(shard);
+            }
+        }
+        Map<Long, Share> byIncarnation = new HashMap<>();
+        byId.forEach(share -> byIncarnation.put(share.node.incarnation(), share));
+        return byIncarnation;
+    }
+
+    /** They are far apart in the first placement's ring, so no shard loses two copies. */
+    private void silenceFour() {
+        for (int i = 0; i < 4; i++) {
+            StubNode stub = stubs.get(silenced.getAndIncrement() * 17 % stubs.size());
+            stub.loop.execute(stub.client::fallSilent);
+        }
+    }
+
+    private String state() {
+        View view = newest.get();
+        Layout layout = (Layout) view.shards();
+        int running = stubs.size() - silenced.get();
+        long leased = stubs.stream().filter(stub -> stub.client.leased()).count();
+        int served = layout.shards(entry -> entry.serving() && !entry.closed()).size();
+        boolean isWell = leased == running
+                && view.members().size() == running
+                && served == config.shards()
+                && view.stableEpoch() == view.fenceEpoch();
+        return "%s epoch=%d fence=%d members=%d leased=%d served=%d moving=%d lapses=%d expelled=%d%s"
+                .formatted(
+                        LocalTime.now(),
+                        view.epoch(),
+                        view.fenceEpoch(),
+                        view.members().size(),
+                        leased,
+                        served,
+                        layout.shards(entry -> !entry.still()).size(),
+                        lapses.get(),
+                        expulsions.size(),
+                        isWell ? " well" : "");
+    }
+}

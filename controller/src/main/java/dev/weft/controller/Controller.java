@@ -1,11 +1,11 @@
 package dev.weft.controller;
 
-import dev.weft.membership.LeasePath;
 import dev.weft.config.ClusterConfig;
 import dev.weft.config.PrivateFiles;
 import dev.weft.controller.lease.ControllerCore;
 import dev.weft.controller.ratis.RatisConsensus;
 import dev.weft.loop.CarrierLoop;
+import dev.weft.membership.LeasePath;
 import dev.weft.membership.process.LinuxProcesses;
 import dev.weft.net.NettyNetwork;
 import dev.weft.placement.Location;
@@ -26,7 +26,8 @@ public final class Controller implements AutoCloseable {
     private final RatisConsensus consensus;
     private final CompletableFuture<String> refusal;
 
-    private Controller(CarrierLoop loop, CarrierLoop leaseLoop, RatisConsensus consensus, CompletableFuture<String> refusal) {
+    private Controller(
+            CarrierLoop loop, CarrierLoop leaseLoop, RatisConsensus consensus, CompletableFuture<String> refusal) {
         this.loop = loop;
         this.leaseLoop = leaseLoop;
         this.consensus = consensus;
@@ -52,7 +53,8 @@ public final class Controller implements AutoCloseable {
                     "cannot use the data folder " + dataDir + " (" + e.getMessage() + "): choose a writable place", e);
         }
         CarrierLoop loop = CarrierLoop.start(bug -> Runtime.getRuntime().halt(EXIT_BUG));
-        CarrierLoop leaseLoop = CarrierLoop.startBeside(bug -> Runtime.getRuntime().halt(EXIT_BUG));
+        CarrierLoop leaseLoop =
+                CarrierLoop.startBeside(bug -> Runtime.getRuntime().halt(EXIT_BUG));
         NettyNetwork network = new NettyNetwork(leaseLoop, config);
         try {
             // Holding the port shows that no earlier process on this host still uses the folder.
@@ -72,7 +74,14 @@ public final class Controller implements AutoCloseable {
                 config.shards(),
                 config.nodes(),
                 System::currentTimeMillis);
-        var core = new ControllerCore(loop, new NettyNetwork(loop, config), new LeasePath(leaseLoop, network), consensus, new LinuxProcesses(), new SecureRandom(), settings);
+        var core = new ControllerCore(
+                loop,
+                new NettyNetwork(loop, config),
+                new LeasePath(leaseLoop, network),
+                consensus,
+                new LinuxProcesses(),
+                new SecureRandom(),
+                settings);
         loop.execute(core::start);
         loop.execute(new LoadLog(loop, leaseLoop, core)::start);
         return new Controller(loop, leaseLoop, consensus, core.refusal());

@@ -1,11 +1,11 @@
 package dev.weft.controller;
 
-import dev.weft.membership.LeasePath;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.config.ClusterConfig;
 import dev.weft.loop.CarrierLoop;
+import dev.weft.membership.LeasePath;
 import dev.weft.membership.Membership;
 import dev.weft.membership.Restoration;
 import dev.weft.membership.View;

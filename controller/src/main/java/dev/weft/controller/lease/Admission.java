@@ -1,6 +1,5 @@
 package dev.weft.controller.lease;
 
-import java.util.function.LongSupplier;
 import dev.weft.controller.quorum.Ticks;
 import dev.weft.controller.state.Applied;
 import dev.weft.controller.state.ClusterState;
@@ -14,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a joiner is passed on to the leader, must wait, or is refused. Any controller does this. */

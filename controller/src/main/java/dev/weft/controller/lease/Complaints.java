@@ -1,12 +1,11 @@
 package dev.weft.controller.lease;
 
-import java.util.stream.Collectors;
-import java.util.ArrayDeque;
 import dev.weft.controller.quorum.PeerMessage.Complained;
 import dev.weft.controller.quorum.Ticks;
 import dev.weft.controller.state.ClusterState;
 import dev.weft.controller.state.Command;
 import dev.weft.membership.protocol.Profile;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -18,6 +17,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**

@@ -1,8 +1,8 @@
 package dev.weft.controller.lease;
 
-import dev.weft.membership.protocol.ShardSets;
 import dev.weft.controller.quorum.Ticks;
 import dev.weft.membership.View;
+import dev.weft.membership.protocol.ShardSets;
 import dev.weft.membership.protocol.ToController.Claim;
 import dev.weft.model.Horizon;
 import dev.weft.model.Round;

@@ -1,8 +1,8 @@
 package dev.weft.controller.lease;
 
-import dev.weft.membership.protocol.Incarnation;
 import dev.weft.controller.state.Registration;
 import dev.weft.membership.protocol.FromController;
+import dev.weft.membership.protocol.Incarnation;
 import dev.weft.net.Network;
 import org.jspecify.annotations.Nullable;
 

@@ -1,13 +1,13 @@
 package dev.weft.controller.lease;
 
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import dev.weft.controller.quorum.PeerMessage.SuspicionReport;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The suspicion reports of the controllers that have caught up, and what a majority of all the controllers agree on. */
 record SuspicionQuorum(List<SuspicionReport> reports, int majority) {
@@ -27,7 +27,8 @@ record SuspicionQuorum(List<SuspicionReport> reports, int majority) {
         Set<Long> stranded = agreed(report -> Stream.concat(report.silent().stream(), report.lapsed().stream())
                 .distinct()
                 .toList());
-        stranded.retainAll(reports.stream().flatMap(report -> report.silent().stream()).collect(Collectors.toSet()));
+        stranded.retainAll(
+                reports.stream().flatMap(report -> report.silent().stream()).collect(Collectors.toSet()));
         return stranded;
     }
 

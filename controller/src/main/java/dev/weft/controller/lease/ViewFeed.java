@@ -211,7 +211,8 @@ final class ViewFeed {
             return null;
         }
         byte[] update = history.since(has, state.view());
-        // A member that is a moment late asks all the controllers. Three copies of a large change would only make it later.
+        // A member that is a moment late asks all the controllers. Three copies of a large change would only make it
+        // later.
         return isPushed || has < session.insistedEpoch || update.length < LARGE_BYTES ? update : null;
     }
 

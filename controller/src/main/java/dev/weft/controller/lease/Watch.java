@@ -1,6 +1,5 @@
 package dev.weft.controller.lease;
 
-import dev.weft.membership.protocol.ToController;
 import dev.weft.controller.quorum.PeerMessage.SuspicionReport;
 import dev.weft.controller.quorum.Ticks;
 import dev.weft.controller.state.ClusterState;
@@ -8,6 +7,7 @@ import dev.weft.controller.state.Registration;
 import dev.weft.loop.Loop;
 import dev.weft.membership.Timing;
 import dev.weft.membership.protocol.Ticket;
+import dev.weft.membership.protocol.ToController;
 import dev.weft.placement.Location;
 import java.util.Collections;
 import java.util.HashSet;

@@ -107,12 +107,17 @@ public sealed interface PeerMessage extends Writable {
      * @param lapsed members that it hears, and that say that no majority answers them
      * @param leased evicted members whose last grant from it may not have run out
      */
-    record SuspicionReport(long epoch, List<Long> quiet, List<Long> silent, List<Long> lapsed, List<Long> leased) implements Writable {
+    record SuspicionReport(long epoch, List<Long> quiet, List<Long> silent, List<Long> lapsed, List<Long> leased)
+            implements Writable {
         public static final SuspicionReport NONE = new SuspicionReport(0, List.of(), List.of(), List.of(), List.of());
 
         static SuspicionReport read(In in) {
             return new SuspicionReport(
-                    in.varint(), Encodings.numbers(in), Encodings.numbers(in), Encodings.numbers(in), Encodings.numbers(in));
+                    in.varint(),
+                    Encodings.numbers(in),
+                    Encodings.numbers(in),
+                    Encodings.numbers(in),
+                    Encodings.numbers(in));
         }
 
         @Override

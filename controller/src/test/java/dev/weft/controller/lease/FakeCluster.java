@@ -65,7 +65,9 @@ final class FakeCluster {
         var settings = new ControllerCore.Settings(
                 addresses, index, new Location("c" + index, ""), host.id, 8 * firstNodes, firstNodes, () -> 0);
         controllers.set(index, host);
-        cores.set(index, new ControllerCore(host, host, host.leasePath, log.on(host, index), host, world.random, settings));
+        cores.set(
+                index,
+                new ControllerCore(host, host, host.leasePath, log.on(host, index), host, world.random, settings));
         host.execute(cores.get(index)::start);
     }
 

@@ -105,7 +105,9 @@ class SlowLoopsTest {
         world.await(4_500, () -> b.view().member(old) == null);
         assertThat(b.view().describeGone(old)).contains("could not reach a majority");
         world.run(30_000);
-        assertThat(cluster.status().evictions()).extracting(Departure::incarnation).containsExactly(old);
+        assertThat(cluster.status().evictions())
+                .extracting(Departure::incarnation)
+                .containsExactly(old);
         assertThat(a.client.waitingFor()).contains("not connected to a majority");
         world.heal();
         world.await(2_000, a.client::leased);

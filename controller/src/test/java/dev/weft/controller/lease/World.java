@@ -1,7 +1,7 @@
 package dev.weft.controller.lease;
 
-import dev.weft.membership.LeasePath;
 import dev.weft.loop.Loop;
+import dev.weft.membership.LeasePath;
 import dev.weft.membership.Timing;
 import dev.weft.membership.process.ProcessId;
 import dev.weft.membership.process.Processes;

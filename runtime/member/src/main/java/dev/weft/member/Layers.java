@@ -1,10 +1,10 @@
 package dev.weft.member;
 
-import dev.weft.membership.LeasePath;
 import dev.weft.inspect.InspectionDesk;
 import dev.weft.link.Links;
 import dev.weft.link.ReliableLinks;
 import dev.weft.loop.Loop;
+import dev.weft.membership.LeasePath;
 import dev.weft.membership.client.MembershipClient;
 import dev.weft.membership.client.NodeMemory;
 import dev.weft.membership.process.Processes;
@@ -42,7 +42,14 @@ public record Layers(
             RandomGenerator random) {
         StoredMemory memory = store == null ? null : new StoredMemory(loop, store);
         MembershipClient membership = new MembershipClient(
-                loop, network, leasePath, controllers, profile, memory == null ? NodeMemory.NONE : memory, processes, random);
+                loop,
+                network,
+                leasePath,
+                controllers,
+                profile,
+                memory == null ? NodeMemory.NONE : memory,
+                processes,
+                random);
         InspectionDesk desk = new InspectionDesk(network, membership::self);
         Links links = new ReliableLinks(desk, loop, membership);
         Shards shards = store == null || memory == null ? null : new Replicator(loop, links, membership, store, memory);

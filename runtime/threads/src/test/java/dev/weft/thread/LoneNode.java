@@ -1,6 +1,5 @@
 package dev.weft.thread;
 
-import dev.weft.membership.Timing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.link.Links;
@@ -9,6 +8,7 @@ import dev.weft.loop.Loop;
 import dev.weft.membership.Levels;
 import dev.weft.membership.Membership;
 import dev.weft.membership.Restoration;
+import dev.weft.membership.Timing;
 import dev.weft.membership.View;
 import dev.weft.model.Horizon;
 import dev.weft.model.Records;

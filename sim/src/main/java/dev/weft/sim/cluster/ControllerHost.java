@@ -89,7 +89,8 @@ public final class ControllerHost extends Host {
                 cluster.shape.shards(),
                 cluster.shape.nodes(),
                 cluster.wallMillis);
-        core = new ControllerCore(fresh, fresh.network, fresh.leasePath(), raft, this::isGone, timeline.random.split(), settings);
+        core = new ControllerCore(
+                fresh, fresh.network, fresh.leasePath(), raft, this::isGone, timeline.random.split(), settings);
         core.start();
     }
 

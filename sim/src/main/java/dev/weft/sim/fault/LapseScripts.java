@@ -48,11 +48,15 @@ public final class LapseScripts {
     public void loopsAreSlow() {
         cluster.members.forEach(scripts::mustStay);
         faults.after(timeline.between(SECOND, 3 * SECOND), () -> {
-            cluster.controllers.forEach(host -> faults.strike(Fault.STALL, List.of(host), 8 * SECOND, () -> Faults.stall(host)));
+            cluster.controllers.forEach(
+                    host -> faults.strike(Fault.STALL, List.of(host), 8 * SECOND, () -> Faults.stall(host)));
             for (MemberHost host : cluster.members) {
                 faults.strike(Fault.STALL, List.of(host), 2_800 * MILLI, () -> Faults.stall(host));
                 for (long at : List.of(2_750 * MILLI, 7_900 * MILLI)) {
-                    faults.after(at, () -> scripts.expect(Scripts.stack(host).membership.leased(), "Progress", host + " has no lease"));
+                    faults.after(
+                            at,
+                            () -> scripts.expect(
+                                    Scripts.stack(host).membership.leased(), "Progress", host + " has no lease"));
                 }
             }
         });
@@ -63,12 +67,14 @@ public final class LapseScripts {
         MemberHost node = scripts.owner(workload.hotObject());
         faults.after(timeline.between(SECOND, 3 * SECOND), () -> {
             workload.burst(20 * MILLI);
-            faults.after(10 * MILLI, () -> faults.strike(
-                    Fault.LINK,
-                    cluster.members,
-                    20 * SECOND,
-                    () -> cluster.wires.cut((from, to) -> (from == node && cluster.controllers.contains(to))
-                            || (to == node && cluster.controllers.contains(from)))));
+            faults.after(
+                    10 * MILLI,
+                    () -> faults.strike(
+                            Fault.LINK,
+                            cluster.members,
+                            20 * SECOND,
+                            () -> cluster.wires.cut((from, to) -> (from == node && cluster.controllers.contains(to))
+                                    || (to == node && cluster.controllers.contains(from)))));
             for (int second = 2; second < 20; second++) {
                 faults.after(second * SECOND, () -> workload.burst(5 * MILLI));
             }

@@ -77,8 +77,10 @@ public final class Weather {
     /** Whether the host has been paused at any time since then, wholly or as far as its threads can tell. */
     public boolean froze(Host host, long since) {
         return storms.stream()
-                .filter(storm ->
-                        storm.fault == Fault.PAUSE || storm.fault == Fault.STALL || storm.fault == Fault.BLIPS || storm.fault == Fault.BACKLOG)
+                .filter(storm -> storm.fault == Fault.PAUSE
+                        || storm.fault == Fault.STALL
+                        || storm.fault == Fault.BLIPS
+                        || storm.fault == Fault.BACKLOG)
                 .anyMatch(storm -> storm.lastsUntil(since) && storm.hosts.contains(host));
     }
 

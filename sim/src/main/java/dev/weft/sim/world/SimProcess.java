@@ -1,8 +1,8 @@
 package dev.weft.sim.world;
 
-import dev.weft.membership.LeasePath;
 import dev.weft.loop.Loop;
 import dev.weft.loop.VirtualThreads;
+import dev.weft.membership.LeasePath;
 import dev.weft.membership.process.ProcessId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -54,7 +54,8 @@ final class StubNode implements Membership.Listener, NodeMemory {
         this.swarm = swarm;
         this.loop = loop;
         String machine = "m" + index / 4;
-        Profile profile = new Profile(machine + "-" + index % 4, machine, "", true, address, "app", new ProcessId(machine, index + 1L, 0));
+        Profile profile = new Profile(
+                machine + "-" + index % 4, machine, "", true, address, "app", new ProcessId(machine, index + 1L, 0));
         client = new MembershipClient(loop, network, leasePath, swarm.controllers(), profile, this, _ -> false, random);
         client.listen(this);
         client.claimFrom(() -> led.intStream()

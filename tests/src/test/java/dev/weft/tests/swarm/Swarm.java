@@ -52,7 +52,8 @@ public final class Swarm {
         this.config = config;
         for (int first = 0; first < LOOPS; first++) {
             CarrierLoop loop = CarrierLoop.startBeside(_ -> Runtime.getRuntime().halt(1));
-            CarrierLoop leaseLoop = CarrierLoop.startBeside(_ -> Runtime.getRuntime().halt(1));
+            CarrierLoop leaseLoop =
+                    CarrierLoop.startBeside(_ -> Runtime.getRuntime().halt(1));
             NettyNetwork network = new NettyNetwork(loop, config);
             LeasePath leasePath = new LeasePath(leaseLoop, new NettyNetwork(leaseLoop, config));
             Address address = network.listen(new Address("127.0.0.1", 0));
@@ -84,7 +85,8 @@ public final class Swarm {
 
     Share shareOf(long incarnation, View view) {
         newest.accumulateAndGet(view, (one, other) -> one.epoch() >= other.epoch() ? one : other);
-        Share share = shares.computeIfAbsent(view.epoch(), _ -> shares((Layout) view.shards())).get(incarnation);
+        Share share = shares.computeIfAbsent(view.epoch(), _ -> shares((Layout) view.shards()))
+                .get(incarnation);
         while (shares.size() > SHARED_EPOCHS) {
             shares.pollFirstEntry();
         }

@@ -122,7 +122,8 @@ class SwarmTest {
     }
 
     private Command startController(int index) {
-        List<String> words = List.of("controller", "--dir=" + cluster(), "--listen=" + addresses.get(index), "--machine=c" + index);
+        List<String> words =
+                List.of("controller", "--dir=" + cluster(), "--listen=" + addresses.get(index), "--machine=c" + index);
         return Command.start(Installation.current().command(Role.CONTROLLER, List.of(), words));
     }
 
@@ -144,7 +145,8 @@ class SwarmTest {
         long start = System.nanoTime();
         while (!swarm.output().endsWith(" well")) {
             assertThat(Duration.ofNanos(System.nanoTime() - start))
-                    .as(() -> "the time since " + after + ":\n" + tail(swarm) + controllers.stream().map(SwarmTest::tail).toList())
+                    .as(() -> "the time since " + after + ":\n" + tail(swarm)
+                            + controllers.stream().map(SwarmTest::tail).toList())
                     .isLessThan(limit);
             Thread.sleep(100);
         }

@@ -137,7 +137,8 @@ final class ControllerSession {
             if (!best().leads()) {
                 insist();
             }
-            long patience = FETCH_FROM_ALL_AFTER + PUSH_NANOS_PER_MEMBER * view.members().size();
+            long patience = FETCH_FROM_ALL_AFTER
+                    + PUSH_NANOS_PER_MEMBER * view.members().size();
             loop.schedule(patience, () -> fetchFromAll(epoch));
         }
     }

@@ -113,7 +113,8 @@ final class LeaseKeeper {
     boolean reachesMajority() {
         try (var _ = loop.lock()) {
             controllers.forEach(ControllerConnection::connect);
-            return isMajority(controllers.stream().filter(ControllerConnection::isUp).count());
+            return isMajority(
+                    controllers.stream().filter(ControllerConnection::isUp).count());
         }
     }
 

@@ -1,9 +1,8 @@
 package dev.weft.membership.client;
 
-import dev.weft.membership.protocol.Incarnation;
-import dev.weft.membership.LeasePath;
 import dev.weft.loop.Loop;
 import dev.weft.loop.log.LoopLog;
+import dev.weft.membership.LeasePath;
 import dev.weft.membership.Levels;
 import dev.weft.membership.Membership;
 import dev.weft.membership.Timing;
@@ -18,6 +17,7 @@ import dev.weft.membership.protocol.FromController.Probe;
 import dev.weft.membership.protocol.FromController.Refuse;
 import dev.weft.membership.protocol.FromController.Wait;
 import dev.weft.membership.protocol.FromController.Welcome;
+import dev.weft.membership.protocol.Incarnation;
 import dev.weft.membership.protocol.Profile;
 import dev.weft.membership.protocol.Ticket;
 import dev.weft.membership.protocol.ToController;

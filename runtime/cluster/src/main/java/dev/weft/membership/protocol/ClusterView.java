@@ -88,7 +88,8 @@ public final class ClusterView implements View, Writable {
         } else {
             List<Stuck> reported =
                     stuckOn.stream().flatMap(on -> on.threads().stream()).toList();
-            List<Stuck> threads = reported.stream().filter(entry -> !entry.isShards()).toList();
+            List<Stuck> threads =
+                    reported.stream().filter(entry -> !entry.isShards()).toList();
             stuck = threads.equals(base.stuck) ? base.stuck : threads;
             listedShards = new LongOpenHashSet(0);
             reported.stream().filter(Stuck::isShards).forEach(entry -> listedShards.addAll(entry.monitors()));

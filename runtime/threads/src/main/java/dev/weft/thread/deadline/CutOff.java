@@ -1,8 +1,8 @@
 package dev.weft.thread.deadline;
 
-import dev.weft.thread.base.SlicedScan;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
+import dev.weft.thread.base.SlicedScan;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
 
@@ -32,7 +32,8 @@ final class CutOff {
 
     private void fail(ThreadSegment segment) {
         if (segment.death() == null && segments.get(segment.id) != null) {
-            segment.kill(local.nameOf(local.self) + " lost its lease: it has not reached a majority of the controllers for 4 s");
+            segment.kill(local.nameOf(local.self)
+                    + " lost its lease: it has not reached a majority of the controllers for 4 s");
         }
     }
 }

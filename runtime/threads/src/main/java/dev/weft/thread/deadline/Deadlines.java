@@ -1,7 +1,7 @@
 package dev.weft.thread.deadline;
 
-import dev.weft.membership.Timing;
 import dev.weft.link.Links;
+import dev.weft.membership.Timing;
 import dev.weft.membership.View;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.base.Limits;

@@ -1,7 +1,7 @@
 package dev.weft.thread.state;
 
-import dev.weft.thread.base.Limits;
 import dev.weft.ThreadFailedError;
+import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
 import java.util.Objects;
 
@@ -38,7 +38,9 @@ public abstract sealed class SegmentLease extends SegmentVoucher permits Segment
         }
         if (segment().lifetime() != null && pendingCall() == null) {
             if (waitsForLease(local.loop.heldNanos()) * Limits.MILLI > Limits.FAULT_TIMEOUT_NANOS) {
-                segment().kill(local.nameOf(local.self) + " lost its lease: no majority of the controllers answered it in time");
+                segment()
+                        .kill(local.nameOf(local.self)
+                                + " lost its lease: no majority of the controllers answered it in time");
             }
         }
         stall();

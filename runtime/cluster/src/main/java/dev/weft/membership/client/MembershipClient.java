@@ -431,7 +431,8 @@ public final class MembershipClient implements Membership {
 
         @Override
         public void redialled(int controller) {
-            if (session() instanceof ControllerSession session) {
+            ControllerSession session = session();
+            if (session != null) {
                 controllers.get(controller).close();
                 session.hurry(controllers.get(controller));
             }
@@ -439,7 +440,8 @@ public final class MembershipClient implements Membership {
 
         @Override
         public void broke(int controller) {
-            if (session() instanceof ControllerSession session) {
+            ControllerSession session = session();
+            if (session != null) {
                 session.check(controllers.get(controller));
             }
         }
@@ -455,7 +457,8 @@ public final class MembershipClient implements Membership {
 
         @Override
         public void granted(int controller, FromController.Grant grant, Horizon offered, long arrivedAt) {
-            if (session() instanceof ControllerSession session) {
+            ControllerSession session = session();
+            if (session != null) {
                 wallClocks.read(controller, grant.wallMillis(), origin + arrivedAt);
                 session.granted(controllers.get(controller), grant, arrivedAt);
                 // A horizon passes lost records too. If this member holds one, the view that is missing evicts it.

@@ -99,7 +99,6 @@ final class Horizons {
         return Round.epoch(Arrays.stream(claims).min().orElse(0));
     }
 
-    @SuppressWarnings("ReferenceEquality")
     synchronized Encoded encoded() {
         Horizon present = horizon();
         if (present != lastEncoded) {

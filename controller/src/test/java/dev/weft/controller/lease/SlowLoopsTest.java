@@ -18,10 +18,10 @@ class SlowLoopsTest {
     private final World world = cluster.world;
     private final Member a = cluster.node("a", "ma");
     private final Member b = cluster.node("b", "mb");
-    private final Member c = cluster.node("c", "mc");
 
     @BeforeEach
     void settle() {
+        cluster.node("c", "mc");
         cluster.settle();
         world.run(1_000);
     }

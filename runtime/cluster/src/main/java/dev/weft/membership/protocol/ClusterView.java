@@ -61,7 +61,6 @@ public final class ClusterView implements View, Writable {
         restoration = Restoration.NEVER;
     }
 
-    @SuppressWarnings("ReferenceEquality") // lists that did not change are shared
     private ClusterView(ClusterView base, ViewDelta delta) {
         epoch = delta.to();
         fenceEpoch = delta.fenceEpoch();

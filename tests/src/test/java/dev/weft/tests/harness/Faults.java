@@ -50,11 +50,6 @@ public final class Faults {
         return ask("evictions", "");
     }
 
-    /** How often the node has given up its membership for want of a lease. It needs no controller. */
-    public static int leasesLost(String node) {
-        return Integer.parseInt(ask("leases-lost", node));
-    }
-
     /** Whether the controllers list a dead thread that has not stopped. */
     public static boolean hasStuckThreads() {
         return Boolean.parseBoolean(ask("stuck", ""));

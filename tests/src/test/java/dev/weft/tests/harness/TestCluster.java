@@ -10,10 +10,7 @@ import dev.weft.local.Signals;
 import dev.weft.local.os.Folders;
 import dev.weft.membership.client.Admin;
 import dev.weft.membership.protocol.ClusterStatus.MemberInfo;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.URISyntaxException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.IntSummaryStatistics;
@@ -175,13 +172,6 @@ public final class TestCluster implements AutoCloseable {
                     return admin.status(Command.PATIENCE).evictions().stream()
                             .filter(departure -> departure.title().startsWith("node "))
                             .toList();
-                }
-            }
-            case "leases-lost" -> {
-                try (Stream<String> log = Files.lines(local.process(name).log())) {
-                    return log.filter(entry -> entry.contains("Joining again")).count();
-                } catch (IOException e) {
-                    throw new UncheckedIOException(e);
                 }
             }
             case "stuck" -> {

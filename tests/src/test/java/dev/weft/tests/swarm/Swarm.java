@@ -14,7 +14,7 @@ import dev.weft.placement.Node;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.nio.file.Path;
-import java.time.LocalTime;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -131,7 +131,7 @@ public final class Swarm {
                 && view.stableEpoch() == view.fenceEpoch();
         return "%s epoch=%d fence=%d members=%d leased=%d served=%d moving=%d lapses=%d expelled=%d%s"
                 .formatted(
-                        LocalTime.now(),
+                        Instant.now(),
                         view.epoch(),
                         view.fenceEpoch(),
                         view.members().size(),

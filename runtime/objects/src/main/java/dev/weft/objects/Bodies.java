@@ -162,6 +162,11 @@ final class Bodies implements Lifecycle {
     }
 
     @Override
+    public boolean isPlainBody(Object body) {
+        return Identity.require(body).isPlain();
+    }
+
+    @Override
     public boolean mayShareTransients(Object body) {
         return Parts.anyHasCaches(Identity.require(body));
     }

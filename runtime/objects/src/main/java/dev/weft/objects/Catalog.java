@@ -1,5 +1,8 @@
 package dev.weft.objects;
 
+import dev.weft.objects.shared.CurrentThreads;
+import dev.weft.thread.api.Threads;
+import dev.weft.values.jdk.Loggers;
 import dev.weft.LogicalThread;
 import dev.weft.RefusedError;
 import dev.weft.model.Ref;
@@ -28,6 +31,13 @@ import org.jspecify.annotations.Nullable;
 /** Turns the names of shared objects and threads into Java objects, and back. */
 final class Catalog implements Values.References {
     private static final ScopedValue<Identity> FILLING = ScopedValue.newInstance();
+
+    static {
+        Loggers.askFactoryBy(call -> {
+            Threads threads = CurrentThreads.maybe();
+            return threads == null ? call.get() : threads.aside(call);
+        });
+    }
 
     private final KeptCallbacks keptCallbacks = new KeptCallbacks();
     private final ClassLoader loader;

@@ -1,5 +1,8 @@
 package dev.weft.weave.code;
 
+import java.lang.constant.MethodHandleDesc;
+import java.lang.constant.DirectMethodHandleDesc;
+import dev.weft.objects.hooks.LineHooks;
 import dev.weft.objects.hooks.AtomicHooks;
 import dev.weft.objects.hooks.BarrierHooks;
 import dev.weft.objects.hooks.CallHooks;
@@ -73,6 +76,7 @@ public final class Names {
                 BarrierHooks.class,
                 IteratorHooks.class,
                 LeaseHooks.class,
+                LineHooks.class,
                 SignalHooks.class,
                 SortHooks.class,
                 TaskHooks.class,
@@ -95,6 +99,12 @@ public final class Names {
     public static void hook(CodeBuilder code, String name) {
         Hook hook = Objects.requireNonNull(HOOKS.get(name), name);
         code.invokestatic(hook.owner, name, hook.type);
+    }
+
+    /** The hook of that name, which links an {@code invokedynamic}. */
+    public static DirectMethodHandleDesc bootstrap(String name) {
+        Hook hook = Objects.requireNonNull(HOOKS.get(name), name);
+        return MethodHandleDesc.ofMethod(DirectMethodHandleDesc.Kind.STATIC, hook.owner, name, hook.type);
     }
 
     /** Whether this class must be the same one for the application as for the runtime. */

@@ -1,5 +1,6 @@
 package dev.weft.weave.plain;
 
+import dev.weft.weave.analysis.LineCalls;
 import dev.weft.weave.code.Names;
 import dev.weft.weave.plain.Node.Kind;
 import java.lang.classfile.ClassFile;
@@ -56,7 +57,7 @@ final class Calls {
     }
 
     private boolean isFollowed(String type) {
-        return program.isOwn(type) && !Libraries.isModelled(program, type);
+        return program.isOwn(type) && !program.isModelled(type);
     }
 
     private Set<Node> dispatch(
@@ -236,9 +237,9 @@ final class Calls {
         if (!program.isOwn(target.owner())) {
             return JdkMethods.maybeOf(target.owner(), target.name(), target.type(), target.isStatic());
         }
-        return Libraries.isLogging(target.owner())
+        return LineCalls.isOfLogging(target.owner())
                 ? Effect.LOGS
-                : Libraries.isMeter(target.owner()) ? Effect.OUTSIDE : null;
+                : LineCalls.isMeter(target.owner()) ? Effect.OUTSIDE : null;
     }
 
     Set<Node> invokeDynamic(Site site, InvokeDynamicInstruction call, List<Set<Node>> operands) {

@@ -114,7 +114,7 @@ final class DataClasses {
 
     /** False if the proof need not know the class. */
     boolean addConstant(String type) {
-        if (!program.isOwn(type) || program.isShared(type) || Libraries.isModelled(program, type)) {
+        if (!program.isOwn(type) || program.isShared(type) || program.isModelled(type)) {
             return false;
         }
         if (classes.add(type)) {
@@ -146,7 +146,7 @@ final class DataClasses {
             expectAll(type, line, findings);
         } else if (JdkMethods.isFunction(type) || (program.isOwn(type) && program.hasLambdas(type))) {
             findings.add(line, Obstacle.TAKES_CODE, Types.simple(type));
-        } else if (program.isOwn(type) && !Libraries.isModelled(program, type) && expected.add(type)) {
+        } else if (program.isOwn(type) && !program.isModelled(type) && expected.add(type)) {
             Set<String> known = program.classesOf(type);
             if (known.isEmpty() && program.is(type, ClassFile.ACC_INTERFACE)) {
                 findings.add(line, Obstacle.TAKES_CODE, Types.simple(type));

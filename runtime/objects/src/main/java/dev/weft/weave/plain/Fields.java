@@ -106,7 +106,7 @@ final class Fields {
         if (isInitialising(field)) {
             return initialised.getOrDefault(name, Set.of());
         }
-        if (!program.isOwn(field.owner()) || Libraries.isModelled(program, field.owner())) {
+        if (!program.isOwn(field.owner()) || program.isModelled(field.owner())) {
             return heap.narrow(Set.of(JdkMethods.holdsValues(field.owner()) ? heap.value : heap.outside), type);
         }
         if (!field.is(ClassFile.ACC_FINAL) || program.hierarchy.isImmutable(field.type())) {

@@ -152,7 +152,7 @@ final class Heap {
     }
 
     private @Nullable Node maybeNarrow(Node node, String type) {
-        boolean isForeign = !program.isOwn(type) || Libraries.isModelled(program, type);
+        boolean isForeign = !program.isOwn(type) || program.isModelled(type);
         return switch (node.kind()) {
             case VALUE -> isForeign && !Types.isArray(type) ? node : null;
             case SELF, MADE -> program.isSubtype(node.type(), type) ? node : null;

@@ -1,5 +1,6 @@
 package dev.weft.weave.plain;
 
+import dev.weft.weave.analysis.LineCalls;
 import dev.weft.weave.code.Names;
 import dev.weft.weave.hierarchy.ClassInfo;
 import dev.weft.weave.hierarchy.Hierarchy;
@@ -57,6 +58,11 @@ final class Program {
     /** Whether its code can be followed. */
     boolean isOwn(String type) {
         return !type.equals(Types.PRIMITIVE) && hierarchy.isWoven(type);
+    }
+
+    /** Whether it is of a library of loggers or meters. Their code is not followed, since it is configured by reflection. */
+    boolean isModelled(String type) {
+        return isOwn(type) && (LineCalls.isOfLogging(type) || LineCalls.isMeter(type));
     }
 
     boolean isShared(String type) {

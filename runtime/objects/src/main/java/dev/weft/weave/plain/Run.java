@@ -192,7 +192,7 @@ final class Run {
         if (JdkMethods.isValue(type)) {
             return heap.values;
         }
-        if (Libraries.isModelled(program, type) || JdkMethods.isOutside(type)) {
+        if (program.isModelled(type) || JdkMethods.isOutside(type)) {
             return Set.of(heap.outside.as(type));
         }
         if (!program.isOwn(type)) {

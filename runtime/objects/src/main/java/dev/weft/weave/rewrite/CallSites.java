@@ -1,5 +1,6 @@
 package dev.weft.weave.rewrite;
 
+import dev.weft.weave.analysis.LineCalls;
 import dev.weft.weave.analysis.HandOvers;
 import dev.weft.weave.analysis.Substitutions;
 import dev.weft.weave.code.Names;
@@ -34,6 +35,7 @@ final class CallSites {
     /** Whether a call of this method is changed, so that a method reference to it must be too. */
     static boolean isWoven(WovenClass in, Opcode opcode, String owner, String name, MethodTypeDesc type) {
         return in.purity.exposes(owner, name, type)
+                || LineCalls.isLogger(in.hierarchy, owner)
                 || Substitutions.find(in.hierarchy, opcode, owner, name, type) != null
                 || SupertypeSites.mayLock(in.hierarchy, opcode, owner, name, type)
                 || blocks(owner, name)
@@ -48,7 +50,10 @@ final class CallSites {
 
     /** Writes what goes ahead of the call's bracket, if {@link UpdateSites} gives it one. */
     static void before(WovenMethod site, int index, InvokeInstruction call) {
-        if (site.owner.purity.exposes(call.owner().asInternalName(), call.name().stringValue(), call.typeSymbol())
+        String owner = call.owner().asInternalName();
+        // Reading a logger does not expose, so each use of one must.
+        if ((site.owner.purity.exposes(owner, call.name().stringValue(), call.typeSymbol())
+                        || LineCalls.isLogger(site.owner.hierarchy, owner))
                 && !interruptsItself(site, index, call)) {
             site.expose();
         }

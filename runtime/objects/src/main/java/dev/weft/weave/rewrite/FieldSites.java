@@ -111,8 +111,10 @@ final class FieldSites {
      */
     private static long note(WovenMethod site, int index, FieldInstruction access, boolean willHaveValue) {
         FieldInfo field = shareableField(site, index, access);
-        if (field != null ? !field.isState() : isStatic(access) && exposes(site, access)) {
+        if ((field != null ? !field.isState() : isStatic(access) && exposes(site, access))
+                && !LineSites.isSilentRead(site, index, access)) {
             site.expose();
+            LineSites.afterExposure(site, access);
         }
         if (field == null || !isOwn(site, index) || isPut(access)) {
             return 0;

@@ -133,6 +133,11 @@ final class MethodWeaver {
                 site.hook("definingClasses");
             }
             defaults.before(i);
+            if (LineSites.weaveQuestion(site, i)) {
+                merges.after(i);
+                continue;
+            }
+            Label told = LineSites.divert(site, i);
             TypeTestSites.before(site, listing.at(i));
             Label diverted = SupertypeSites.divert(site, i);
             signals.before(i);
@@ -164,6 +169,9 @@ final class MethodWeaver {
             IteratorSites.after(site, listing.at(i));
             if (diverted != null) {
                 code.labelBinding(diverted);
+            }
+            if (told != null) {
+                code.labelBinding(told);
             }
             merges.after(i);
         }

@@ -72,6 +72,19 @@ public interface Calling {
      */
     void expose();
 
+    /** Waits as {@link #expose} does, for code that can see nothing more of the frame's object, and keep nothing of it. */
+    default void awaitSaves() {
+        expose();
+    }
+
+    /** In place of {@link #expose}, for a frame whose segment {@linkplain dev.weft.thread.state.ThreadSegment#mayPutOff may put off} a line. */
+    default void putOff(Frame frame, Line line) {
+        line.run();
+    }
+
+    /** Waits until every line that any thread of this member has put off so far is out. */
+    default void awaitLines() {}
+
     /** May tell {@link dev.weft.thread.jvm.FrameMemo} about the calling thread, which must not be loading an object. */
     default void memoiseFrame() {}
 

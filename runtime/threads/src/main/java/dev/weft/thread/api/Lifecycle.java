@@ -56,6 +56,11 @@ public interface Lifecycle {
 
     Retention retention(Object body);
 
+    /** Whether the body is proved to change only under its monitor, and to keep its parts to itself. That can end, but not begin. */
+    default boolean isPlainBody(Object body) {
+        return false;
+    }
+
     /** Whether code outside the body may hold a part with a transient field, and so use that unseen. Runs under the lock. */
     default boolean mayShareTransients(Object body) {
         return false;

@@ -1,5 +1,9 @@
 package dev.weft.thread.causality;
 
+import dev.weft.thread.api.Line;
+import dev.weft.thread.state.Exposure;
+import java.util.function.BooleanSupplier;
+import dev.weft.thread.api.Application;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.records.RecordSet;
@@ -28,8 +32,12 @@ public final class Causality {
     private final LocalMember local;
     private final RecordSets sets;
     private final SaveTracker saveTracker;
+    private final Application app;
+    private final Outbox outbox;
 
-    public Causality(LocalMember local, RecordSets sets, SaveTracker saveTracker) {
+    public Causality(LocalMember local, Application app, RecordSets sets, SaveTracker saveTracker) {
+        this.app = app;
+        this.outbox = new Outbox(local, sets);
         this.local = local;
         this.sets = sets;
         this.saveTracker = saveTracker;
@@ -40,6 +48,9 @@ public final class Causality {
     /** Writes the records that the head takes to the peer. False if it may leave only once they are {@linkplain #allSaved saved}. */
     public boolean packRecords(ThreadSegment segment, long peer, Out records) {
         RecordSet deps = segment.deps();
+        if (!segment.linesAreOut()) {
+            return false; // nothing on another member would wait for them
+        }
         if (deps.isEmpty()) {
             return sets.pack(deps, 0, peer, records);
         }
@@ -81,7 +92,7 @@ public final class Causality {
     public static boolean isIndependent(Frame frame) {
         ResidentObject resident = frame.resident;
         ThreadSegment segment = frame.segment;
-        return !(frame.hasRead || frame.keepsPart || frame.touched() != 0)
+        return !(frame.hasRead || frame.keepsPart || frame.isExposed() || frame.touched() != 0)
                 && !(resident.isExposed() || resident.loan().isBorrowed() || resident.isDiscarded())
                 && !(resident.holder() == segment || makesOrSaves(segment, resident));
     }
@@ -92,6 +103,16 @@ public final class Causality {
             segment.kill(ResidentRefusal.whyDiscarded(resident));
             segment.checkAlive();
         }
+        Frame frame = segment.frame();
+        if (frame != null && frame.isExposed() && frame.resident == resident) {
+            markExposed(frame);
+        } else if (resident.isExposed() && isPlain(resident)) {
+            resident.endExposureIfOver();
+            if (!resident.isExposed()) {
+                segment.endSaveWait();
+                saveTracker.exposureEnded(resident);
+            }
+        }
         if (resident.isExposed() && !mayRunExposed(segment, resident)) {
             return false;
         }
@@ -99,17 +120,30 @@ public final class Causality {
         return true;
     }
 
+    private boolean isPlain(ResidentObject resident) {
+        Object body = resident.body();
+        return body != null && app.lifecycle().isPlainBody(body);
+    }
+
+    private void markExposed(Frame frame) {
+        Exposure exposure = frame.resident.markExposed();
+        if (isPlain(frame.resident)) {
+            exposure.add(frame);
+        }
+    }
+
     private boolean mayRunExposed(ThreadSegment segment, ResidentObject resident) {
         LoanedWrite unstamped = resident.loan().unstamped();
         if (unstamped != null && !unstamped.isStamped(segment)) {
             return false;
         }
-        if (segment.activeIn() == resident || makesOrSaves(segment, resident)) {
+        boolean isInside = segment.activeIn() == resident || makesOrSaves(segment, resident);
+        if (isInside) {
             exchangeDepsOnExit(segment, resident);
         } else {
             segment.setDeps(seenIn(segment, resident)); // those inside need not wait for a newcomer's records
         }
-        return saveTracker.allSaved(segment, resident);
+        return saveTracker.mayRunIn(segment, resident, isInside || resident.holder() == segment);
     }
 
     /**
@@ -142,16 +176,16 @@ public final class Causality {
 
     // Between a thread and the outside
 
-    /** A step: done once everything that the segment has seen is saved. */
+    /** A step: done once everything that the segment has seen is saved, and its lines are out. */
     public boolean allSaved(ThreadSegment segment) {
-        return saveTracker.allSaved(segment, null);
+        return saveTracker.allSaved(segment);
     }
 
     /** The frame's code is about to reach outside its object. Waits until all that it has seen is saved. */
     public void expose(Frame frame) {
         ThreadSegment segment = frame.segment;
         try (var _ = local.loop.lock()) {
-            frame.resident.markExposed();
+            markExposed(frame);
             segment.nameJavaThread();
         }
         if (segment.death() != null) {
@@ -164,12 +198,65 @@ public final class Causality {
         frame.markExposed();
     }
 
-    /** The same, for code that a load runs, such as a {@code readObject}. It has no frame, and has seen the stored state. */
+    /** Waits until all that the frame has seen so far is saved. It takes on no more meanwhile, and exposes nothing. */
+    public void awaitSaves(Frame frame) {
+        ThreadSegment segment = frame.segment;
+        if (segment.isDead() || frame.resident.loan().isBorrowed()) {
+            expose(frame);
+            return;
+        }
+        try (var _ = local.loop.lock()) {
+            segment.nameJavaThread();
+            exchangeDepsOnExit(segment, frame.resident);
+        }
+        segment.awaitApart(() -> allSaved(segment));
+    }
+
+    /**
+     * Has the line run once all that the frame has seen is saved. The thread goes on, unless the outbox is full or the frame has
+     * reached outside meanwhile.
+     */
+    public void putOff(Frame frame, Line line) {
+        ThreadSegment segment = frame.segment;
+        ResidentObject resident = frame.resident;
+        segment.await(new BooleanSupplier() {
+            private boolean isAdded;
+
+            @Override
+            public boolean getAsBoolean() {
+                if (isAdded) {
+                    return segment.linesAreOut();
+                }
+                LoanedWrite unstamped = resident.loan().unstamped();
+                if (unstamped != null && !unstamped.isStamped(segment)) {
+                    return false;
+                }
+                // Its later lines and steps must follow all that this one does.
+                exchangeDepsOnExit(segment, resident);
+                outbox.add(segment, segment.deps(), line);
+                isAdded = true;
+                return !(outbox.isFull() || frame.isExposed()) || segment.linesAreOut();
+            }
+        });
+    }
+
+    /** Waits until every line that any thread has put off so far is out. */
+    public void awaitLines(ThreadSegment segment) {
+        if (outbox.isRunBy(Thread.currentThread()) || segment.isDead()) {
+            return;
+        }
+        try (var _ = local.loop.lock()) {
+            outbox.add(segment, RecordSet.NONE, Outbox.MARK);
+        }
+        segment.await(segment::linesAreOut);
+    }
+
+    /** The same as {@link #expose}, for code that a load runs, such as a {@code readObject}. It has no frame, and has seen the stored state. */
     public void exposeLoad(ThreadSegment segment, ResidentObject loading) {
         try (var _ = local.loop.lock()) {
-            loading.markExposed(); // the code may give a part a way to the outside
+            var _ = loading.markExposed(); // the code may give a part a way to the outside
             segment.setDeps(seenIn(segment, loading));
-            if (sets.isSaved(segment.deps())) {
+            if (sets.isSaved(segment.deps()) && !segment.hasLines()) {
                 return;
             }
         }
@@ -188,6 +275,7 @@ public final class Causality {
         long deadline = local.loop.nanoTime() + Limits.GRACE_NANOS / 2;
         boolean[] safe = {false};
         segment.block(() -> {
+            markExposed(frame);
             safe[0] = hasNothingOpen(segment, frame.resident);
             if (safe[0] || local.loop.nanoTime() - deadline > 0 || local.expelled() != null) {
                 return true;
@@ -202,7 +290,7 @@ public final class Causality {
 
     private boolean hasNothingOpen(ThreadSegment segment, ResidentObject resident) {
         try (var _ = local.loop.lock()) {
-            return resident.loan().unstamped() == null && sets.isSaved(seenIn(segment, resident));
+            return resident.loan().unstamped() == null && sets.isSaved(seenIn(segment, resident)) && !segment.hasLines();
         }
     }
 }

@@ -1,5 +1,7 @@
 package dev.weft.thread.causality;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.records.RecordSets;
@@ -18,39 +20,61 @@ public final class SaveTracker {
     /** Any log can save a record, so a shorter wait is not put down to a shard that is out of service. */
     private static final long LONG_WAIT_NANOS = 500 * Limits.MILLI;
 
-    private static final Comparator<SaveWait> BY_AGE = Comparator.comparingLong(wait -> wait.firstSinceNanos);
-
     private final LocalMember local;
     private final RecordSets sets;
 
     /** Oldest first. One that is over stays until it is the first, or until the next tick. */
     private final ArrayDeque<SaveWait> waits = new ArrayDeque<>();
 
-    /** The waits for exposed objects that have ended in this batch. */
-    private final List<SaveWait> ended = new ArrayList<>();
-
-    private final Runnable wakeInTurn = this::wakeInTurn;
+    /** For the exposed objects at which threads queue, or have since the last tick. */
+    private final Map<ResidentObject, Turns> turns = new LinkedHashMap<>();
 
     public SaveTracker(LocalMember local, RecordSets sets) {
         this.local = local;
         this.sets = sets;
     }
 
-    /**
-     * A step: done once all the segment's dependencies are saved.
-     *
-     * @param exposed the exposed object that it waits to run in, if any
-     */
-    boolean allSaved(ThreadSegment segment, @Nullable ResidentObject exposed) {
+    /** A step: done once all the segment's dependencies are saved, and its lines are out. */
+    boolean allSaved(ThreadSegment segment) {
         if (sets.isSaved(segment.deps())) {
             segment.endSaveWait();
-            return true;
+            return segment.linesAreOut();
         }
-        if (segment.saveWait() == null) {
-            SaveWait wait = begin(segment, exposed == null ? segment.writtenShard() : exposed.shard);
-            sets.save(segment.deps(), exposed == null ? () -> end(wait) : () -> endInTurn(wait));
+        SaveWait open = segment.saveWait();
+        if (open == null || open.awaitsTurn()) {
+            SaveWait wait = begin(segment, segment.writtenShard());
+            sets.save(segment.deps(), () -> endUnlessLinesWake(wait));
         }
         return false;
+    }
+
+    /** The same for one that is to run in an exposed object. Unless it is inside already, it also waits for its turn. */
+    boolean mayRunIn(ThreadSegment segment, ResidentObject exposed, boolean isInside) {
+        Turns queue = turns.isEmpty() ? null : turns.get(exposed);
+        boolean isItsTurn = queue == null || queue.takeTurn(segment) || isInside;
+        boolean isSaved = sets.isSaved(segment.deps());
+        if (isSaved && isItsTurn) {
+            segment.endSaveWait();
+            return segment.linesAreOut();
+        }
+        SaveWait open = segment.saveWait();
+        if (open == null || (open.awaitsTurn() && isInside)) {
+            SaveWait wait = begin(segment, exposed.shard);
+            if (isSaved) {
+                endInTurn(wait, exposed);
+            } else {
+                sets.save(segment.deps(), isInside ? () -> end(wait) : () -> endInTurn(wait, exposed));
+            }
+        }
+        return false;
+    }
+
+    /** Nobody need wait to run in the object any longer. */
+    void exposureEnded(ResidentObject resident) {
+        Turns queue = turns.isEmpty() ? null : turns.remove(resident);
+        if (queue != null) {
+            queue.wakeAll();
+        }
     }
 
     /**
@@ -71,7 +95,7 @@ public final class SaveTracker {
     }
 
     private SaveWait begin(ThreadSegment segment, int shard) {
-        while (!waits.isEmpty() && waits.getFirst().isOver()) {
+        while (!waits.isEmpty() && (waits.getFirst().isOver() || waits.getFirst().awaitsTurn())) {
             waits.removeFirst();
         }
         SaveWait wait = new SaveWait(segment, local.loop.heldNanos(), shard);
@@ -80,34 +104,38 @@ public final class SaveTracker {
         return wait;
     }
 
-    private static void end(SaveWait wait) {
+    static void end(SaveWait wait) {
         if (!wait.isOver()) {
             wait.segment.endSaveWait();
             wait.segment.wake();
         }
     }
 
-    /** The first to wake in an exposed object may write, and so have the rest wait again. They take turns by age. */
-    private void endInTurn(SaveWait wait) {
-        if (ended.isEmpty()) {
-            local.loop.execute(wakeInTurn);
+    /** A thread that has put a line off needs that too, and is woken once for both. */
+    private static void endUnlessLinesWake(SaveWait wait) {
+        if (!wait.isOver() && wait.segment.deps().isEmpty() && !wait.segment.linesAreOut()) {
+            wait.segment.endSaveWait();
         }
-        ended.add(wait);
+        end(wait);
     }
 
-    private void wakeInTurn() {
-        ended.sort(BY_AGE);
-        ended.forEach(SaveTracker::end);
-        ended.clear();
+    private void endInTurn(SaveWait wait, ResidentObject resident) {
+        if (!resident.isExposed() || !sets.isSaved(wait.segment.deps())) {
+            end(wait);
+        } else if (!wait.isOver()) {
+            turns.computeIfAbsent(resident, _ -> new Turns(local, sets, resident)).add(wait);
+        }
     }
 
     public boolean isIdle() {
-        return waits.isEmpty();
+        return waits.isEmpty() && turns.isEmpty();
     }
 
     public void tick() {
         long now = local.loop.nanoTime();
-        waits.removeIf(wait -> wait.isOver() || wait.segment.isDead());
+        waits.removeIf(wait -> wait.isOver() || wait.awaitsTurn() || wait.segment.isDead());
+        turns.values().removeIf(Turns::isEmpty);
+        turns.values().forEach(queue -> queue.tick(now));
         for (SaveWait wait : List.copyOf(waits)) {
             if (wait.shard != SaveWait.NO_SHARD && now - wait.sinceNanos > LONG_WAIT_NANOS) {
                 wait.segment.waitsFor(wait.shard);

@@ -369,7 +369,7 @@ public final class Heartbeats {
 
     private static boolean awaitsSave(ThreadSegment segment, long now) {
         SaveWait wait = segment.saveWait();
-        return wait != null && !segment.queuesForSaves(wait.sinceNanos, now);
+        return wait != null && !wait.awaitsTurn() && !segment.queuesForSaves(wait.sinceNanos, now);
     }
 
     /** Its wait in the runtime may be over, but it has not run since. That shows load at most, and no progress. */

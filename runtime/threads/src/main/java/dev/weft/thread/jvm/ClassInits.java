@@ -35,6 +35,7 @@ public final class ClassInits {
     }
 
     public static void end() {
+        FrameMemo.forget(Thread.currentThread()); // an initialiser that reaches outside leaves its frame unexposed
         RUNNING.computeIfPresent(Thread.currentThread(), (_, running) -> running.outer);
     }
 

@@ -28,7 +28,7 @@ public final class ResidentObject extends ResidentSaver {
 
     private boolean discarded;
     private int users;
-    private boolean exposed;
+    private @Nullable Exposure exposure;
 
     /** Segments to wake when the maker, the saver or the holder is done. */
     private @Nullable List<ThreadSegment> sleepers;
@@ -136,12 +136,22 @@ public final class ResidentObject extends ResidentSaver {
     }
 
     /** Code in this object has reached outside it, so nothing unsaved may run in it, and the body may be referred to. */
-    public void markExposed() {
-        exposed = true;
+    public Exposure markExposed() {
+        if (exposure == null) {
+            exposure = new Exposure();
+        }
+        return exposure;
     }
 
     public boolean isExposed() {
-        return exposed;
+        return exposure != null;
+    }
+
+    /** For a plain body: ends its exposure unless a frame still needs that. */
+    public void endExposureIfOver() {
+        if (exposure != null && maker() == null && !exposure.hasFrames()) {
+            exposure = null;
+        }
     }
 
     // The threads in it

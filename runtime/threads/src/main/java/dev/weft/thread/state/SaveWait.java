@@ -13,12 +13,23 @@ public final class SaveWait {
     /** The shard whose outage would explain a long wait, or {@link #NO_SHARD}. */
     public final int shard;
 
+    /** Whether its records are saved, and it only queues to run in an exposed object. */
+    private boolean awaitsTurn;
+
     public SaveWait(ThreadSegment segment, long sinceNanos, int shard) {
         this.firstSinceNanos =
                 segment.mayHaveWritten() ? segment.countSaveWait(sinceNanos) : segment.countWaitForOthers(sinceNanos);
         this.segment = segment;
         this.sinceNanos = sinceNanos;
         this.shard = shard;
+    }
+
+    public void awaitTurn() {
+        awaitsTurn = true;
+    }
+
+    public boolean awaitsTurn() {
+        return awaitsTurn;
     }
 
     /** Whether the records are saved, or the segment has given this wait up. */

@@ -12,6 +12,12 @@ public abstract sealed class SegmentDeps extends SegmentParking permits SegmentI
     private @Nullable SaveWait saveWait;
     private int writtenShard = SaveWait.NO_SHARD;
 
+    /** How many of its lines are in the {@code Outbox}. */
+    private int lines;
+
+    /** Whether it is to be woken when the last of those is out. */
+    private boolean awaitsLines;
+
     private ThreadSegment segment() {
         return (ThreadSegment) this;
     }
@@ -45,12 +51,13 @@ public abstract sealed class SegmentDeps extends SegmentParking permits SegmentI
     /** Comes before application code goes on after anything that may have brought the segment new dependencies. */
     public final void resume() {
         ThreadSegment segment = segment();
-        ResidentObject resident = segment.frame == null ? null : segment.frame.resident;
-        if (resident == null
-                ? !deps.isEmpty()
-                : deps != resident.deps()
-                        || (resident.isExposed()
-                                && (!deps.isEmpty() || resident.loan().isBorrowed()))) {
+        Frame frame = segment.frame;
+        if (frame == null
+                ? !deps.isEmpty() || lines != 0
+                : deps != frame.resident.deps()
+                        || frame.isExposed()
+                        || (frame.resident.isExposed()
+                                && (!deps.isEmpty() || lines != 0 || frame.resident.loan().isBorrowed()))) {
             await(() -> segment.frame != null || segment.upcalls.allSaved(segment));
         }
         awaitSaver(); // a saver may have begun while the segment was in another object
@@ -68,7 +75,7 @@ public abstract sealed class SegmentDeps extends SegmentParking permits SegmentI
      */
     public final boolean canInherit() {
         Frame frame = segment().frame;
-        return frame == null ? segment().lifetime == null : !frame.resident.isExposed();
+        return frame == null ? segment().lifetime == null : !frame.resident.isExposed() && !frame.isExposed();
     }
 
     /** An interrupt has brought its sender's unsaved records. */
@@ -78,6 +85,38 @@ public abstract sealed class SegmentDeps extends SegmentParking permits SegmentI
         if (resident != null) {
             resident.addRunningDeps(records);
         }
+    }
+
+    public final void addLine() {
+        lines++;
+    }
+
+    public final void lineIsOut() {
+        if (--lines == 0 && awaitsLines) {
+            awaitsLines = false;
+            wake();
+        }
+    }
+
+    public final boolean hasLines() {
+        return lines != 0;
+    }
+
+    /** A step: done once all the lines that it has put off are out. */
+    public final boolean linesAreOut() {
+        awaitsLines = lines != 0;
+        return !awaitsLines;
+    }
+
+    /** Whether its innermost frame may put a line off. The runtime must stand between that frame and all that its thread does next. */
+    public final boolean mayPutOff() {
+        ThreadSegment segment = segment();
+        Frame frame = segment.frame;
+        return frame != null
+                && !frame.isExposed()
+                && !segment.isOrdinary()
+                && !segment.isDead()
+                && segment.loadingHere() == null;
     }
 
     /** Null unless the segment is parked until some records are saved. */

@@ -1,5 +1,7 @@
 package dev.weft.values.jdk;
 
+import java.util.function.Supplier;
+import java.util.function.Function;
 import dev.weft.jdk.JdkAccess;
 import dev.weft.values.format.ValueException;
 import java.io.IOException;
@@ -52,7 +54,14 @@ public final class Loggers {
         }
     };
 
+    private static volatile Function<Supplier<Object>, Object> aside = Supplier::get;
+
     private Loggers() {}
+
+    /** Says how to call SLF4J's factory. Its code uses statics, which must not count as the saved object's reaching outside. */
+    public static void askFactoryBy(Function<Supplier<Object>, Object> runner) {
+        aside = runner;
+    }
 
     /** Whether it is a logger of any library. Such an object is no part of a state. */
     public static boolean isLogger(Class<?> type) {
@@ -88,6 +97,10 @@ public final class Loggers {
     }
 
     static Object named(Class<?> factory, String name) {
+        return aside.apply(() -> askFactory(factory, name));
+    }
+
+    private static Object askFactory(Class<?> factory, String name) {
         try {
             return factory.getMethod("getLogger", String.class).invoke(null, name);
         } catch (ReflectiveOperationException e) {

@@ -1,0 +1,35 @@
+package dev.weft.thread.state;
+
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.Set;
+
+/**
+ * Code in an object has reached outside it, so nothing unsaved may run in it. That lasts for as long as the body, since outside code may
+ * hold its parts. But none holds a plain body's, so there it lasts only while an exposed frame runs, or waits for a save in order to run.
+ */
+public final class Exposure {
+    /** In a plain body: all such frames, and some that have left or paused since. */
+    private final Set<Frame> frames = new LinkedHashSet<>();
+
+    Exposure() {}
+
+    public void add(Frame frame) {
+        frames.add(frame);
+    }
+
+    public boolean hasFrames() {
+        for (Iterator<Frame> all = frames.iterator(); all.hasNext(); all.remove()) {
+            Frame frame = all.next();
+            ThreadSegment segment = frame.segment;
+            if (segment.frame == frame
+                    && (segment.activeIn() == frame.resident
+                            || segment.saveWait() != null
+                            || segment.hasLines()
+                            || segment.wasWoken())) {
+                return true;
+            }
+        }
+        return false;
+    }
+}

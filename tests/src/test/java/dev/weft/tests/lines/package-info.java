@@ -1,0 +1,2 @@
+/** Log lines and counters in shared objects. */
+package dev.weft.tests.lines;

@@ -32,6 +32,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Record and compare: state format 3](record-and-compare.md)
 - [Migrating the states of earlier releases](migration.md)
 - [Escaped state](escaped-state.md)
+- [Proving that classes are plain](plain.md)
 - [Revising a large state](large-states.md)
 - [Large values, and too little memory](large-values.md)
 - [A budget for a node's memory](memory-budget.md)
@@ -51,6 +52,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Fewer records and bytes for each save](cheap-saves.md)
 - [Building records that travel with the thread](keep-plan.md)
 - [Guests in the logs](guests.md)
+- [Log lines that do not slow their object](lines.md)
 - [Clearing a shard without slowing its failover](clearing.md)
 - [Transactions](transactions.md)
 - [Zones](zones.md)

@@ -17,6 +17,9 @@ final class Body {
     /** How many bytes of noise go with the guarded field. Each write changes them all. */
     int noiseBytes;
 
+    /** Whether its exposure ends with its exposed frames, as a plain body's does. Nothing outside holds a part of any. */
+    boolean endsExposure;
+
     Body(int object) {
         guarded = 2 * object;
         unguarded = 2 * object + 1;

@@ -47,12 +47,22 @@ final class FakeApplication implements Invoking, Lifecycle, Encoding, Undoing {
     public Object construct(Frame frame) {
         Body body = new Body(Integer.parseInt(frame.ref().key()));
         frame.bind(body);
-        return body;
+        return ofKind(frame.ref(), body);
     }
 
     @Override
     public Object load(Ref ref, byte[] state, Consumer<Object> bind) {
-        return Body.read(state);
+        return ofKind(ref, Body.read(state));
+    }
+
+    private static Body ofKind(Ref ref, Body body) {
+        body.endsExposure = ref.key().hashCode() % 2 == 0;
+        return body;
+    }
+
+    @Override
+    public boolean isPlainBody(Object body) {
+        return ((Body) body).endsExposure;
     }
 
     @Override

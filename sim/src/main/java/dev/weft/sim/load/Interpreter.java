@@ -1,5 +1,6 @@
 package dev.weft.sim.load;
 
+import dev.weft.thread.api.Line;
 import dev.weft.ThreadFailedError;
 import dev.weft.loop.Loop;
 import dev.weft.model.Ref;
@@ -35,6 +36,29 @@ final class Interpreter {
         this.threads = stack.threads;
         this.place = new Place(stack, stack.membership.self());
         this.frame = frame;
+    }
+
+    /** One plan in three only logs, where it can. */
+    private void reachOutside(Step step) {
+        if (frame == null || step.plan.id % 3 != 2 || !frame.segment.mayPutOff()) {
+            observer.exposing(step, place);
+            threads.expose();
+            observer.exposed(step.plan);
+            return;
+        }
+        Plan soFar = new Plan(step.plan.id, step.plan.ordinary);
+        soFar.seen = step.plan.seen;
+        threads.putOff(frame, new Line() {
+            @Override
+            public boolean isQuick() {
+                return true;
+            }
+
+            @Override
+            public void run() {
+                observer.exposed(soFar);
+            }
+        });
     }
 
     /** What is inside the step's braces. It unwinds and rewinds as a woven method does. */
@@ -149,11 +173,7 @@ final class Interpreter {
                 observer.running(step, place);
             }
             case SLEEP -> sleep(step);
-            case EXPOSE -> {
-                observer.exposing(step, place);
-                threads.expose();
-                observer.exposed(step.plan);
-            }
+            case EXPOSE -> reachOutside(step);
             case TOKEN -> {
                 observer.exposing(step, place);
                 observer.token(hold(step), place, threads.fencingToken(ref(step)));

@@ -1,5 +1,6 @@
 package dev.weft.tests.operations;
 
+import dev.weft.tests.harness.TestApps;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -513,9 +514,11 @@ class HttpApiTest {
     void aSaveOfUnreleasedWritesIsForetoldLoggedAndCounted() throws Exception {
         assertThat(Command.weft("check-app", "--dir", cluster.dir(), "--app", TestCluster.APP)
                         .awaitSuccess())
-                .containsPattern(
-                        "Yard.loads is changed under the monitor by \\w+, and without it by loadBesideTheHolder")
-                .doesNotContain("Yard.dismissed");
+                .contains("operations.Yard is not plain");
+        try (Command check = Command.weft("check-app", "--plain", "--app", TestApps.of(Yard.class))) {
+            check.awaitExit();
+            assertThat(check.output()).contains("Yard.loadBesideTheHolder changes Yard.loads without the monitor");
+        }
 
         web.call(fresh(), 0, body("loadAndStay", ""));
         web.call(fresh(), 60, body("loadBesideTheHolder", ""));

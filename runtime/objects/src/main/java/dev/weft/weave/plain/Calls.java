@@ -233,13 +233,16 @@ final class Calls {
         return new JdkCall(run, site, named, effect, operands).result();
     }
 
+    /** An application may count on the runtime's own SLF4J. */
     private @Nullable Effect maybeEffect(Target target) {
-        if (!program.isOwn(target.owner())) {
-            return JdkMethods.maybeOf(target.owner(), target.name(), target.type(), target.isStatic());
+        String owner = target.owner();
+        if (LineCalls.isOfLogging(owner) && !owner.startsWith("java/")) {
+            return Effect.LOGS;
         }
-        return LineCalls.isOfLogging(target.owner())
-                ? Effect.LOGS
-                : LineCalls.isMeter(target.owner()) ? Effect.OUTSIDE : null;
+        if (LineCalls.isMeter(owner)) {
+            return Effect.OUTSIDE;
+        }
+        return program.isOwn(owner) ? null : JdkMethods.maybeOf(owner, target.name(), target.type(), target.isStatic());
     }
 
     Set<Node> invokeDynamic(Site site, InvokeDynamicInstruction call, List<Set<Node>> operands) {

@@ -1,5 +1,7 @@
 package dev.weft.weave.plain;
 
+import java.util.Collection;
+import java.util.HashSet;
 import dev.weft.weave.hierarchy.ClassInfo.FieldInfo;
 import dev.weft.weave.plain.Node.Kind;
 import java.lang.classfile.ClassFile;
@@ -15,6 +17,9 @@ final class Constants {
 
     /** For each class, what its final statics hold, by name. It is empty while that is being worked out. */
     private final Map<String, Map<String, Set<Node>>> statics = new HashMap<>();
+
+    /** The unmodifiable views that initialisers have made, with those collections behind them that nothing else leads to. */
+    private final Set<Node> shielded = new HashSet<>();
 
     Constants(Proof proof) {
         this.proof = proof;
@@ -71,7 +76,7 @@ final class Constants {
     /** If nothing can be changed through the objects, their classes become known to the proof. */
     private boolean isConstant(Set<Node> nodes) {
         Set<Node> all = Heap.reach(nodes, _ -> true);
-        if (all.stream().anyMatch(Heap::isChangeable)
+        if (all.stream().anyMatch(node -> Heap.isChangeable(node) && !shielded.contains(node))
                 || all.stream()
                         .anyMatch(node -> node.kind() == Kind.MADE
                                 && proof.classes.unseenOverride(node.type()).isPresent())) {
@@ -87,6 +92,30 @@ final class Constants {
         return true;
     }
 
+    private void addShielded(Collection<Set<Node>> values) {
+        Set<Node> roots = new LinkedHashSet<>();
+        values.forEach(roots::addAll);
+        Set<Node> all = Heap.reach(roots, _ -> true);
+        // What a static holds, or some object does other than as the collection behind a view.
+        Set<Node> held = new HashSet<>(roots);
+        Set<Node> hidden = new HashSet<>();
+        for (Node node : all) {
+            node.place().slots.forEach((slot, nodes) -> (slot.equals(Heap.BACKING) ? hidden : held).addAll(nodes));
+        }
+        Set<Node> reachable = new HashSet<>(held);
+        held.stream().filter(node -> !isShield(node)).forEach(node -> reachable.addAll(Heap.behind(node)));
+        hidden.removeAll(reachable);
+        all.stream().filter(Constants::isShield).forEach(hidden::add);
+        hidden.stream()
+                .filter(node -> !node.kind().isOpen() && node.kind() != Kind.STATIC && !node.place().isOutside)
+                .filter(node -> node.kind() == Kind.LIBRARY || Types.isArray(node.type()))
+                .forEach(shielded::add);
+    }
+
+    private static boolean isShield(Node node) {
+        return node.place().traits.contains(Effect.Trait.SHIELDS);
+    }
+
     private Map<String, Set<Node>> staticsOf(String type) {
         Map<String, Set<Node>> known = statics.get(type);
         if (known == null) {
@@ -98,6 +127,7 @@ final class Constants {
                 Run run = new Run(proof, initialiser, (_, _, _) -> {});
                 known = run.complete(false) ? run.fields.initialised() : known;
             }
+            addShielded(known.values());
             statics.put(type, known);
         }
         return known;

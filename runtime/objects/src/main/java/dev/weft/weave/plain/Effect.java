@@ -55,6 +55,8 @@ public record Effect(Gives gives, Set<Integer> changed, Set<Trait> traits) {
         REORDERS,
         /** It makes a stream that changes its generator as it runs. */
         DRAWS,
+        /** It makes a view that cannot be changed. */
+        SHIELDS,
         /** It may throw an element. */
         THROWS,
         /** Its elements include shared objects or enum constants that it has looked up. */

@@ -46,6 +46,10 @@ final class Entries {
         return ClassInfo.hasAnnotation(method.model, OnTimer.class);
     }
 
+    static boolean isLoadHook(Method method) {
+        return ClassInfo.hasAnnotation(method.model, OnLoad.class);
+    }
+
     private boolean isEntry(Method method) {
         if (method.is(ClassFile.ACC_STATIC | ClassFile.ACC_ABSTRACT)
                 || method.isConstructor()
@@ -53,7 +57,6 @@ final class Entries {
             return false;
         }
         return method.is(ClassFile.ACC_PUBLIC)
-                || ClassInfo.hasAnnotation(method.model, OnLoad.class)
                 || calledFromOutside.contains(method.signature())
                 || !(method.is(ClassFile.ACC_PRIVATE) || called.contains(method.signature()) || isTimer(method));
     }

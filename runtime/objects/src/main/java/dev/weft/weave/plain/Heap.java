@@ -157,7 +157,11 @@ final class Heap {
             case VALUE -> isForeign && !Types.isArray(type) ? node : null;
             case SELF, MADE -> program.isSubtype(node.type(), type) ? node : null;
             // A lambda may have marker interfaces.
-            case LAMBDA -> program.is(type, ClassFile.ACC_INTERFACE) && !JdkMethods.isContainer(type) ? node : null;
+            case LAMBDA ->
+                program.isSubtype(node.type(), type)
+                                || (program.is(type, ClassFile.ACC_INTERFACE) && !JdkMethods.isContainer(type))
+                        ? node
+                        : null;
             case LIBRARY ->
                 isForeign && mayHaveBoth(node.type(), type) && JdkMethods.mayHaveBoth(node.type(), type) ? node : null;
             case STATIC -> mayHaveBoth(node.type(), type) ? node : null;

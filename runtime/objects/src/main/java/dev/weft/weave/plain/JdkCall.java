@@ -156,6 +156,9 @@ final class JdkCall {
         if (JdkMethods.isLeaf(node.type()) || node.kind() == Kind.LAMBDA || isOnlyTheApplications(node)) {
             return Set.of();
         }
+        if (node.kind() == Kind.STATIC && node.type().equals("java/util/EnumSet")) {
+            return Set.of(heap.constant);
+        }
         Set<Node> elements = run.fields.readElements(site, Set.of(node));
         for (Node behind : Heap.behind(node)) {
             elements = Node.union(elements, run.fields.readElements(site, Set.of(behind)));

@@ -95,6 +95,8 @@ final class Proof {
                         method.owner.equals(shared) && method.signature().equals("<init>()V");
                 if (isConstructor || Entries.isTimer(method)) {
                     run(method, true);
+                } else if (Entries.isLoadHook(method)) {
+                    addEntry(method);
                 }
             }
             List.copyOf(entries).forEach(entry -> run(entry, false));

@@ -15,7 +15,7 @@ took a hot object from 65,000 calls a second to 709. Each save woke every waiter
 | A static initialiser waits for the saves, and exposes nothing | the first use of a helper class with a logger |
 | Waiters take turns | the collapse of an object that must stay exposed |
 
-FIGURES
+With 256 callers of one object on 3 nodes, all on 3 cores of a busy guest, one run each: 32,000 calls a second with no line, 36,200 with one that is off, and 33,700 with a counter.
 
 ## Options for the outbox
 

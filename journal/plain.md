@@ -2,7 +2,7 @@
 
 ## The problem
 
-Users could not tell whether a known loss could touch their code. `check-app` had two advisory analyses, `ContestedFields` and `WritingTasks`, with 1,100 lines between them. Tried as
+Users could not tell whether a known loss could touch their code. `check-app` had two advisory analyses, `ContestedFields` and `WritingTasks`, with 1,150 lines between them. Tried as
 a new user would, they named one of five exposed shapes. And every object paid for the machinery of rare code. Both need an answer that may be relied on.
 
 ## The options

@@ -1,21 +1,21 @@
 package dev.weft.objects;
 
-import dev.weft.objects.shared.CurrentThreads;
-import dev.weft.thread.api.Threads;
-import dev.weft.values.jdk.Loggers;
 import dev.weft.LogicalThread;
 import dev.weft.RefusedError;
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
+import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Identity;
 import dev.weft.objects.shared.IdentityMap;
 import dev.weft.objects.shared.ScratchCopy;
 import dev.weft.objects.shared.SharedType;
+import dev.weft.thread.api.Threads;
 import dev.weft.thread.state.Snapshots;
 import dev.weft.values.Values;
 import dev.weft.values.codec.DeferredOrders;
 import dev.weft.values.codec.KeyUse;
 import dev.weft.values.graph.ObjectTable;
+import dev.weft.values.jdk.Loggers;
 import dev.weft.values.naming.FormerNames;
 import dev.weft.values.registry.CapturedCopies;
 import dev.weft.wire.Bytes;

@@ -1,11 +1,11 @@
 package dev.weft.sim.load;
 
-import dev.weft.thread.api.Line;
 import dev.weft.ThreadFailedError;
 import dev.weft.loop.Loop;
 import dev.weft.model.Ref;
 import dev.weft.sim.cluster.Stack;
 import dev.weft.sim.world.Timeline;
+import dev.weft.thread.api.Line;
 import dev.weft.thread.api.Threads;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.state.Frame;

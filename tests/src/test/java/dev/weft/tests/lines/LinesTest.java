@@ -166,7 +166,9 @@ class LinesTest {
         /** Whether the desk, which is on this node, is exposed after a call of it. */
         boolean isExposed(Desk desk) {
             synchronized (desk) {
-                return Objects.requireNonNull(Objects.requireNonNull(CurrentThreads.frame()).segment.heldMonitor())
+                return Objects.requireNonNull(Objects.requireNonNull(CurrentThreads.frame())
+                                .segment
+                                .heldMonitor())
                         .isExposed();
             }
         }
@@ -200,14 +202,19 @@ class LinesTest {
         }));
 
         assertThat(cameFirst).containsOnly(true);
-        assertThat(lines()).isEqualTo(LongStream.rangeClosed(1, 640).mapToObj(Long::toString).toList());
+        assertThat(lines())
+                .isEqualTo(
+                        LongStream.rangeClosed(1, 640).mapToObj(Long::toString).toList());
     }
 
     @Test
     void linesComeBeforeTheirThreadsNextOutsideStepHereOrOnAnotherNode() throws Exception {
         Desk near = desk();
         String node = near.node();
-        Desk far = Stream.generate(LinesTest::desk).filter(other -> !other.node().equals(node)).findFirst().orElseThrow();
+        Desk far = Stream.generate(LinesTest::desk)
+                .filter(other -> !other.node().equals(node))
+                .findFirst()
+                .orElseThrow();
 
         near.logsBetweenReleases(file.toString());
         near.logThenCall(file.toString(), far);
@@ -228,7 +235,10 @@ class LinesTest {
         String name = file.toString();
         desk.nextAndLog(name);
         String node = desk.node();
-        List<String> others = Box.apart(3).stream().map(Box::node).filter(other -> !other.equals(node)).toList();
+        List<String> others = Box.apart(3).stream()
+                .map(Box::node)
+                .filter(other -> !other.equals(node))
+                .toList();
 
         long at = System.currentTimeMillis() + 1_500;
         LogicalThread<Long> call = Weft.start(() -> desk.logsAfterARelease(name, at));
@@ -269,7 +279,10 @@ class LinesTest {
     void aFrameThatHasLoggedAndCountedStillUnwinds() throws Exception {
         Probe probe = Weft.get(Probe.class, UUID.randomUUID().toString());
         String node = probe.node();
-        Box far = Stream.generate(Box::fresh).filter(box -> !box.node().equals(node)).findFirst().orElseThrow();
+        Box far = Stream.generate(Box::fresh)
+                .filter(box -> !box.node().equals(node))
+                .findFirst()
+                .orElseThrow();
 
         probe.unwindsAfterLogging(file.toString(), far); // it may run the initialiser that makes the logger
 

@@ -1,6 +1,5 @@
 package dev.weft.tests.operations;
 
-import dev.weft.tests.harness.TestApps;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +12,7 @@ import dev.weft.config.ClusterConfig;
 import dev.weft.local.ClusterSpec;
 import dev.weft.local.LocalProcess;
 import dev.weft.tests.harness.Command;
+import dev.weft.tests.harness.TestApps;
 import dev.weft.tests.harness.TestCluster;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;

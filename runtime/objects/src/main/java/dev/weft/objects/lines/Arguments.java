@@ -35,7 +35,9 @@ final class Arguments {
                         .filter(method -> method.getName().matches("get(Localized)?Message|getCause|toString"))
                         .allMatch(method -> Classes.isJdk(method.getDeclaringClass()) || hasOnlyFinalValues(type));
             }
-            return !(Formattable.class.isAssignableFrom(type) || Calendar.class.isAssignableFrom(type) || isStructured(type));
+            return !(Formattable.class.isAssignableFrom(type)
+                    || Calendar.class.isAssignableFrom(type)
+                    || isStructured(type));
         }
     };
 
@@ -89,7 +91,8 @@ final class Arguments {
     private static boolean canBeFixed(@Nullable Object value, int depth) {
         return switch (value) {
             case null -> true;
-            case Object[] array -> depth < DEEPEST && Stream.of(array).allMatch(element -> canBeFixed(element, depth + 1));
+            case Object[] array ->
+                depth < DEEPEST && Stream.of(array).allMatch(element -> canBeFixed(element, depth + 1));
             case Throwable thrown ->
                 depth < DEEPEST && IS_TEXT.get(thrown.getClass()) && canBeFixed(thrown.getCause(), depth + 1);
             default -> IS_TEXT.get(value.getClass());
@@ -112,6 +115,7 @@ final class Arguments {
         return operands;
     }
 
+    @SuppressWarnings("JavaUtilDate") // the application may log one
     private static @Nullable Object fix(@Nullable Object value) {
         return switch (value) {
             case null -> null;
@@ -121,7 +125,8 @@ final class Arguments {
             case Date date -> date.clone();
             case DoubleAdder _, DoubleAccumulator _ -> ((Number) value).doubleValue();
             case Number counter when Classes.isJdk(counter.getClass()) -> counter.longValue();
-            case Object array when array.getClass().isArray() -> {
+            case Object array
+            when array.getClass().isArray() -> {
                 Object copy = Array.newInstance(array.getClass().componentType(), Array.getLength(array));
                 System.arraycopy(array, 0, copy, 0, Array.getLength(array));
                 yield copy;

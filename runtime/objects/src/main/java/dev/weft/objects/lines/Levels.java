@@ -41,7 +41,7 @@ public final class Levels {
         isOfJdk = call.parameterType(0) == Logger.class;
     }
 
-    /** @param call its first parameter is the logger */
+    /** The first parameter of the call is the logger. */
     public static Levels of(MethodHandles.Lookup lookup, String method, MethodType call) {
         try {
             return new Levels(question(lookup, method, call), call);
@@ -70,11 +70,12 @@ public final class Levels {
                     : lookup.findVirtual(logger, Classes.isJdk(first) ? "isLoggable" : "isEnabled", byFirst);
         }
         if (Logger.class.isAssignableFrom(logger)) {
-            Level level = Level.parse(method.endsWith("ing") && !method.equals("warning")
-                    ? "FINER"
-                    : method.toUpperCase(Locale.ROOT));
+            Level level = Level.parse(
+                    method.endsWith("ing") && !method.equals("warning") ? "FINER" : method.toUpperCase(Locale.ROOT));
             return MethodHandles.insertArguments(
-                    lookup.findVirtual(logger, "isLoggable", MethodType.methodType(boolean.class, Level.class)), 1, level);
+                    lookup.findVirtual(logger, "isLoggable", MethodType.methodType(boolean.class, Level.class)),
+                    1,
+                    level);
         }
         String name = "is" + Character.toUpperCase(method.charAt(0)) + method.substring(1) + "Enabled";
         return lookup.findVirtual(

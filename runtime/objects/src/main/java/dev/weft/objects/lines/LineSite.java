@@ -62,7 +62,7 @@ public final class LineSite {
         Line line = levels == null
                 ? new Count(this, operands)
                 : new Logged(this, Arguments.fix(type, operands), LogContext.capture(threads, frame, caller));
-        TaskSignals.publishing(null); // it may tell of a write without the monitor
+        TaskSignals.publishing(null, false); // it may tell of a write without the monitor
         threads.putOff(frame, line);
         return true;
     }

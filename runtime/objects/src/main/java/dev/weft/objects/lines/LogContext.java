@@ -89,7 +89,8 @@ record LogContext(Object thread, Class<?> caller, List<@Nullable Object> values)
         }
     }
 
-    private static void addMap(List<Kind> kinds, ClassLoader loader, String name, String getter, String setter, String clearer) {
+    private static void addMap(
+            List<Kind> kinds, ClassLoader loader, String name, String getter, String setter, String clearer) {
         try {
             Class<?> type = Class.forName(name, false, loader);
             MethodHandles.Lookup lookup = MethodHandles.publicLookup().in(type);

@@ -42,7 +42,9 @@ final class Places extends ClassLoader {
         });
         try {
             Class<?> standIn = new Places().defineClass(place.getClassName(), bytes, 0, bytes.length);
-            return MethodHandles.publicLookup().findStatic(standIn, method, TYPE).bindTo(target);
+            return MethodHandles.publicLookup()
+                    .findStatic(standIn, method, TYPE)
+                    .bindTo(target);
         } catch (ReflectiveOperationException e) {
             throw new IllegalStateException(e);
         }

@@ -79,7 +79,8 @@ public final class LineCalls {
     /** Whether the method only asks a logger, builds up a line, or uses the thread's log context. */
     public static boolean onlyAsks(Hierarchy hierarchy, String owner, String method) {
         if (isLogger(hierarchy, owner)) {
-            return Names.matches(method, "is\\w*(Enabled\\w*|Loggable)|getName") || (owner.startsWith(SLF4J) && method.startsWith("at"));
+            return Names.matches(method, "is\\w*(Enabled\\w*|Loggable)|getName")
+                    || (owner.startsWith(SLF4J) && method.startsWith("at"));
         }
         return owner.startsWith(SLF4J + "MDC")
                 || (owner.equals(BUILDER) && !method.equals("log"))
@@ -94,7 +95,8 @@ public final class LineCalls {
     }
 
     public static boolean isCounter(String type) {
-        return Names.matches(type, "java/util/concurrent/atomic/(Atomic(Long|Integer)|(Long|Double)Adder)") || isMeter(type);
+        return Names.matches(type, "java/util/concurrent/atomic/(Atomic(Long|Integer)|(Long|Double)Adder)")
+                || isMeter(type);
     }
 
     /** Whether the method changes a counter by immutable arguments. */
@@ -102,9 +104,10 @@ public final class LineCalls {
         return COUNTS.contains(method)
                 && isCounter(owner)
                 && type.parameterList().stream()
-                        .allMatch(parameter -> parameter.isPrimitive()
-                                || Names.matches(
-                                        parameter.descriptorString(),
-                                        "L(java/time/Duration|java/util/concurrent/TimeUnit|io/opentelemetry/api/common/Attributes);"));
+                        .allMatch(
+                                parameter -> parameter.isPrimitive()
+                                        || Names.matches(
+                                                parameter.descriptorString(),
+                                                "L(java/time/Duration|java/util/concurrent/TimeUnit|io/opentelemetry/api/common/Attributes);"));
     }
 }

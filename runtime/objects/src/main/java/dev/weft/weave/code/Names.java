@@ -1,8 +1,5 @@
 package dev.weft.weave.code;
 
-import java.lang.constant.MethodHandleDesc;
-import java.lang.constant.DirectMethodHandleDesc;
-import dev.weft.objects.hooks.LineHooks;
 import dev.weft.objects.hooks.AtomicHooks;
 import dev.weft.objects.hooks.BarrierHooks;
 import dev.weft.objects.hooks.CallHooks;
@@ -13,6 +10,7 @@ import dev.weft.objects.hooks.IdentityHooks;
 import dev.weft.objects.hooks.InvocationHooks;
 import dev.weft.objects.hooks.IteratorHooks;
 import dev.weft.objects.hooks.LeaseHooks;
+import dev.weft.objects.hooks.LineHooks;
 import dev.weft.objects.hooks.LoaderHooks;
 import dev.weft.objects.hooks.LockHooks;
 import dev.weft.objects.hooks.MonitorHooks;
@@ -28,6 +26,8 @@ import dev.weft.objects.shared.SharedObject;
 import java.lang.classfile.CodeBuilder;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
+import java.lang.constant.DirectMethodHandleDesc;
+import java.lang.constant.MethodHandleDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Method;

@@ -1,11 +1,11 @@
 package dev.weft.weave.plain;
 
-import java.util.Collection;
-import java.util.HashSet;
 import dev.weft.weave.hierarchy.ClassInfo.FieldInfo;
 import dev.weft.weave.plain.Node.Kind;
 import java.lang.classfile.ClassFile;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;

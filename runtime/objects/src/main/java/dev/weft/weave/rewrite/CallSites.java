@@ -1,7 +1,7 @@
 package dev.weft.weave.rewrite;
 
-import dev.weft.weave.analysis.LineCalls;
 import dev.weft.weave.analysis.HandOvers;
+import dev.weft.weave.analysis.LineCalls;
 import dev.weft.weave.analysis.Substitutions;
 import dev.weft.weave.code.Names;
 import java.lang.classfile.ClassFile;

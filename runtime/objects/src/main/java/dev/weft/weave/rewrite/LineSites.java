@@ -50,7 +50,9 @@ final class LineSites {
                 target,
                 isCount ? 1 : 0,
                 site.method.methodName().stringValue(),
-                site.owner.model.findAttribute(Attributes.sourceFile())
+                site.owner
+                        .model
+                        .findAttribute(Attributes.sourceFile())
                         .map(source -> source.sourceFile().stringValue())
                         .orElse(""),
                 lineOf(site, index)));
@@ -72,7 +74,8 @@ final class LineSites {
     static boolean weaveQuestion(WovenMethod site, int index) {
         if (!(site.listing.at(index) instanceof InvokeInstruction call)
                 || !applies(site, call)
-                || !LineCalls.onlyAsks(site.owner.hierarchy, owner(call), call.name().stringValue())) {
+                || !LineCalls.onlyAsks(
+                        site.owner.hierarchy, owner(call), call.name().stringValue())) {
             return false;
         }
         DirectMethodHandleDesc target = handleOf(call);
@@ -98,7 +101,8 @@ final class LineSites {
                         && site.listing.at(value.consumers.getFirst()) instanceof InvokeInstruction call
                         && call.opcode() != Opcode.INVOKESTATIC
                         && site.operands.producer(value.consumers.getFirst(), 0) == index
-                        && (isCount(site, value.consumers.getFirst(), call) || isLine(site, value.consumers.getFirst(), call)));
+                        && (isCount(site, value.consumers.getFirst(), call)
+                                || isLine(site, value.consumers.getFirst(), call)));
     }
 
     /** Follows the exposure for any other read of such a field. */
@@ -170,8 +174,11 @@ final class LineSites {
     private static DirectMethodHandleDesc handleOf(InvokeInstruction call) {
         DirectMethodHandleDesc.Kind kind = call.opcode() == Opcode.INVOKESTATIC
                 ? call.isInterface() ? DirectMethodHandleDesc.Kind.INTERFACE_STATIC : DirectMethodHandleDesc.Kind.STATIC
-                : call.isInterface() ? DirectMethodHandleDesc.Kind.INTERFACE_VIRTUAL : DirectMethodHandleDesc.Kind.VIRTUAL;
-        return MethodHandleDesc.ofMethod(kind, call.owner().asSymbol(), call.name().stringValue(), call.typeSymbol());
+                : call.isInterface()
+                        ? DirectMethodHandleDesc.Kind.INTERFACE_VIRTUAL
+                        : DirectMethodHandleDesc.Kind.VIRTUAL;
+        return MethodHandleDesc.ofMethod(
+                kind, call.owner().asSymbol(), call.name().stringValue(), call.typeSymbol());
     }
 
     private static int lineOf(WovenMethod site, int index) {

@@ -1,19 +1,19 @@
 package dev.weft.thread.causality;
 
-import dev.weft.thread.api.Line;
-import dev.weft.thread.state.Exposure;
-import java.util.function.BooleanSupplier;
 import dev.weft.thread.api.Application;
+import dev.weft.thread.api.Line;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.records.RecordSet;
 import dev.weft.thread.records.RecordSets;
+import dev.weft.thread.state.Exposure;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.LoanedWrite;
 import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.ResidentRefusal;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.wire.Out;
+import java.util.function.BooleanSupplier;
 
 /**
  * Lets threads go on past releases that are not saved yet, without the outside learning of them. The rules and the
@@ -290,7 +290,9 @@ public final class Causality {
 
     private boolean hasNothingOpen(ThreadSegment segment, ResidentObject resident) {
         try (var _ = local.loop.lock()) {
-            return resident.loan().unstamped() == null && sets.isSaved(seenIn(segment, resident)) && !segment.hasLines();
+            return resident.loan().unstamped() == null
+                    && sets.isSaved(seenIn(segment, resident))
+                    && !segment.hasLines();
         }
     }
 }

@@ -29,8 +29,8 @@ public final class Outbox {
     /** The lines' threads go on only when a whole run is out. */
     private static final int LONGEST_RUN = 256;
 
-    private static final Executor THREADS =
-            Executors.newCachedThreadPool(Thread.ofPlatform().name("weft-lines").daemon().factory());
+    private static final Executor THREADS = Executors.newCachedThreadPool(
+            Thread.ofPlatform().name("weft-lines").daemon().factory());
 
     /** Whether any outbox of this process may have a line. */
     private static volatile boolean isInUse;

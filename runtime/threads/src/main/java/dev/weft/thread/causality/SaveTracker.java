@@ -1,7 +1,5 @@
 package dev.weft.thread.causality;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.records.RecordSets;
@@ -9,11 +7,10 @@ import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.SaveWait;
 import dev.weft.thread.state.ThreadSegment;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /** Parks threads until their records are saved, and fails one whose save takes too long (P6). */
 public final class SaveTracker {
@@ -95,7 +92,8 @@ public final class SaveTracker {
     }
 
     private SaveWait begin(ThreadSegment segment, int shard) {
-        while (!waits.isEmpty() && (waits.getFirst().isOver() || waits.getFirst().awaitsTurn())) {
+        while (!waits.isEmpty()
+                && (waits.getFirst().isOver() || waits.getFirst().awaitsTurn())) {
             waits.removeFirst();
         }
         SaveWait wait = new SaveWait(segment, local.loop.heldNanos(), shard);
@@ -123,7 +121,8 @@ public final class SaveTracker {
         if (!resident.isExposed() || !sets.isSaved(wait.segment.deps())) {
             end(wait);
         } else if (!wait.isOver()) {
-            turns.computeIfAbsent(resident, _ -> new Turns(local, sets, resident)).add(wait);
+            turns.computeIfAbsent(resident, _ -> new Turns(local, sets, resident))
+                    .add(wait);
         }
     }
 

@@ -57,7 +57,9 @@ public abstract sealed class SegmentDeps extends SegmentParking permits SegmentI
                 : deps != frame.resident.deps()
                         || frame.isExposed()
                         || (frame.resident.isExposed()
-                                && (!deps.isEmpty() || lines != 0 || frame.resident.loan().isBorrowed()))) {
+                                && (!deps.isEmpty()
+                                        || lines != 0
+                                        || frame.resident.loan().isBorrowed()))) {
             await(() -> segment.frame != null || segment.upcalls.allSaved(segment));
         }
         awaitSaver(); // a saver may have begun while the segment was in another object

@@ -1,7 +1,5 @@
 package dev.weft.values.jdk;
 
-import java.util.function.Supplier;
-import java.util.function.Function;
 import dev.weft.jdk.JdkAccess;
 import dev.weft.values.format.ValueException;
 import java.io.IOException;
@@ -12,7 +10,9 @@ import java.lang.reflect.Modifier;
 import java.net.URL;
 import java.nio.charset.StandardCharsets;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

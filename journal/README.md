@@ -7,6 +7,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Threads, holds and fencing](threads.md)
 - [Finding the head](interrupts.md)
 - [Fencing without a cluster-wide wait for each thread](fencing.md)
+- [A barrier that does not wait for sleeping threads](mass-failure.md)
 - [Vouching for calls](vouching.md)
 - [Parked threads that cost nothing](rest.md)
 - [What a failed call leaves](failed-calls.md)

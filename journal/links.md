@@ -75,6 +75,23 @@ Probes were the suspect for the extra packets, and were not the cause. Counting 
 that slow hops set off a timer which asked primaries about saves: 36 messages a plan instead of 9, which slowed the hops further.
 The last run still filled the machine, at 10 ms a plan, so a kill leaves it no slack.
 
+## Handshakes that fed a collapse
+
+After 960 nodes had lost their leases together, each rejoin dialled every earlier node, and most evictions for a minute were for "broken" links between nodes on full machines.
+
+| what the code did | now |
+| --- | --- |
+| closed a connection with either incarnation, and closed one that named the wrong incarnation, to be dialled again within 250 ms | a link is a channel on a connection that stays. In a unit test, twenty members that all join again dial nothing |
+| dialled a spare to any peer that had not answered a probe in 750 ms, so a busy node was dialled by all who waited for it | no spare for 6 s while its host takes bytes |
+| asked TCP whether *all* bytes were acknowledged, which on a busy link some never are | it also asks whether more have been since the last tick |
+| made keys and signatures on the loop, and only checked certificates beside it | the whole handshake runs beside it |
+
+1,000 handshakes at once between two loops in one JVM, with the quick compiler on 2 cores of a loaded guest, took 1.1 to 2.0 ms of CPU a pair either way. The loops' part fell from 670 to 800 µs to 230 to 350.
+We had meant to remember checked certificates, and did not: a handshake is not dear, and the harm was in their number.
+
+One limit on handshakes under way, held until each ended, failed a scenario: an interrupt's broadcast to 100 frozen nodes kept the copy for the one live node waiting.
+So first tries are only spread out, and only retries wait for others to end.
+
 ## What went wrong
 
 - A silent connection was closed and dialled again. So a round trip above 0.9 s got a healthy peer evicted: its answer never

@@ -70,6 +70,7 @@ class SimulationTest {
     @Test
     void aStuckHandlerKeepsOnlyItsThreadsMonitorsIfTheHeadCanNameThem() throws InterruptedException {
         assertPasses(10, Scenario.STUCK_BEFORE_A_LOST_MIDDLE);
+        assertPasses(10, Scenario.STUCK_FAR_BEFORE_A_LOST_HEAD);
     }
 
     @Test

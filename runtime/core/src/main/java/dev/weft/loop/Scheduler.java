@@ -55,6 +55,14 @@ final class Scheduler {
     /** The other threads then get a quarter as long, since an interrupted thread may need a monitor that one of them has. */
     private static final int INTERRUPTED_PER_READY = 4;
 
+    /**
+     * A thread that has waited this long since its interrupt is one of more than could be in time. Those then take short turns, and
+     * the other threads get as long as they do.
+     */
+    private static final long LATE_NANOS = 200_000_000;
+
+    private static final long LATE_TURN_NANOS = 1_000_000;
+
     /** The leader's time spent waiting for a core, over its time on one. */
     static final double SHORT_OF_CORES = 0.5;
 
@@ -279,11 +287,14 @@ final class Scheduler {
         long now = System.nanoTime();
         if (!interrupted.isEmpty()) {
             long start = now;
-            if (!runInterrupted(carrier, start)) {
+            Task first = interrupted.peek();
+            boolean areLate = first != null && now - first.queuedNanos > LATE_NANOS;
+            if (!runInterrupted(carrier, start, areLate ? LATE_TURN_NANOS : INTERRUPTED_TURN_NANOS)) {
                 return false;
             }
             now = System.nanoTime();
-            owedNanos = Math.max(owedNanos, Math.min(now - start, INTERRUPTED_TURN_NANOS) / INTERRUPTED_PER_READY);
+            long took = Math.min(now - start, INTERRUPTED_TURN_NANOS);
+            owedNanos = Math.max(owedNanos, areLate ? took : took / INTERRUPTED_PER_READY);
         }
         owedUntil = now + owedNanos;
         for (Task task = takeReady(); task != null; task = isRoundOver(now) ? null : takeReady()) {
@@ -375,8 +386,8 @@ final class Scheduler {
     }
 
     /** False if the carrier lost its role meanwhile. */
-    private boolean runInterrupted(Carrier carrier, long start) {
-        for (long now = start; now - start < INTERRUPTED_TURN_NANOS && !interrupted.isEmpty() && pool.hasRoom(); ) {
+    private boolean runInterrupted(Carrier carrier, long start, long turnNanos) {
+        for (long now = start; now - start < turnNanos && !interrupted.isEmpty() && pool.hasRoom(); ) {
             long began = now;
             if (!run(carrier, interrupted.take(), began)) {
                 return false;

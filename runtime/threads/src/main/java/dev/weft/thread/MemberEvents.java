@@ -44,6 +44,7 @@ record MemberEvents(
     }
 
     void fencesNoticed() {
+        fencing.fencesNoticed();
         joins.fencesNoticed();
     }
 

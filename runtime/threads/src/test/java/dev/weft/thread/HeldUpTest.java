@@ -11,6 +11,7 @@ import dev.weft.thread.LoneNode.Counter;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.SlicedScan;
 import dev.weft.thread.deadline.DeadlineMessages.Heartbeat;
+import dev.weft.thread.deadline.DeadlineMessages.Held;
 import dev.weft.thread.deadline.DeadlineMessages.Ping;
 import dev.weft.thread.deadline.DeadlineMessages.Unserved;
 import dev.weft.thread.deadline.DeadlineMessages.Vouched;
@@ -289,6 +290,37 @@ class HeldUpTest {
             calm.awaitTicks(25);
             assertThat(failed.thrown()).hasMessageContaining("held up");
             assertReturns(calm, spared);
+        }
+    }
+
+    @Test
+    void amongManyMembersOneThatIsBusyExcusesOnlyTheCallsThatItHas() throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            node.hasMembers(40);
+            node.handOver();
+            Outcome named = node.call();
+            Outcome elsewhere = node.call();
+            for (int i = 0; i < 10; i++) {
+                node.awaitTicks(5);
+                node.hearFrom(7, new Held(false, new long[] {named.thread().number()}));
+                node.hearFrom(7, new Heartbeat(0, true, Baggage.NONE, Baggage.NONE));
+            }
+            assertThat(elsewhere.thrown()).hasMessageContaining("held up");
+            assertReturns(node, named);
+        }
+    }
+
+    @Test
+    void amongManyMembersAFenceThatMissesACallLeavesItItsSlowPace() throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            node.hasMembers(40);
+            node.handOver();
+            node.openBarrier();
+            Outcome spared = node.call();
+            node.awaitTicks(25);
+            node.hear(new Heartbeat(0, false, new long[] {-spared.thread().number(), 0}, Baggage.NONE));
+            node.awaitTicks(25);
+            assertReturns(node, spared);
         }
     }
 

@@ -64,6 +64,7 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -98,6 +99,9 @@ final class LoneNode implements AutoCloseable {
     /** What each call runs in the counter. Its result is the call's. */
     volatile Function<Frame, Byte> method = frame -> ((Counter) frame.body()).value;
 
+    /** If set, it runs in place of that, and gives the reply. */
+    volatile @Nullable Function<Frame, byte[]> unwindingMethod;
+
     volatile Supplier<Counter> constructor = Counter::new;
     volatile Viewer viewer = (_, state) -> state;
     volatile List<Ref> listed = List.of(COUNTER);
@@ -130,6 +134,7 @@ final class LoneNode implements AutoCloseable {
     private long epoch = 10;
     private long stableUpTo = Long.MAX_VALUE;
     private boolean peerEvicted;
+    private List<View.Member> members = List.of();
     private Map<ThreadId, String> condemned = Map.of();
     private long written;
     private long lastSavable = Long.MAX_VALUE;
@@ -171,7 +176,8 @@ final class LoneNode implements AutoCloseable {
             case "isFenced" -> isEvicted(arguments[0]) && stableUpTo >= epoch;
             case "describeGone" -> "evicted by the test";
             case "condemned" -> condemned;
-            case "stuck", "members" -> List.of();
+            case "stuck" -> List.of();
+            case "members" -> members;
             case "stableEpoch" -> Math.min(epoch, stableUpTo);
             case "hasUnclaimedLoans" -> false;
             default -> epoch;
@@ -244,7 +250,24 @@ final class LoneNode implements AutoCloseable {
 
     private View.Member member(Object incarnation) {
         boolean isNode = !(peerIsClient && incarnation.equals(PEER));
-        return fake(View.Member.class, (name, _) -> name.equals("isNode") ? isNode : "a member");
+        return fake(View.Member.class, (name, _) -> switch (name) {
+            case "isNode" -> isNode;
+            case "incarnation" -> incarnation;
+            default -> "a member";
+        });
+    }
+
+    /** The view lists that many from now on. It lists none otherwise, so that no eviction is searched for. */
+    void hasMembers(int count) {
+        try (var _ = loop.lock()) {
+            members = LongStream.rangeClosed(1, count).mapToObj(this::member).toList();
+            wiring.memberEvents().viewChanged(wiring.local.view(), wiring.local.view());
+        }
+    }
+
+    private byte[] invoke(Frame frame) {
+        Function<Frame, byte[]> unwinding = unwindingMethod;
+        return unwinding != null ? unwinding.apply(frame) : new byte[] {method.apply(frame)};
     }
 
     private boolean isEvicted(Object member) {
@@ -321,7 +344,7 @@ final class LoneNode implements AutoCloseable {
                 whileLoading.run();
                 yield put(new Counter(), arguments[1]);
             }
-            case "invoke" -> new byte[] {method.apply((Frame) arguments[0])};
+            case "invoke" -> invoke((Frame) arguments[0]);
             case "save" -> new byte[] {((Counter) arguments[0]).value};
             case "tentatively" -> ((Supplier<?>) arguments[2]).get();
             case "compare" -> compare((Counter) arguments[0], (byte[]) arguments[1]);
@@ -519,8 +542,12 @@ final class LoneNode implements AutoCloseable {
     }
 
     void hear(Message message) {
+        hearFrom(PEER, message);
+    }
+
+    void hearFrom(long member, Message message) {
         try (var _ = loop.lock()) {
-            wiring.receive(PEER, onWire(message));
+            wiring.receive(member, onWire(message));
         }
     }
 

@@ -146,6 +146,7 @@ public final class ErrorScripts {
                     timeline.between(SECOND, 2 * SECOND),
                     target,
                     origin);
+            plan.hasFinallyBlocks = true;
             workload.observe(new Observer() {
                 @Override
                 public void finished(Step step, Place place) {

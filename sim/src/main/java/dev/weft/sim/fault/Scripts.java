@@ -137,15 +137,20 @@ public final class Scripts {
      * the lost node knew of the inner one. Calls without a monitor go on, and the others wait for the handler.
      */
     public void stuckBeforeALostHead() {
-        stuckBeforeALostNode(false);
+        stuckBeforeALostNode(1, false);
     }
 
     /** The same, but the head is on a third node and can name the monitors. So no other is kept. */
     public void stuckBeforeALostMiddle() {
-        stuckBeforeALostNode(true);
+        stuckBeforeALostNode(1, true);
     }
 
-    private void stuckBeforeALostNode(boolean headSurvives) {
+    /** As {@link #stuckBeforeALostHead}, but a frame with no handler lies between, so the handler's node never hears of the lost one. */
+    public void stuckFarBeforeALostHead() {
+        stuckBeforeALostNode(2, false);
+    }
+
+    private void stuckBeforeALostNode(int nodesBefore, boolean headSurvives) {
         List<Ref> lockable = workload.lockedObjects();
         MemberHost lost = cluster.nodes.stream()
                 .max(Comparator.comparingLong(node ->
@@ -154,8 +159,11 @@ public final class Scripts {
         List<Ref> onLost = lockable.stream().filter(ref -> owner(ref) == lost).toList();
         List<Ref> others =
                 objectsApart(3).stream().filter(ref -> owner(ref) != lost).toList();
-        List<Ref> chain = List.of(others.get(0), onLost.get(0), onLost.get(1), others.get(1))
-                .subList(0, headSurvives ? 4 : 3);
+        List<Ref> chain = new ArrayList<>(others.subList(0, nodesBefore));
+        chain.addAll(onLost.subList(0, 2));
+        if (headSurvives) {
+            chain.add(others.get(nodesBefore));
+        }
         MemberHost origin = cluster.clients.getFirst();
         workload.stop(); // the chain takes its monitors in no set order
         faults.after(20 * SECOND, () -> workload.stickInHandler(chain, origin, 20 * SECOND));

@@ -127,8 +127,16 @@ final class Interpreter {
     /** A third of the steps stand for code that the weaver cannot unwind, and a sixth in a plan that travels. */
     private static boolean canUnwind(Frame frame, Step step) {
         boolean needsStack = !step.plan.alwaysTravels && (step.plan.id + step.id) % (step.plan.travels ? 6 : 3) == 0;
-        frame.offerPath(FramePath.FIRST_PATH | (needsStack ? FramePath.NEEDS_STACK : 0), "step");
+        long path = FramePath.FIRST_PATH | (needsStack ? FramePath.NEEDS_STACK : 0);
+        frame.offerPath(
+                path | (step.plan.hasFinallyBlocks || hasHandler(frame, step) ? FramePath.HAS_HANDLER : 0), null);
         return frame.canUnwind();
+    }
+
+    /** Whether an error from the step meets a handler before it leaves the frame. */
+    private static boolean hasHandler(Frame frame, Step step) {
+        Step outer = Objects.requireNonNull(step.parent);
+        return outer.handler != Step.Handler.NONE || (outer != frame.code() && hasHandler(frame, outer));
     }
 
     private byte[] call(Step step) {

@@ -19,6 +19,9 @@ public final class Plan {
 
     public long startedAt;
     public boolean ended;
+    /** A script acts when one of its frames leaves, as a {@code finally} block would. */
+    public boolean hasFinallyBlocks;
+
     public boolean succeeded;
     boolean begun;
 

@@ -46,4 +46,9 @@ public final class Limits {
     public static final long STUCK_NANOS = 600 * MILLI;
 
     private Limits() {}
+
+    /** Whether trouble with so many members or shards, of all those, may well touch any call. */
+    public static boolean isWidespread(long troubled, long all) {
+        return troubled > 0 && troubled * 16 >= all;
+    }
 }

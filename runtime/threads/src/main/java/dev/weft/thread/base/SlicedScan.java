@@ -22,6 +22,8 @@ public final class SlicedScan<T> {
     /** Their time grows more slowly. It binds when code is cold and cores are full, which is when interrupts are at risk. */
     private static final long TIME_GROWTH_NANOS = 256 * Limits.MILLI;
 
+    private static final long LONGEST_SLICE_NANOS = 8 * Limits.MILLI;
+
     private final Loop loop;
     private final Consumer<T> visit;
     private final Runnable then;
@@ -84,7 +86,9 @@ public final class SlicedScan<T> {
     private void slice() {
         long now = loop.nanoTime();
         long scale = 1 + (now - startNanos) / GROWTH_NANOS;
-        long limitNanos = goesFirst ? SLICE_NANOS : (1 + (now - startNanos) / TIME_GROWTH_NANOS) * SLICE_NANOS;
+        long limitNanos = goesFirst
+                ? SLICE_NANOS
+                : Math.min((1 + (now - startNanos) / TIME_GROWTH_NANOS) * SLICE_NANOS, LONGEST_SLICE_NANOS);
         for (long done = 0; !left.isEmpty(); done++) {
             if (done == scale * SIZE || loop.nanoTime() - now > limitNanos) {
                 if (goesFirst) {

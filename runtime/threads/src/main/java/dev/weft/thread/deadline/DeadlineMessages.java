@@ -47,6 +47,24 @@ public final class DeadlineMessages {
         }
     }
 
+    /**
+     * Comes before a busy member's {@link Heartbeat} in a large cluster: its load may hold up the calls of these threads, by their numbers.
+     *
+     * @param all it is sending a long message for one, which may hold up any
+     */
+    public record Held(boolean all, long[] threads) implements Message {
+        public static final int TAG = 35;
+
+        public static Held read(In in) {
+            return new Held(in.bool(), Baggage.readNumbers(in));
+        }
+
+        @Override
+        public void write(Out out) {
+            Baggage.writeNumbers(out.u8(TAG).bool(all), threads);
+        }
+    }
+
     /** From an origin: asks for a {@link Heartbeat}, if only an empty one. */
     public record Ping() implements Message {
         public static final int TAG = 30;

@@ -2,13 +2,13 @@ package dev.weft.thread.deadline;
 
 import dev.weft.link.Links;
 import dev.weft.membership.Timing;
-import dev.weft.membership.View;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.base.SlicedScan;
 import dev.weft.thread.deadline.DeadlineMessages.AskVouchers;
 import dev.weft.thread.deadline.DeadlineMessages.Heartbeat;
+import dev.weft.thread.deadline.DeadlineMessages.Held;
 import dev.weft.thread.deadline.DeadlineMessages.Unserved;
 import dev.weft.thread.deadline.DeadlineMessages.Vouched;
 import dev.weft.thread.head.PendingCall;
@@ -21,7 +21,7 @@ import dev.weft.thread.state.ThreadSegments;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -37,9 +37,9 @@ import org.jspecify.annotations.Nullable;
  * progress, or when a member of the chain in that heartbeat has not been heard for 4 s.
  *
  * <p>Faults in a row look like a slow disk or link. So a slow pace takes a call past its first 4 s only if this member has
- * seen no sign of a fault by then.
+ * seen no sign of a fault that may have touched it; see {@link Surroundings}.
  *
- * <p>Load must fail nobody, so an overdue call is spared while this member, or one that has its threads, is short of
+ * <p>Load must fail nobody, so an overdue call is spared while this member, or one that has a part of it, is short of
  * CPU. The excuse gains it no time, and holds only while evictions do the job instead: the controllers evict in time,
  * and the thread has not waited to join or for a shard that is out of service. Threads that queue for a lock would each
  * wait their 4 s for such a shard in turn. So after a {@linkplain OutageLength#LONG long outage} the call fails 4 s
@@ -49,9 +49,6 @@ import org.jspecify.annotations.Nullable;
  * Calls whose heads stay where they are need none of this work until something changes; see {@link Rests}.
  */
 public final class Deadlines {
-    /** A busy member says so once a period, and may be late with that. */
-    private static final long BUSY_NANOS = 2 * Heartbeats.PERIOD_NANOS;
-
     /** A call that is due within this is looked at in each tick, and not only in each period. */
     private static final long NEAR_NANOS = 3 * Heartbeats.PERIOD_NANOS / 2;
 
@@ -84,28 +81,20 @@ public final class Deadlines {
     private final Peers peers;
     private final Rests rests;
     private final CutOff cutOff;
+    private final Surroundings surroundings;
 
     /** Those of the calls that have been seen to last, and are not at rest. The others are swept out once a period. */
-    private final Map<ThreadSegment, Watch> watches = new HashMap<>();
+    private final Map<ThreadSegment, Watch> watches = new LinkedHashMap<>();
 
     private long sweptAt;
 
     /** Calls that may fall due before the next scan. */
     private final Set<ThreadSegment> near = new LinkedHashSet<>();
 
+    private final SlicedScan<ThreadSegment> nearScan;
+    private final SlicedScan<ThreadSegment> sweep;
+
     private final long joinedNanos;
-
-    /** By {@link Peers#clock}. */
-    private long busyUntil;
-
-    /** When this member last saw a new fence, an open barrier, a newly failed disk, or controllers that could not evict. */
-    private long troubledNanos;
-
-    private long fenceEpoch;
-    private int failedDisks;
-
-    /** As of the last tick. */
-    private boolean loadExcuses;
 
     public Deadlines(LocalMember local, ThreadSegments segments, PauseDetector pauses) {
         this.local = local;
@@ -114,24 +103,24 @@ public final class Deadlines {
         peers = new Peers(local, pauses);
         rests = new Rests(local, segments, peers, watch -> watches.put(watch.segment, watch));
         cutOff = new CutOff(local, segments);
+        nearScan = SlicedScan.goingFirst(local.loop, this::examineNear, () -> {});
+        sweep = new SlicedScan<>(local.loop, this::forgetIfOver, () -> {});
         joinedNanos = local.loop.nanoTime();
         outages = new Outages(joinedNanos);
-        busyUntil = joinedNanos;
+        surroundings = new Surroundings(local, peers);
         sweptAt = joinedNanos;
-        troubledNanos = joinedNanos - Limits.START_WAIT_NANOS; // long before any call that it can meet
-        fenceEpoch = local.view().fenceEpoch();
-        failedDisks = local.view().shards().failedDisks();
     }
 
     public void register(Inbox inbox) {
         inbox.on(Heartbeat.TAG, (from, in) -> heard(from, Heartbeat.read(in)));
+        inbox.on(Held.TAG, (_, in) -> told(Held.read(in)));
         inbox.on(AskVouchers.TAG, (from, in) -> asked(from, AskVouchers.read(in)));
         inbox.on(Unserved.TAG, (_, in) -> told(Unserved.read(in)));
     }
 
     private void heard(long from, Heartbeat heartbeat) {
         if (heartbeat.busy()) {
-            busyUntil = peers.clock() + BUSY_NANOS;
+            surroundings.busy(from);
         }
         long now = peers.clock() - underWayNanos(heartbeat);
         long[] heads = heartbeat.heads();
@@ -217,9 +206,7 @@ public final class Deadlines {
     }
 
     private void judgePace(Watch watch) {
-        if (watch.paced
-                && age(watch.call) > PACE_JUDGED_NANOS
-                && watch.call.sinceNanos - troubledNanos > Limits.FAULT_TIMEOUT_NANOS) {
+        if (watch.paced && age(watch.call) > PACE_JUDGED_NANOS && surroundings.isCalm(watch)) {
             madeProgress(watch, watch.reportedAt);
         }
     }
@@ -334,10 +321,23 @@ public final class Deadlines {
     /** If a call has made progress or waited for room, to fail it 4 s later for a short outage would only bring a late error. */
     private boolean isExcused(Watch watch) {
         return switch (watch.outage) {
-            case NONE -> loadExcuses;
-            case SHORT -> loadExcuses && (watch.isLong || queuedNanos(watch) > Limits.VOUCHER_SLACK_NANOS);
+            case NONE -> surroundings.loadExcuses(watch);
+            case SHORT ->
+                surroundings.loadExcuses(watch) && (watch.isLong || queuedNanos(watch) > Limits.VOUCHER_SLACK_NANOS);
             case LONG -> false;
         };
+    }
+
+    private void told(Held held) {
+        if (held.all()) {
+            surroundings.allHeld();
+        }
+        for (long number : held.threads()) {
+            Watch watch = watch(segments.get(new ThreadId(local.self, number)));
+            if (watch != null) {
+                surroundings.held(watch);
+            }
+        }
     }
 
     private void told(Unserved unserved) {
@@ -394,6 +394,7 @@ public final class Deadlines {
         Watch watch = new Watch(segment, call);
         watch.progressAt = peers.clock() - (paused ? Math.min(age(call), Heartbeats.PERIOD_NANOS) : age(call));
         watch.unservedAt = watch.progressAt;
+        watch.heldUntil = watch.progressAt;
         watch.outage = waitedToJoin ? OutageLength.SHORT : OutageLength.NONE;
         return watch;
     }
@@ -416,32 +417,34 @@ public final class Deadlines {
     }
 
     public void tick() {
-        long real = local.loop.nanoTime();
         if (pauses.isBusy()) {
-            busyUntil = peers.clock() + BUSY_NANOS;
+            surroundings.allHeld();
         }
-        View view = local.view();
-        int failedBefore = failedDisks;
-        failedDisks = view.shards().failedDisks();
-        if (view.fenceEpoch() != fenceEpoch
-                || failedDisks > failedBefore
-                || view.stableEpoch() < fenceEpoch
-                || !local.membership.evictsInTime()) {
-            fenceEpoch = view.fenceEpoch();
-            troubledNanos = real;
-        }
-        boolean excusedBefore = loadExcuses;
-        loadExcuses = busyUntil - peers.clock() > 0 && local.membership.evictsInTime();
+        boolean excuseHasEnded = surroundings.tick();
         long now = peers.clock();
         rests.tick(now);
-        cutOff.tick(real);
-        if (peers.tick(now) || (excusedBefore && !loadExcuses)) {
+        cutOff.tick(local.loop.nanoTime());
+        if (peers.tick(now) || excuseHasEnded) {
             new SlicedScan<>(local.loop, this::examine, () -> {}).run(segments.active.copy());
         }
-        near.removeIf(segment -> !mayFallDue(segment));
-        if (now - sweptAt >= Heartbeats.PERIOD_NANOS) {
+        if (!nearScan.isUnderWay()) {
+            nearScan.run(near);
+        }
+        if (now - sweptAt >= Heartbeats.PERIOD_NANOS && !sweep.isUnderWay()) {
             sweptAt = now;
-            watches.keySet().removeIf(segment -> segment.pendingCall() == null || segment.death() != null);
+            sweep.run(watches.keySet());
+        }
+    }
+
+    private void examineNear(ThreadSegment segment) {
+        if (!mayFallDue(segment)) {
+            near.remove(segment);
+        }
+    }
+
+    private void forgetIfOver(ThreadSegment segment) {
+        if (segment.pendingCall() == null || segment.death() != null) {
+            watches.remove(segment);
         }
     }
 
@@ -459,7 +462,9 @@ public final class Deadlines {
         if (reason != null) {
             segment.kill(reason);
         }
-        return reason == null && (mayGrow || (!excused && used > Limits.FAULT_TIMEOUT_NANOS - NEAR_NANOS));
+        return reason == null
+                && (mayGrow
+                        || (!(excused && surroundings.excusesAll()) && used > Limits.FAULT_TIMEOUT_NANOS - NEAR_NANOS));
     }
 
     /**

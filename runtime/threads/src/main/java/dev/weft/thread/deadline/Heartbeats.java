@@ -7,6 +7,7 @@ import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.base.SlicedScan;
 import dev.weft.thread.deadline.DeadlineMessages.Heartbeat;
+import dev.weft.thread.deadline.DeadlineMessages.Held;
 import dev.weft.thread.deadline.DeadlineMessages.Ping;
 import dev.weft.thread.deadline.DeadlineMessages.Unserved;
 import dev.weft.thread.head.Progress;
@@ -52,10 +53,14 @@ public final class Heartbeats {
     /** With less than this left of its voucher, a call could be given up before the next scan's report arrives. */
     private static final long PRESSED_NANOS = Limits.VOUCHER_SLACK_NANOS + PERIOD_NANOS + 250 * Limits.MILLI;
 
+    /** A call with more than this left of its voucher needs no excuse before the next scan. */
+    private static final long HELD_NANOS = Limits.FAULT_TIMEOUT_NANOS - PERIOD_NANOS / 2;
+
     /** What the next {@link Heartbeat} to one origin will hold. */
     private static final class News {
         private final LongArrayList heads = new LongArrayList();
         private final LongArrayList rests = new LongArrayList();
+        private final LongArrayList held = new LongArrayList(0);
 
         /** Retractions alone wait for a heartbeat that is sent anyway, or for the next period. */
         private boolean isDue;
@@ -303,13 +308,17 @@ public final class Heartbeats {
             retract(segment);
             segment.beginAnew(now);
             if (segment.callChain().size() == 0) {
-                segments.active.remove(segment); // its next step brings it back
+                segments.active.leaveOut(segment); // its next step brings it back
             }
         } else if (segment.hasHead() && makesProgress(segment, now)) {
             segment.reportedAt(now);
             report(segment, true);
         } else if (pauses.isBusy()) {
             headsOf(segment.id.origin()); // a busy member tells every origin so
+            if (namesHeld() && segment.voucherNanosLeft(now) < HELD_NANOS) {
+                newsFor(segment.id.origin()).held.add(segment.id.number());
+                sendIfLong(segment.id.origin());
+            }
             // A node that has just taken the shard over may be too slow to run the thread, which would say so itself.
             int shard = segment.unservedShard();
             if (segment.hasHead() && shard >= 0 && segment.hasLasted(now, pauses.thawedNanos(now))) {
@@ -321,6 +330,11 @@ public final class Heartbeats {
         } else {
             vouchers.examine(segment, now);
         }
+    }
+
+    /** In a small cluster, one busy member excuses all calls. */
+    private boolean namesHeld() {
+        return !Limits.isWidespread(1, local.view().members().size());
     }
 
     private static boolean isBetweenCalls(ThreadSegment segment) {
@@ -431,12 +445,13 @@ public final class Heartbeats {
 
     private void sendIfLong(long origin) {
         News next = newsFor(origin);
-        if (next.heads.size() + next.rests.size() <= MOST_NUMBERS) {
+        if (next.heads.size() + next.rests.size() + next.held.size() <= MOST_NUMBERS) {
             return;
         }
         if (send(origin, next)) {
             news.remove(origin);
         } else {
+            next.held.clear();
             next.heads.clear(); // reports are repeated, and retractions are not
         }
     }
@@ -455,6 +470,9 @@ public final class Heartbeats {
             return false;
         }
         boolean busy = pauses.isBusy() || transfers.containsKey(origin);
+        if (!next.held.isEmpty() || (transfers.containsKey(origin) && namesHeld())) {
+            local.send(origin, Links.Lane.URGENT, new Held(transfers.containsKey(origin), next.held.toLongArray()));
+        }
         long sentAt = local.membership.toClusterTime(local.loop.nanoTime());
         local.send(
                 origin,

@@ -89,7 +89,7 @@ final class Rests {
         long thread = watch.segment.id.number();
         watch.atRest = true;
         calls.put(thread, watch);
-        segments.active.remove(watch.segment);
+        segments.active.leaveOut(watch.segment);
         peers.name(watch.head, 0, now);
         tellAll(watch, 1, DeadlineMessages.change(thread, true));
     }

@@ -21,8 +21,10 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,7 +34,8 @@ import java.util.Set;
  *
  * <p>A short call lives on the voucher that it came with. For longer ones a question follows each heartbeat, seconds ahead
  * of need. So a thread waits for its origin only in a fault. Threads at rest share their origin's {@link Blanket}, and
- * go back to their own vouchers if that runs out.
+ * go back to their own vouchers if that runs out. A {@linkplain ThreadSegment#isDormant dormant} segment is looked at only when it
+ * wakes, so a slow origin costs nothing for each of those.
  */
 public final class Vouchers {
     /** Less than a new call has, and at least what is left a period after a renewal. */
@@ -46,6 +49,9 @@ public final class Vouchers {
 
     /** Those that are this close to lapsing go together, which bounds the number of passes. */
     private static final long TOGETHER_NANOS = Limits.TICK_NANOS / 2;
+
+    /** Vouchers with less than this left are kept apart. So all are gone through at most this often. */
+    private static final long NEAR_NANOS = 1_000 * Limits.MILLI;
 
     private final LocalMember local;
     private final ThreadSegments segments;
@@ -71,11 +77,17 @@ public final class Vouchers {
     /** No voucher has to lapse before this. */
     private long nextLapseNanos;
 
+    private Set<ThreadSegment> near = new LinkedHashSet<>();
+
+    /** None but those, and the blankets, has to lapse before this. It is never before {@link #nextLapseNanos}. */
+    private long laterLapseNanos;
+
     public Vouchers(LocalMember local, ThreadSegments segments, LateChanges lateChanges) {
         this.local = local;
         this.segments = segments;
         this.lateChanges = lateChanges;
         nextLapseNanos = local.loop.nanoTime();
+        laterLapseNanos = nextLapseNanos;
     }
 
     public void register(Inbox inbox) {
@@ -158,7 +170,11 @@ public final class Vouchers {
 
     private void uncover(ThreadSegment segment) {
         headUncovered |= !segment.isActive() && segment.hasHead();
-        segments.active.add(segment);
+        if (!segment.hasHead() && segment.isDormant()) {
+            segments.active.leaveOut(segment); // the head brings it back
+        } else {
+            segments.active.add(segment);
+        }
     }
 
     /** Whether a head has been uncovered since the last call. Its origin may no longer count its report. */
@@ -182,23 +198,42 @@ public final class Vouchers {
     public void expire() {
         long now = local.loop.heldNanos();
         if (now - nextLapseNanos >= 0) {
-            reviewAll(now);
+            reviewDue(now);
         }
     }
 
-    private void reviewAll(long now) {
-        nextLapseNanos = now + Limits.FAULT_TIMEOUT_NANOS;
-        if (blankets.values().removeIf(blanket -> blanket.isInUse() && !runsOn(blanket.nanosLeft(now), now))) {
-            for (ThreadSegment segment : segments.values()) {
-                if (segment.lifetime() == null
-                        && segment.death() == null
-                        && !blankets.containsKey(segment.id.origin())) {
-                    uncover(segment);
-                }
+    /** A waiter is about to go on, on its own Java thread. */
+    public void woke(ThreadSegment segment) {
+        long now = local.loop.heldNanos();
+        segments.active.watchIfLeftOut(segment);
+        Blanket blanket = segment.blanket();
+        if (blanket == null || !runsOn(blanket.nanosLeft(now), now)) {
+            uncover(segment);
+            review(segment, now);
+        }
+    }
+
+    private void reviewDue(long now) {
+        Collection<ThreadSegment> due = near;
+        near = new LinkedHashSet<>();
+        if (now - laterLapseNanos >= 0) {
+            laterLapseNanos = now + Limits.FAULT_TIMEOUT_NANOS;
+            due = segments.active.copy();
+        }
+        nextLapseNanos = laterLapseNanos;
+        boolean anyHasLapsed = false;
+        for (Blanket blanket : blankets.values()) {
+            anyHasLapsed |= !runsOn(blanket.nanosLeft(now), now) && blanket.takeLapse();
+        }
+        for (ThreadSegment segment : anyHasLapsed ? segments.active.watchful() : List.<ThreadSegment>of()) {
+            Blanket blanket = segment.blanket();
+            if (blanket != null && !runsOn(blanket.nanosLeft(now), now)) {
+                uncover(segment);
+                due.add(segment);
             }
         }
-        for (ThreadSegment segment : segments.active.copy()) {
-            if (segment.lifetime() == null) {
+        for (ThreadSegment segment : due) {
+            if (segment.lifetime() == null && segment.isActive()) {
                 review(segment, now);
             }
         }
@@ -218,8 +253,8 @@ public final class Vouchers {
      * monitor, whose handlers no undoing covers, or a parallel stream. The others need no voucher until the head is back.
      */
     private static boolean needsVoucher(ThreadSegment segment) {
-        if (segment.hasHead()) {
-            return true;
+        if (segment.hasHead() || segment.isDormant()) {
+            return segment.hasHead();
         }
         for (Frame frame = segment.frame(); frame != null; frame = frame.outer) {
             if (frame.resident.holder() != segment || StreamWorkers.anyOf(frame)) {
@@ -230,13 +265,27 @@ public final class Vouchers {
     }
 
     private void review(ThreadSegment segment, long now) {
-        if (!runsOn(segment.voucherNanosLeft(now), now)) {
-            if (segment.isActive() && needsVoucher(segment)) {
+        long left = segment.voucherNanosLeft(now) - MARGIN_NANOS;
+        if (left <= TOGETHER_NANOS) {
+            if (segment.isActive() && !segment.isDormant() && needsVoucher(segment)) {
                 lapse(segment);
             }
-        } else if (segment.hasVoucherLapsed()) {
+            return;
+        }
+        if (left >= NEAR_NANOS) {
+            laterLapseNanos = earlier(laterLapseNanos, now + left);
+            nextLapseNanos = earlier(nextLapseNanos, now + left);
+        } else if (!segment.isDormant()) {
+            near.add(segment);
+            nextLapseNanos = earlier(nextLapseNanos, now + left);
+        }
+        if (segment.hasVoucherLapsed()) {
             letGo(segment);
         }
+    }
+
+    private static long earlier(long nanos, long otherNanos) {
+        return otherNanos - nanos < 0 ? otherNanos : nanos;
     }
 
     private void letGo(ThreadSegment segment) {

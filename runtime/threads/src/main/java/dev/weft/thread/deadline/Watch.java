@@ -27,6 +27,9 @@ final class Watch {
     /** The last report told only of a slow pace, and has not counted yet. */
     boolean paced;
 
+    /** Until then a busy member's word that it has a part of the call stands. */
+    long heldUntil;
+
     /** Whether it is among the {@link Rests}. */
     boolean atRest;
 

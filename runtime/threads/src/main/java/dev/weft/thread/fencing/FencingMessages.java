@@ -9,7 +9,7 @@ import dev.weft.wire.Out;
 public final class FencingMessages {
     private FencingMessages() {}
 
-    /** The thread is dead; see {@code TerminationEcho}, and {@code LostMonitors} for {@code reach}. */
+    /** The thread is dead; see {@code TerminationEcho}, and {@code LostMonitors} for {@code reach}. {@code Reasons} may leave the reason out. */
     public record Dead(ThreadId thread, Answer answer, int reach, String reason) implements Message {
         public static final int TAG = 4;
 
@@ -19,6 +19,10 @@ public final class FencingMessages {
             AT_ONCE,
             WHEN_STOPPED_THERE,
             WHEN_STOPPED
+        }
+
+        Dead because(String other) {
+            return new Dead(thread, answer, reach, other);
         }
 
         public static Dead read(In in) {

@@ -25,9 +25,10 @@ final class Pursuits {
     }
 
     /** @param inTurn runs what it is given among the notices of deaths, which may be tens of thousands */
-    void register(Inbox inbox, Consumer<Runnable> inTurn) {
-        inbox.on(Trace.TAG, (_, in) -> {
-            Trace trace = Trace.read(in);
+    void register(Inbox inbox, Consumer<Runnable> inTurn, Reasons reasons) {
+        inbox.on(Trace.TAG, (from, in) -> {
+            Trace read = Trace.read(in);
+            Trace trace = read.because(reasons.complete(from, read.reason()));
             inTurn.accept(() -> follow(trace));
         });
         inbox.on(Traced.TAG, (from, in) -> found(from, Traced.read(in)));
@@ -37,7 +38,7 @@ final class Pursuits {
     private void follow(Trace trace) {
         Pointer pointer = fencing.pointers.get(trace.thread(), trace.depth(), trace.hop());
         if (pointer != null) {
-            local.send(pointer.next, trace.withHop(pointer.nextHop));
+            fencing.send(pointer.next, trace.withHop(pointer.nextHop));
         } else {
             var _ = fencing.ensureDead(segments.get(trace.thread()), trace.reason());
         }

@@ -12,6 +12,7 @@ import dev.weft.thread.message.Interrupt;
 import dev.weft.thread.message.Interrupt.Leg;
 import dev.weft.thread.message.Messenger;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -29,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The last route needs no member but the head's own: a copy goes to every node. That is dear, so it is taken in
  * <em>rounds</em> that all overdue interrupts share, as far as the {@link SearchPolicy} allows.
+ *
+ * <p>Nobody waits for a cancel, so one loop can send 100,000 in a second. They leave a window at a time. Otherwise each turn of a
+ * node's loop would take thousands, the answers would be late, and every one would be followed by a search.
  */
 final class InterruptSender {
     /** A head that has just come to rest reports within this. */
@@ -41,8 +45,16 @@ final class InterruptSender {
     /** A round pauses after this many nodes, so that other interrupts do not wait behind all its writes. */
     private static final int NODES_AT_ONCE = 64;
 
+    /** How many cancels may be at the stage SENT. */
+    static final int WINDOW = 512;
+
+    /** Those that have waited for the window are among so many that an answer may take this long with no fault. */
+    private static final long CROWDED_WAIT_NANOS = 120 * Limits.MILLI;
+
     /** An unacknowledged interrupt passes through these in order. */
     private enum Stage {
+        /** It is a cancel, and waits for the window. */
+        HELD,
         /** One copy has gone out. If the tracker cannot place the head, it waits for a round that is cheap. */
         SENT,
         /** The tracker and the origin have been asked to pass a copy on, and the tracker to say where the head is. */
@@ -56,14 +68,19 @@ final class InterruptSender {
     private static final class Sent {
         final Interrupt interrupt;
         final CompletableFuture<Void> done = new CompletableFuture<>();
-        final long atNanos;
-        Stage stage = Stage.SENT;
+        final long first;
+        long atNanos;
+        Stage stage = Stage.HELD;
         Loop.@Nullable Timer nextStage;
         Clue clue = Clue.TRACKER_SILENT;
 
-        Sent(Interrupt interrupt, long atNanos) {
+        Sent(Interrupt interrupt, long first) {
             this.interrupt = interrupt;
-            this.atNanos = atNanos;
+            this.first = first;
+        }
+
+        boolean isCancel() {
+            return interrupt.kind() != Interrupt.Kind.INTERRUPT;
         }
     }
 
@@ -79,6 +96,16 @@ final class InterruptSender {
     private final SequencedSet<Sent> awaitingRound = new LinkedHashSet<>();
     private boolean roundIsDue;
 
+    /** The newest goes first, since it can still be in time. */
+    private final ArrayDeque<Sent> held = new ArrayDeque<>();
+
+    private int inWindow;
+
+    /** As of the last view. No origin is fenced while these stay. */
+    private long stableEpoch;
+
+    private long fenceEpoch;
+
     InterruptSender(Loop loop, Messenger messenger, Trackers trackers) {
         this.loop = loop;
         this.messenger = messenger;
@@ -88,14 +115,37 @@ final class InterruptSender {
 
     /** The future completes once the interrupt is acknowledged. */
     CompletableFuture<Void> send(long first, Interrupt interrupt) {
-        Sent sent = new Sent(interrupt, loop.nanoTime());
+        Sent sent = new Sent(interrupt, first);
         unacknowledged.put(interrupt.number(), sent);
-        messenger.send(first, Lane.URGENT, interrupt);
-        sent.nextStage = loop.schedule(policy.waitNanos(trackers.nodes().size()), () -> search(sent));
+        if (sent.isCancel() && inWindow >= WINDOW) {
+            held.push(sent);
+        } else {
+            sendFirstCopy(sent, policy.waitNanos(trackers.nodes().size()));
+        }
         return sent.done;
     }
 
+    private void sendFirstCopy(Sent sent, long waitNanos) {
+        sent.stage = Stage.SENT;
+        sent.atNanos = loop.nanoTime();
+        inWindow += sent.isCancel() ? 1 : 0;
+        messenger.send(sent.first, Lane.URGENT, sent.interrupt);
+        sent.nextStage = loop.schedule(waitNanos, () -> search(sent));
+    }
+
+    /** It is about to leave the stage SENT. */
+    private void leaveWindow(Sent sent) {
+        inWindow -= sent.isCancel() ? 1 : 0;
+        while (inWindow < WINDOW && !held.isEmpty()) {
+            Sent next = held.pop();
+            if (!next.done.isDone()) {
+                sendFirstCopy(next, CROWDED_WAIT_NANOS);
+            }
+        }
+    }
+
     private void search(Sent sent) {
+        leaveWindow(sent);
         awaitingRound.remove(sent);
         sent.stage = Stage.SEARCHING;
         sent.clue = Clue.TRACKER_SILENT;
@@ -221,6 +271,7 @@ final class InterruptSender {
             }
             awaitingRound.remove(sent);
             if (sent.stage == Stage.SENT) {
+                leaveWindow(sent);
                 policy.answeredIn(loop.nanoTime() - sent.atNanos);
             } else if (sent.stage == Stage.LEFT_TO_ORIGIN) {
                 messenger.expect(sent.interrupt.thread().origin(), -1);
@@ -233,6 +284,11 @@ final class InterruptSender {
      * A thread does not outlive its origin, but it can still succeed there after the eviction, until that is fenced.
      */
     void viewChanged(View view) {
+        if (view.stableEpoch() == stableEpoch && view.fenceEpoch() == fenceEpoch) {
+            return;
+        }
+        stableEpoch = view.stableEpoch();
+        fenceEpoch = view.fenceEpoch();
         for (Sent sent : List.copyOf(unacknowledged.values())) {
             if (view.isFenced(sent.interrupt.thread().origin())) {
                 acknowledged(sent.interrupt.number());
@@ -251,5 +307,6 @@ final class InterruptSender {
             }
         }
         unacknowledged.clear();
+        held.clear();
     }
 }

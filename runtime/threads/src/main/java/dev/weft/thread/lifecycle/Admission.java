@@ -17,6 +17,9 @@ final class Admission {
     static final int MOST_WINDOWS = 5;
     private static final int WINDOW_PER_NODE = 125;
 
+    /** One origin can keep no more threads busy, however many nodes there are. More would only stand in their queues. */
+    static final int LARGEST_WINDOW = 20_000;
+
     /** The time between two starts past the window: while no member is overloaded, and while one is. */
     private static final long TRICKLE_NANOS = Limits.MILLI / 2;
 
@@ -66,7 +69,7 @@ final class Admission {
     }
 
     private int window() {
-        return Math.max(LEAST_WINDOW, WINDOW_PER_NODE * load.nodes());
+        return Math.clamp((long) WINDOW_PER_NODE * load.nodes(), LEAST_WINDOW, LARGEST_WINDOW);
     }
 
     /** Comes before the thread is in flight. */
@@ -89,7 +92,7 @@ final class Admission {
         return true;
     }
 
-    /** A thread has failed, or a node is silent. */
+    /** One of this origin's threads has failed, or so many nodes are silent that its threads will need one. */
     void sawFault(long now) {
         recoveringUntil = now + RECOVERY_NANOS;
     }

@@ -51,7 +51,7 @@ final class InFlight implements Admission.Load {
     private long startedSinceAsking;
     private long askedNanos;
 
-    /** @param onSilence is given the time whenever a node's answer is found to be overdue */
+    /** @param onSilence is given the time whenever the answers of many nodes are found to be overdue */
     InFlight(LocalMember local, LongConsumer onSilence) {
         this.local = local;
         this.onSilence = onSilence;
@@ -105,25 +105,28 @@ final class InFlight implements Admission.Load {
             }
         }
         nodes = 0;
+        int silent = 0;
         for (View.Member member : local.view().members()) {
             if (member.isNode()) {
                 nodes++;
-                ask(member.incarnation(), now);
+                silent += ask(member.incarnation(), now) ? 0 : 1;
             }
         }
-        ask(local.self, now);
+        if (!ask(local.self, now) || Limits.isWidespread(silent, nodes)) {
+            onSilence.accept(now);
+        }
     }
 
-    private void ask(long member, long now) {
+    /** Returns false if the member's last answer is overdue. */
+    private boolean ask(long member, long now) {
         Count count = counts.computeIfAbsent(member, _ -> new Count());
         if (!count.awaited) {
             count.awaited = true;
             count.askedNanos = now;
             count.failedAtAsking = failed;
             local.send(member, Links.Lane.URGENT, new AskCount());
-        } else if (now - count.askedNanos > SILENT_NANOS) {
-            onSilence.accept(now);
         }
+        return now - count.askedNanos <= SILENT_NANOS;
     }
 
     void counted(long member, Counted answer) {

@@ -23,13 +23,20 @@ public final class CallChain implements Writable {
     /** See {@link #keep}. */
     private int kept;
 
+    /** What the call that brought the chain said of the parts before it, and what the next call is to say. */
+    private boolean areOuterPartsQuiet;
+
+    private boolean isQuietSoFar;
+
     public CallChain(int capacity) {
         entries = new long[2 * capacity];
     }
 
     public static CallChain read(In in) {
-        int size = in.count();
+        int header = in.count();
+        int size = header >>> 1;
         CallChain callChain = new CallChain(size + 2);
+        callChain.areOuterPartsQuiet = (header & 1) != 0;
         for (int i = 0; i < size; i++) {
             long word = in.varint();
             callChain.push(word >>> 1, (word & 1) == 0 ? 0 : in.i64());
@@ -39,13 +46,23 @@ public final class CallChain implements Writable {
 
     @Override
     public void write(Out out) {
-        out.varint(size);
+        out.varint(size << 1 | (isQuietSoFar ? 1 : 0));
         for (int i = 0; i < size; i++) {
             out.varint(member(i) << 1 | (monitor(i) == 0 ? 0 : 1));
             if (monitor(i) != 0) {
                 out.i64(monitor(i));
             }
         }
+    }
+
+    /** Whether the parts of the thread further out are known to run nothing in a shared call or monitor once it is dead. */
+    public boolean areOuterPartsQuiet() {
+        return areOuterPartsQuiet;
+    }
+
+    /** Comes before a call takes the chain along: whether that holds for this member's part too. */
+    public void setQuietSoFar(boolean isQuiet) {
+        isQuietSoFar = isQuiet;
     }
 
     public int size() {

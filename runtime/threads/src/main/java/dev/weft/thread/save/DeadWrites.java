@@ -6,6 +6,7 @@ import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.ThreadSegment;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -56,9 +57,14 @@ public final class DeadWrites {
     }
 
     public void died(ThreadSegment segment) {
-        late.suspect(segment);
+        boolean mayWrite = !Objects.requireNonNull(segment.death()).wasDormant;
+        if (mayWrite) {
+            late.suspect(segment);
+        }
         for (Frame frame = segment.frame(); frame != null; frame = frame.outer) {
-            in(frame.resident).frames.add(frame);
+            if (mayWrite) {
+                in(frame.resident).frames.add(frame);
+            }
             FrameFailure.died(frame);
         }
     }

@@ -1,13 +1,24 @@
 package dev.weft.thread.state;
 
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The segments that the time limits look at once a period. A segment is one of them from its beginning, and is left out while
- * its thread is at rest or dead. So a parked thread costs nothing. Used under the loop lock.
+ * its thread is at rest or dead. So a parked thread costs nothing.
+ *
+ * <p>One that is left out alive is <em>watchful</em> unless it {@linkplain ThreadSegment#sleepsThroughFaults sleeps through faults}.
+ * Only the active and the watchful need a look as soon as a member is lost or a blanket lapses. Used under the loop lock.
  */
 public final class ActiveSegments {
     private final SegmentList segments = new SegmentList();
+    private final Set<ThreadSegment> watchful = new LinkedHashSet<>();
+
+    void addNew(ThreadSegment segment) {
+        segment.activeSlot = segments.add(segment);
+    }
 
     /** If a blanket has covered the segment, it keeps what that has promised so far. */
     public void add(ThreadSegment segment) {
@@ -22,6 +33,25 @@ public final class ActiveSegments {
         remove(segment);
         segment.blanket = blanket;
         blanket.covered++;
+        watchIfLeftOut(segment);
+    }
+
+    /** For a living segment that needs no blanket. */
+    public void leaveOut(ThreadSegment segment) {
+        remove(segment);
+        watchIfLeftOut(segment);
+    }
+
+    /** Call again when a segment may have stopped being dormant. */
+    public void watchIfLeftOut(ThreadSegment segment) {
+        if (!segment.isActive() && !segment.sleepsThroughFaults()) {
+            watchful.add(segment);
+        }
+    }
+
+    /** A copy. */
+    public List<ThreadSegment> watchful() {
+        return new ArrayList<>(watchful);
     }
 
     public void remove(ThreadSegment segment) {
@@ -34,7 +64,10 @@ public final class ActiveSegments {
         segment.activeSlot = -1;
     }
 
-    private static void uncover(ThreadSegment segment) {
+    private void uncover(ThreadSegment segment) {
+        if (!watchful.isEmpty()) {
+            watchful.remove(segment);
+        }
         Blanket blanket = segment.blanket;
         if (blanket != null) {
             blanket.passTo(segment);

@@ -4,6 +4,7 @@ package dev.weft.thread.state;
 public final class Blanket {
     private long untilNanos;
     private long clusterTime;
+    private boolean hasLapsed;
 
     /** How many segments it covers. {@link ActiveSegments} keeps this. */
     int covered;
@@ -16,6 +17,7 @@ public final class Blanket {
     public void extend(long nanos, long asClusterTime) {
         if (nanos - untilNanos > 0) {
             untilNanos = nanos;
+            hasLapsed = false;
             clusterTime = asClusterTime;
         }
     }
@@ -27,6 +29,13 @@ public final class Blanket {
 
     public long nanosLeft(long now) {
         return untilNanos - now;
+    }
+
+    /** Its time is over. Returns whether that is news. */
+    public boolean takeLapse() {
+        boolean isNews = !hasLapsed;
+        hasLapsed = true;
+        return isNews;
     }
 
     public boolean isInUse() {

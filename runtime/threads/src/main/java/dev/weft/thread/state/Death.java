@@ -25,6 +25,12 @@ public final class Death {
     public final String reason;
     public final long atNanos;
 
+    /** The segment was {@linkplain ThreadSegment#isDormant dormant}, so it has stopped already. Its frames stay until it is roused. */
+    public final boolean wasDormant;
+
+    /** What {@code DeadThreads} keeps of the thread until it is fenced. It is here since a table costs most of a mass death's time. */
+    private @Nullable Object record;
+
     /** An error or an exception has begun to unwind the thread. The grace runs from then. Written by its own Java thread. */
     private volatile boolean unwinding;
 
@@ -69,7 +75,8 @@ public final class Death {
     /** Made at an ordinary thread's first error, if it keeps a lock. */
     private volatile @Nullable KeptLock keptLock;
 
-    private Death(String reason, long atNanos, boolean isSilent) {
+    private Death(String reason, long atNanos, boolean isSilent, boolean wasDormant) {
+        this.wasDormant = wasDormant;
         this.isSilent = isSilent;
         this.reason = reason;
         this.atNanos = atNanos;
@@ -78,11 +85,23 @@ public final class Death {
 
     /** Only for the protocol behind {@link ThreadSegment#kill}. A death is for ever. */
     public static Death mark(ThreadSegment segment, String reason) {
-        Death death = new Death(reason, segment.loop().nanoTime(), segment.lacksThread() && !mayBeSeen(segment));
+        boolean isDormant = segment.isDormant();
+        boolean isSilent = isDormant || (segment.lacksThread() && !mayBeSeen(segment));
+        Death death = new Death(reason, segment.loop().nanoTime(), isSilent, isDormant);
         death.keepsLock = segment.lifetime != null && segment.locks.areKeptBetweenCalls(segment);
         segment.death = death;
-        segment.keepThread(); // unwound frames need one to fail on
+        if (!isDormant) {
+            segment.keepThread(); // unwound frames need one to fail on
+        }
         return death;
+    }
+
+    public @Nullable Object record() {
+        return record;
+    }
+
+    public void setRecord(@Nullable Object kept) {
+        record = kept;
     }
 
     /** Wakes a dead thread that sleeps or blocks in the application's code. Only an interrupt can. */

@@ -30,6 +30,13 @@ public abstract sealed class SegmentLease extends SegmentVoucher permits Segment
     final boolean hasLeaseAndVoucher() {
         LocalMember local = segment().local;
         segment().upcalls.expireVouchers();
+        if (segment().releasedMonitor() != null && segment().lifetime() == null) {
+            boolean hadLapsed = hasVoucherLapsed();
+            segment().upcalls.woke(segment());
+            if (!hadLapsed && segment().isInterrupted()) {
+                letInterruptPassPolls();
+            }
+        }
         if (needsVoucher()) {
             return false;
         }

@@ -89,6 +89,10 @@ public abstract sealed class SegmentVoucher extends SegmentInterrupts permits Se
         return clusterTime;
     }
 
+    public final @Nullable Blanket blanket() {
+        return blanket;
+    }
+
     /** Whether it is among the {@link ActiveSegments}. */
     public final boolean isActive() {
         return activeSlot >= 0;

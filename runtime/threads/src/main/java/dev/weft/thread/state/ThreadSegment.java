@@ -99,6 +99,70 @@ public final class ThreadSegment extends SegmentHead {
         return thread == null && (frame != null || incomingCall() != null);
     }
 
+    /**
+     * Whether nothing here can run before a message comes or its wait ends, nor would if it died: its frames are unwound, and have no
+     * handler, task, private lock or unsaved write. So it needs no voucher, and its death waits for no Java thread.
+     */
+    public boolean isDormant() {
+        boolean isDormant = thread == null
+                && !awaitsJob
+                && frame != null
+                && lifetime == null
+                && incomingCall() == null
+                && (!hasHead() || releasedMonitor() != null)
+                && locks.anchors().length == 0
+                && loadingHere() == null;
+        for (Frame next = frame; next != null && isDormant; next = next.outer) {
+            isDormant = isQuiet(next)
+                    && next.isPaused()
+                    && (next.isInHold()
+                            || (next.hasOnlyOldMarks() && !next.saves().isUnsaved()));
+        }
+        return isDormant;
+    }
+
+    /** Whether the frame, which is in a call, would run none of the application's code on any thread if that failed. */
+    private static boolean isQuiet(Frame frame) {
+        return !frame.mayCatch() && frame.tasks() == FrameTasks.NONE && !FrameLocks.mayExcludeOthers(frame);
+    }
+
+    /** Whether no part of the thread, from its origin up to this one, would run in a shared call or monitor if it died in its present call. */
+    boolean isQuietSoFar() {
+        if (lifetime != null) {
+            return isOutside() && transaction == null;
+        }
+        boolean isQuiet =
+                (frame != null || journey() != null) && callChain().areOuterPartsQuiet() && loadingHere() == null;
+        for (Frame next = frame; next != null && isQuiet; next = next.outer) {
+            isQuiet = isQuiet(next);
+        }
+        return isQuiet;
+    }
+
+    /** On the origin: whether the thread is in no object, monitor or private lock, but for those of its open call. */
+    public boolean isOutside() {
+        return frame == null
+                && loadingHere() == null
+                && locks.anchors().length == 0
+                && (outcall() == null || !outcall().enters())
+                && callChain().size() <= 1
+                && !callChain().holdsAny();
+    }
+
+    /** Whether a member's loss needs nothing of the segment before the barrier ends, even if that kills its thread. */
+    boolean sleepsThroughFaults() {
+        return lifetime != null
+                ? isOutside() && transaction == null
+                : callChain().areOuterPartsQuiet() && isDormant();
+    }
+
+    /** Has the frames of a segment that died dormant leave, unless they have or do. */
+    public void rouse() {
+        if (lacksThread()) {
+            findThread(heldMonitor() != null);
+        }
+    }
+
     /** The head has work to do, and no Java thread. A job would wait behind those that this thread must overtake. */
     void findThread(boolean overtakes) {
         if (overtakes) {

@@ -24,6 +24,9 @@ public interface Upcalls {
     /** Lets the vouchers lapse whose time is over, of all segments here. */
     void expireVouchers();
 
+    /** A waiter is about to go on. It may have been dormant, and so not looked at when its voucher lapsed or a member was lost. */
+    void woke(ThreadSegment segment);
+
     /** A step: done once the frame's thread may go on in it, as far as unsaved records are concerned. */
     boolean mayResume(Frame frame);
 

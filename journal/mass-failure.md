@@ -1,0 +1,45 @@
+# A barrier that does not wait for sleeping threads
+
+**Problem.** On 5 nodes and 6 cores, one kill among 30,000 threads that wait 7 calls deep stopped service for 3 s, and among 60,000 for 6 s. Among 120,000 the
+cluster had not recovered after 180 s, and had evicted about 30 healthy members. A thread dies if any of its frames was on the lost node, which was 79% of them.
+
+Four things fed each other:
+
+- Each dead segment got a Java thread, only to throw through frames that had no handler. The barrier waited for all of that, and for a question and an answer about each.
+- Threads that waited for those answers were listed as stuck after 2 s. Every member read the lists again at each death of a listed thread.
+- An origin that was slow to renew its blanket had every covered segment held back, which gave each a Java thread for good.
+- Each notice carried its reason as text, on the lane of the living threads' calls.
+
+## What was tried
+
+One kill among 240,000 such threads beside 1,000 plans a second, on 8 cores of a guest whose other cores were full. One run each, with a profiler on two processes.
+
+| change, each on top of the last | service is back after | what the profile then showed |
+| --- | --- | --- |
+| none, with only 60,000 threads | 4 s | |
+| a *dormant* segment has stopped at its death, and its frames leave later, 64 at a time | not in 10 s; nobody evicted | a fifth of a node went on polling those that awaited answers |
+| reviews follow events; the reason is sent once; the dead thread's record hangs on its `Death` | not in 8 s | a node needed 3.8 s only to find and declare its dead |
+| calls say whether the parts further out are *quiet*, so nobody need ask them; the barrier waits only for a search of the segments that can run | 1 s | the origins are the last to finish |
+
+**The wrong guess** was that cheap steps would do. We reckoned 0.3 µs to look at a segment and 2 µs to declare it dead. The profile had about 5 µs for the second alone, and
+some 15 µs a segment in all, nearly all of it in the first loads of objects that nothing had touched for seconds. No barrier that visits 200,000 segments can end in a second, so it must not visit them.
+
+| option | verdict |
+| --- | --- |
+| Ask about many threads in one message | Not built. The asker must still find them, and the other member look each up |
+| Each live caller with a handler asks down its chain after every eviction | Not built. Healthy threads would pay for each fault, at any size |
+| One bit in the call chain: nothing further out would run if the thread died | Built. It costs a call a look at its own frames, and no byte |
+| Take dormant frames down under the lock, with no Java thread | Not built. It would be a second copy of all that ends a call. On a reused thread it takes about 10 µs a segment, and nobody waits for it |
+
+A dormant segment that the sweep has not reached is still alive. It can wake in only two ways, by a head that arrives or by the end of its wait, and both look at the view first.
+The same two places look at its voucher, so a blanket that lapses does nothing to it.
+
+## What is left
+
+- A frame in a method with any `catch` or `finally` is not dormant, and nor are the frames further in quiet. Those threads take the old way, in slices, and the barrier waits for them.
+- An origin spends about 45 µs on each error, mostly in waking a parked stack that has to be deoptimised. So tens of thousands of errors on one origin take longer than 5 s.
+
+## Mass cancels
+
+Interrupted threads went first for 20 ms of every 25, however many there were, and a sender searched for each cancel that had no answer after 30 ms. A node took up to
+20,000 interrupts from one socket in one turn. Now 512 cancels are under way at a time, and threads whose interrupt is late already share the carrier equally with the rest.

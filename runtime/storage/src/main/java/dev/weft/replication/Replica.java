@@ -97,7 +97,7 @@ final class Replica extends Quorum.Disk implements Store.Sender {
         if (follower != null) {
             follower.acknowledge();
         } else if (leader != null) {
-            leader.advance();
+            leader.diskRose();
         }
     }
 

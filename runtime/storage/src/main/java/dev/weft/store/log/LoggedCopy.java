@@ -129,6 +129,7 @@ final class LoggedCopy implements Store.Copy {
 
     @Override
     public byte[] edit(Ref ref, Edits edits, long round) {
+        copies.lookahead.fetch();
         return made(maker.edit(toChange(), shard, state.stamp + 1, round, ref, edits), null);
     }
 

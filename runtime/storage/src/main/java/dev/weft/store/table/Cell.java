@@ -103,15 +103,24 @@ final class Cell {
 
     /** Keys are short, and the JDK's comparison takes longer to begin than this does to end. */
     private static boolean same(byte[] one, int oneAt, byte[] other, int otherAt, int length) {
-        long difference = 0;
-        int at = 0;
-        for (; at <= length - Long.BYTES; at += Long.BYTES) {
-            difference |= Bytes.i64(one, oneAt + at) ^ Bytes.i64(other, otherAt + at);
+        if (length < Long.BYTES) {
+
+            return (otherAt + length >= Long.BYTES && oneAt + length >= Long.BYTES)
+                    ? length == 0
+                            || lastWords(one, oneAt + length, other, otherAt + length) >>> (-length * Byte.SIZE) == 0
+                    : Arrays.equals(one, oneAt, oneAt + length, other, otherAt, otherAt + length);
         }
-        for (; at < length; at++) {
-            difference |= one[oneAt + at] ^ other[otherAt + at];
+        long difference = lastWords(one, oneAt + length, other, otherAt + length);
+        for (int left = length - Long.BYTES; left > 0; left -= Long.BYTES) {
+            int end = Math.max(left, Long.BYTES);
+            difference |= lastWords(one, oneAt + end, other, otherAt + end);
         }
         return difference == 0;
+    }
+
+    /** How the words that end there differ. */
+    private static long lastWords(byte[] one, int oneEnd, byte[] other, int otherEnd) {
+        return Bytes.i64(one, oneEnd - Long.BYTES) ^ Bytes.i64(other, otherEnd - Long.BYTES);
     }
 
     Out appendKey(Pattern pattern, Out to) {

@@ -40,11 +40,8 @@ final class Patterns {
 
     /** The entry becomes the pattern if its class has none yet. */
     synchronized Pattern find(byte[] key, int keyAt, int keyLength, byte[] value, int valueAt, int valueLength) {
-        int prefixEnd = keyAt;
-        while (prefixEnd < keyAt + keyLength && key[prefixEnd] != 0) {
-            prefixEnd++;
-        }
-        if (prefixEnd++ == keyAt + keyLength) {
+        int prefixEnd = Bytes.indexOf(key, 0, keyAt) + 1;
+        if (prefixEnd == 0 || prefixEnd > keyAt + keyLength) {
             return NONE;
         }
         int hash = (int) (Ref.hash(key, keyAt, prefixEnd) >>> Integer.SIZE);

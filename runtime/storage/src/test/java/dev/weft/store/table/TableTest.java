@@ -115,6 +115,32 @@ public class TableTest {
     }
 
     @Test
+    void aCellHasNoKeyThatDiffersInOneByte() {
+        Patterns patterns = new Patterns();
+        Cell cell = new Cell();
+        for (int typeLength = 1; typeLength < 26; typeLength++) {
+            for (int keyLength = 0; keyLength < 26; keyLength++) {
+                byte[] key =
+                        Ref.of("T".repeat(typeLength), "k".repeat(keyLength)).bytes();
+                Patterns.Pattern pattern = patterns.find(key, 0, key.length, key, 0, 0);
+                cell.begin(0, pattern, key, 0, key.length);
+                for (int before : new int[] {0, 11}) {
+                    byte[] other = splice(key, 0, 0, bytes(random, before));
+                    assertThat(cell.hasKey(pattern, other, before, key.length)).isTrue();
+                    assertThat(cell.hasKey(pattern, other, before, key.length - 1))
+                            .isFalse();
+                    for (int at = before; at < other.length; at++) {
+                        other[at] ^= 1;
+                        assertThat(cell.hasKey(pattern, other, before, key.length))
+                                .isFalse();
+                        other[at] ^= 1;
+                    }
+                }
+            }
+        }
+    }
+
+    @Test
     void memoryFollowsTheLiveDataAsValuesGrowAndCopiesGo() {
         for (int length = 20; length <= 200; length += 20) {
             for (int key = 0; key < 20_000; key++) {

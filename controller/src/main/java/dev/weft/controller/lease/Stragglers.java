@@ -5,7 +5,7 @@ import dev.weft.controller.state.Command;
 import dev.weft.membership.Timing;
 import dev.weft.placement.Layout;
 import dev.weft.placement.Straggler;
-import java.util.Optional;
+import java.util.List;
 
 /**
  * Evicts a {@link Straggler}. Each step of a hand-over would wait for its next moment of running, and threads would go on failing meanwhile. A failover
@@ -20,18 +20,21 @@ final class Stragglers {
     /** A running node has renewed its lease by then. */
     private static final long OVERDUE_TICKS = Timing.RENEW / Ticks.NANOS + 2;
 
-    private long suspect;
+    private Layout searched = Layout.EMPTY;
+    private List<Long> suspects = List.of();
     private long sinceTick;
 
-    Optional<Command> verdict(Layout layout, Watch watch) {
+    List<Command> verdicts(Layout layout, Watch watch) {
         long tick = watch.now();
-        long straggler = Straggler.of(layout);
-        if (straggler != suspect) {
-            suspect = straggler;
-            sinceTick = tick;
+        if (layout != searched) {
+            searched = layout;
+            List<Long> now = Straggler.of(layout);
+            sinceTick = suspects.containsAll(now) ? sinceTick : tick;
+            suspects = now;
         }
-        return straggler == 0 || tick - sinceTick < GATHERING_TICKS || watch.silenceTicks(straggler) < OVERDUE_TICKS
-                ? Optional.empty()
-                : Optional.of(new Command.Evict(straggler, "it was frozen for most of the time"));
+        return suspects.stream()
+                .filter(straggler -> tick - sinceTick >= GATHERING_TICKS && watch.silenceTicks(straggler) >= OVERDUE_TICKS)
+                .<Command>map(straggler -> new Command.Evict(straggler, "it was frozen for most of the time"))
+                .toList();
     }
 }

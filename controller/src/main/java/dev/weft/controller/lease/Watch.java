@@ -36,6 +36,9 @@ final class Watch {
     private static final int VERDICT_TICKS = Ticks.ofMillis(500);
     private static final int RECENT_GRANT_TICKS = Ticks.ofMillis(1_000);
 
+    private static final int MANY_MEMBERS = 64;
+    private static final int SLOWNESS_WITH_MANY = 8;
+
     /** Why a member is called silent. */
     enum Cause {
         UNHEARD("the controllers heard nothing from it for a whole lease"),
@@ -153,18 +156,27 @@ final class Watch {
 
     synchronized void tick() {
         tick++;
-        // When nearly everybody falls silent at once, the fault is more likely here. Blame at half speed.
         long quiet = members.values().stream()
                 .filter(member -> member.silence >= QUIET_TICKS)
                 .count();
-        boolean doubtSelf = quiet >= 2 && quiet * 10 >= members.size() * 9L;
-        if (!doubtSelf || tick % 2 == 0) {
+        if (tick % slowness(quiet) == 0) {
             members.values().forEach(member -> member.silence++);
         }
         evictionIsOverdue =
                 members.values().stream().anyMatch(member -> member.silence >= SILENT_TICKS + VERDICT_TICKS);
         long now = loop.nanoTime();
         granted.values().removeIf(last -> now - last.overAt >= 0);
+    }
+
+    /**
+     * When nearly everybody falls silent at once, the fault is more likely here, so blame comes more slowly. In a large cluster it comes far more
+     * slowly: the rest could serve little without them, and a pause costs much less than their joining again.
+     */
+    private int slowness(long quiet) {
+        if (quiet >= MANY_MEMBERS && quiet * 3 >= members.size() * 2L) {
+            return SLOWNESS_WITH_MANY;
+        }
+        return quiet >= 2 && quiet * 10 >= members.size() * 9L ? 2 : 1;
     }
 
     /** Counts the member as silent for long enough to be evicted, until it is heard again. */

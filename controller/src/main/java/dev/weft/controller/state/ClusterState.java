@@ -68,6 +68,9 @@ public final class ClusterState implements Writable {
             state.accusers.put(in.string(), Encodings.numbers(in));
         }
         state.level = format < 5 ? Levels.FIRST : in.count();
+        if (format >= 6) {
+            state.placer.setRepairs(Placer.Repairs.values()[in.u8()]);
+        }
         return state;
     }
 
@@ -82,7 +85,7 @@ public final class ClusterState implements Writable {
                 (wait, to) -> to.varint(wait.getKey()).varint(wait.getValue()));
         Encodings.list(
                 out, accusers.entrySet(), (ban, to) -> Encodings.numbers(to.string(ban.getKey()), ban.getValue()));
-        out.varint(level);
+        out.varint(level).u8(placer.repairs().ordinal());
     }
 
     public Applied apply(List<Command> commands) {

@@ -41,6 +41,7 @@ public sealed interface Command extends Writable {
             case 20 -> new ReplayFormat4();
             case 21 -> new PrepareStop(in.varint());
             case 22 -> new ReplayFormat5();
+            case 23 -> new ResumeRepairs();
             default -> throw new IllegalArgumentException("malformed input: command type " + tag);
         };
     }
@@ -125,6 +126,14 @@ public sealed interface Command extends Writable {
         @Override
         public void write(Out out) {
             out.u8(16).varint(epoch);
+        }
+    }
+
+    /** See {@link dev.weft.placement.Placer.Repairs}. */
+    record ResumeRepairs() implements Command {
+        @Override
+        public void write(Out out) {
+            out.u8(23);
         }
     }
 

@@ -126,6 +126,16 @@ class SlowLoopsTest {
     }
 
     @Test
+    void mostOfALargeClusterFallingSilentAtOnceIsFirstTakenForAPause() {
+        List<Member> clients = IntStream.range(0, 70).mapToObj(i -> cluster.client("x" + i, "app")).toList();
+        cluster.settle();
+        clients.forEach(client -> client.host.pause());
+        world.run(12_000);
+        assertThat(cluster.status().evictions()).isEmpty();
+        world.await(5_000, () -> a.view().members().size() == 3);
+    }
+
+    @Test
     void onlyAFewMembersAtATimeGoForBrokenLinks() {
         List<Member> clients = IntStream.range(0, 30)
                 .mapToObj(i -> cluster.client("x" + i, "app"))

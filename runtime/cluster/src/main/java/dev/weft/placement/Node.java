@@ -39,7 +39,9 @@ public record Node(
         /** Its disk is full, fails or hangs, so its copies do not count. */
         DISK_FAILED,
         /** Its process is frozen for most of the time. Its copies count, but it should lead no shard. */
-        STALLING;
+        STALLING,
+        /** It has just joined, and is still connecting to the other nodes. If it led a shard, all their calls would dial it at once. */
+        MEETING;
 
         static Condition of(long ordinal) {
             if (ordinal >= values().length) {

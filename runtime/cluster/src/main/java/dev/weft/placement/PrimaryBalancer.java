@@ -1,5 +1,6 @@
 package dev.weft.placement;
 
+import java.util.BitSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -21,19 +22,20 @@ final class PrimaryBalancer {
     private final Draft draft;
     private final Heat heat;
 
-    /** Nodes that are in a hand-over, or from which a search by a heavier node found nothing. */
+    /** Nodes that are left out, meeting or in a hand-over, or from which a search by a heavier node found nothing. */
     private final boolean[] taken;
 
     /** A chain's last hand-over: of that shard, to that node. */
     private record Link(
             int node, int shard, int length, @Nullable Link previous) {}
 
-    PrimaryBalancer(List<Node> nodes, Draft draft, Heat heat) {
+    PrimaryBalancer(List<Node> nodes, Draft draft, Heat heat, BitSet leftOut) {
         this.heat = heat;
         this.nodes = nodes;
         entries = draft.entries();
         this.draft = draft;
         taken = new boolean[nodes.size()];
+        nodes.forEach(node -> taken[node.id()] = leftOut.get(node.id()) || node.is(Node.Condition.MEETING));
     }
 
     /**
@@ -52,7 +54,7 @@ final class PrimaryBalancer {
 
     void balance() {
         for (Entry entry : entries) {
-            if (!entry.still()) {
+            if (!entry.still() && entry.target().isEmpty() && entry.primary() != Node.NONE) {
                 taken[entry.primary()] = true;
                 taken[entry.successor() == Node.NONE ? entry.outgoingPrimary() : entry.successor()] = true;
             }

@@ -28,6 +28,7 @@ final class ConditionWatch {
     /** As the map has it; null while this node is no member. */
     private Node.@Nullable Condition known;
 
+    private boolean isMeeting;
     private boolean lookDue;
     private long durable;
     private int stalledLooks;
@@ -49,6 +50,12 @@ final class ConditionWatch {
             loop.execute(this::report);
         }
         known = condition;
+        lookSoon();
+    }
+
+    void setMeeting(boolean now) {
+        isMeeting = now;
+        loop.execute(this::report); // by then it may have met them all
         lookSoon();
     }
 
@@ -96,6 +103,6 @@ final class ConditionWatch {
         if (stalls.stalls()) {
             return Node.Condition.STALLING;
         }
-        return noRoomLooks > 0 ? Node.Condition.NO_ROOM : Node.Condition.SOUND;
+        return noRoomLooks > 0 ? Node.Condition.NO_ROOM : isMeeting ? Node.Condition.MEETING : Node.Condition.SOUND;
     }
 }

@@ -81,6 +81,11 @@ public final class Replicator implements Shards {
     }
 
     @Override
+    public void setMeeting(boolean now) {
+        site.condition.setMeeting(now);
+    }
+
+    @Override
     public boolean isRead(int shard) {
         return shard < site.read.length && site.read[shard] != null;
     }

@@ -115,6 +115,9 @@ public interface Shards {
         return Room.UNLIMITED;
     }
 
+    /** While the node is still connecting to the others, it is given no shard that another can lead. */
+    default void setMeeting(boolean now) {}
+
     void listen(Listener listener);
 
     /** Never called from inside one of the methods above. */

@@ -1,5 +1,11 @@
 package dev.weft.sim;
 
+import java.util.function.ToLongFunction;
+import java.util.function.Supplier;
+import dev.weft.sim.cluster.Stack;
+import dev.weft.sim.cluster.MemberHost;
+import dev.weft.replication.Shards;
+import dev.weft.model.Ref;
 import dev.weft.membership.View;
 import dev.weft.placement.Entry;
 import dev.weft.placement.Layout;
@@ -17,25 +23,35 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
-/** Measures what an idle cluster of some size sends: at rest, when a machine loses power, and when that machine returns. */
+/** Measures what a cluster of some size sends while every shard is written: with no fault, when a machine loses power, and when it returns. */
 final class Costs {
     private static final long REST_NANOS = 5 * Timeline.SECOND;
+    private static final long WRITE_NANOS = 400 * Timeline.MILLI;
+    private static final Ref WRITTEN = Ref.of("Cost", "written");
     private static final long LOOK_NANOS = 100 * Timeline.MILLI;
     private static final long LIMIT_NANOS = 300 * Timeline.SECOND;
 
-    /** The frames that processes sent and received in one phase. Those of a fault are beyond what rest would have cost. */
-    record Phase(String name, double seconds, long epochs, double medianNode, double busiestNode, double controller) {
+    /** What processes sent and received. */
+    record Cost(double medianNode, double busiestNode, double controller) {
+        Cost times(double factor) {
+            return new Cost(medianNode * factor, busiestNode * factor, controller * factor);
+        }
+
+        Cost beyond(Cost usual) {
+            return new Cost(medianNode - usual.medianNode, busiestNode - usual.medianNode, controller - usual.controller);
+        }
+
         @Override
         public String toString() {
-            return String.format(
-                    Locale.ROOT,
-                    "%-16s seconds=%.2f epochs=%d median_node=%.1f busiest_node=%.1f busiest_controller=%.0f",
-                    name,
-                    seconds,
-                    epochs,
-                    medianNode,
-                    busiestNode,
-                    controller);
+            return String.format(Locale.ROOT, "median_node=%.1f busiest_node=%.1f busiest_controller=%.0f", medianNode, busiestNode, controller);
+        }
+    }
+
+    /** The costs of a fault are beyond what the writes would have cost without it. */
+    record Phase(String name, double seconds, long epochs, Cost frames, Cost bytes) {
+        @Override
+        public String toString() {
+            return String.format(Locale.ROOT, "%-16s seconds=%.2f epochs=%d%n  frames %s%n  bytes  %s", name, seconds, epochs, frames, bytes);
         }
     }
 
@@ -52,7 +68,7 @@ final class Costs {
                 new Workload(timeline)::application);
     }
 
-    /** The first phase is one second of rest. */
+    /** The first phase is one second with no fault. */
     static List<Phase> measure(long seed, int nodes) {
         return new Costs(seed, nodes).run();
     }
@@ -64,17 +80,12 @@ final class Costs {
                 .orElseThrow(() -> new IllegalArgumentException("no machine has only nodes; give more nodes"));
         cluster.start();
         await(() -> cluster.whyNotReady() == null);
+        cluster.nodes.forEach(node -> timeline.after(timeline.between(0, WRITE_NANOS), () -> write(node)));
         timeline.runUntil(() -> false, REST_NANOS);
 
         long restEnds = timeline.now() + REST_NANOS;
         Phase rest = phase("rest", () -> timeline.now() >= restEnds);
-        phases.add(new Phase(
-                "rest, a second",
-                1,
-                rest.epochs,
-                rest.medianNode / rest.seconds,
-                rest.busiestNode / rest.seconds,
-                rest.controller / rest.seconds));
+        phases.add(new Phase("steady, a second", 1, rest.epochs, rest.frames.times(1 / rest.seconds), rest.bytes.times(1 / rest.seconds)));
 
         int survivors = cluster.members.size() - lost.hosts.size();
         lost.cutPower();
@@ -86,24 +97,45 @@ final class Costs {
         return phases;
     }
 
+    /** Writes each shard that the node serves, again and again. */
+    private void write(MemberHost node) {
+        timeline.after(WRITE_NANOS, () -> write(node));
+        Stack stack = node.stack();
+        Shards shards = stack == null ? null : stack.shards;
+        if (stack != null && shards != null) {
+            stack.process.execute(() -> {
+                for (int shard = 0; shard < cluster.shape.shards(); shard++) {
+                    if (shards.serves(shard)) {
+                        shards.writePrivately(shard, WRITTEN, new byte[] {(byte) timeline.now()});
+                    }
+                }
+            });
+        }
+    }
+
     private Phase phase(String name, BooleanSupplier isOver) {
-        long[] nodes = frames(cluster.nodes);
-        long[] controllers = frames(cluster.controllers);
+        Supplier<Cost> frames = count(Host::frames);
+        Supplier<Cost> bytes = count(Host::bytes);
         long from = timeline.now();
         long epoch = view().epoch();
         await(isOver);
         double seconds = (double) (timeline.now() - from) / Timeline.SECOND;
-        double nodeAtRest = phases.isEmpty() ? 0 : phases.getFirst().medianNode * seconds;
-        double controllerAtRest = phases.isEmpty() ? 0 : phases.getFirst().controller * seconds;
-        long[] byNode = growth(nodes, cluster.nodes);
-        long[] byController = growth(controllers, cluster.controllers);
-        return new Phase(
-                name,
-                seconds,
-                view().epoch() - epoch,
-                byNode[byNode.length / 2] - nodeAtRest,
-                byNode[byNode.length - 1] - nodeAtRest,
-                byController[byController.length - 1] - controllerAtRest);
+        if (phases.isEmpty()) {
+            return new Phase(name, seconds, view().epoch() - epoch, frames.get(), bytes.get());
+        }
+        Phase steady = phases.getFirst();
+        return new Phase(name, seconds, view().epoch() - epoch, frames.get().beyond(steady.frames.times(seconds)), bytes.get().beyond(steady.bytes.times(seconds)));
+    }
+
+    /** Gives what the counter has risen by since now. */
+    private Supplier<Cost> count(ToLongFunction<Host> counter) {
+        long[] nodes = cluster.nodes.stream().mapToLong(counter).toArray();
+        long[] controllers = cluster.controllers.stream().mapToLong(counter).toArray();
+        return () -> {
+            long[] byNode = growth(nodes, cluster.nodes, counter);
+            long[] byController = growth(controllers, cluster.controllers, counter);
+            return new Cost((double) byNode[byNode.length / 2], (double) byNode[byNode.length - 1], (double) byController[byController.length - 1]);
+        };
     }
 
     private void await(BooleanSupplier condition) {
@@ -117,14 +149,10 @@ final class Costs {
         }
     }
 
-    private static long[] frames(List<? extends Host> hosts) {
-        return hosts.stream().mapToLong(Host::frames).toArray();
-    }
-
     /** Ascending. */
-    private static long[] growth(long[] before, List<? extends Host> hosts) {
+    private static long[] growth(long[] before, List<? extends Host> hosts, ToLongFunction<Host> counter) {
         return IntStream.range(0, before.length)
-                .mapToLong(i -> hosts.get(i).frames() - before[i])
+                .mapToLong(i -> counter.applyAsLong(hosts.get(i)) - before[i])
                 .sorted()
                 .toArray();
     }

@@ -1,5 +1,7 @@
 package dev.weft.sim;
 
+import dev.weft.sim.Costs.Cost;
+import java.util.function.Function;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.sim.Costs.Phase;
@@ -8,15 +10,18 @@ import org.junit.jupiter.api.Test;
 
 class CostsTest {
     @Test
-    void aNodeOfALargerClusterSendsNoMoreAtRestAndALossIsMadeGoodAsSoon() {
+    void underWritesANodeOfALargerClusterCostsNoMoreAndALossIsMadeGoodAsSoon() {
         List<Phase> small = Costs.measure(0, 40);
         List<Phase> large = Costs.measure(0, 160);
-        assertThat(large.getFirst().medianNode())
-                .isPositive()
-                .isLessThan(1.1 * small.getFirst().medianNode());
+        assertThat(large.getFirst().epochs()).isZero();
+        for (Function<Phase, Cost> measure : List.<Function<Phase, Cost>>of(Phase::frames, Phase::bytes)) {
+            Cost steady = measure.apply(small.getFirst());
+            assertThat(measure.apply(large.getFirst()).medianNode()).isPositive().isLessThan(1.1 * steady.medianNode());
+            assertThat(measure.apply(large.getFirst()).controller()).isLessThan(1.1 * 4 * steady.controller());
+            assertThat(measure.apply(large.get(1)).medianNode())
+                    .isPositive()
+                    .isLessThan(1.5 * measure.apply(small.get(1)).medianNode());
+        }
         assertThat(large.get(1).seconds()).isLessThan(5);
-        assertThat(large.get(1).medianNode())
-                .isPositive()
-                .isLessThan(1.5 * small.get(1).medianNode());
     }
 }

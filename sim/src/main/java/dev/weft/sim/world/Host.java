@@ -23,6 +23,11 @@ public abstract class Host {
     /** Sent and received, by all its processes. */
     long frames;
 
+    long bytes;
+
+    /** When all that it has sent will have left. */
+    long sendsUntil;
+
     protected Host(String name, Machine machine, Timeline timeline, Wires wires) {
         this.name = name;
         this.machine = machine;
@@ -36,6 +41,10 @@ public abstract class Host {
     /** Null while it is down. */
     public @Nullable SimProcess process() {
         return process;
+    }
+
+    public long bytes() {
+        return bytes;
     }
 
     public long frames() {

@@ -133,6 +133,7 @@ public final class Sockets implements Network {
                     process.atBatchEnd(this::flush);
                 }
                 process.host.frames++;
+                process.host.bytes += length;
                 unsent.add(Arrays.copyOfRange(frame, offset, offset + length));
             }
         }
@@ -143,7 +144,7 @@ public final class Sockets implements Network {
                 List<byte[]> frames = unsent;
                 unsent = new ArrayList<>();
                 long packet = ++sentPackets;
-                out.send(() -> {
+                out.send(frames.stream().mapToLong(frame -> frame.length).sum(), () -> {
                     if (!to.closed && wires.reaches(remote, process.host)) {
                         acknowledgedPackets = packet;
                     }
@@ -161,6 +162,7 @@ public final class Sockets implements Network {
             for (byte[] frame : frames) {
                 if (!closed) {
                     process.host.frames++;
+                    process.host.bytes += frame.length;
                     Objects.requireNonNull(receiver).received(new In(frame));
                 }
             }

@@ -10,9 +10,14 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiPredicate;
 
-/** What lies between hosts: delay, loss and partitions, as they show through TCP. */
+/** What lies between hosts: bandwidth, delay, loss and partitions, as they show through TCP. */
 public final class Wires {
     private static final long RETRANSMIT_NANOS = 200 * Timeline.MILLI;
+
+    /** Each host sends a gigabit a second, on all its connections together. */
+    private static final long NANOS_PER_BYTE = 8;
+
+    private record Packet(Runnable arrival, long leavesAt) {}
 
     private final Timeline timeline;
     private final long latencyNanos;
@@ -69,7 +74,7 @@ public final class Wires {
         private final Host from;
         private final Host to;
         private final int powerCuts;
-        private final ArrayDeque<Runnable> packets = new ArrayDeque<>();
+        private final ArrayDeque<Packet> packets = new ArrayDeque<>();
         private long backOffNanos = RETRANSMIT_NANOS;
 
         Pipe(Host from, Host to) {
@@ -78,7 +83,13 @@ public final class Wires {
             this.powerCuts = from.powerCuts;
         }
 
-        void send(Runnable packet) {
+        void send(Runnable arrival) {
+            send(0, arrival);
+        }
+
+        void send(long bytes, Runnable arrival) {
+            from.sendsUntil = Math.max(from.sendsUntil, timeline.now()) + bytes * NANOS_PER_BYTE;
+            Packet packet = new Packet(arrival, from.sendsUntil);
             Long distance = distances.isEmpty() ? null : distances.get(Set.copyOf(List.of(from, to)));
             if (distance == null) {
                 enqueue(packet);
@@ -87,21 +98,25 @@ public final class Wires {
             }
         }
 
-        private void enqueue(Runnable packet) {
+        private void enqueue(Packet packet) {
             packets.add(packet);
             if (packets.size() == 1) {
-                timeline.after(delay(), this::arrive);
+                timeline.after(untilNextLeaves() + delay(), this::arrive);
             }
+        }
+
+        private long untilNextLeaves() {
+            return Math.max(0, packets.element().leavesAt - timeline.now());
         }
 
         private void arrive() {
             boolean lost = !lossy.isEmpty() && (lossy.contains(from) || lossy.contains(to)) && timeline.chance(0.1);
             if (!lost && reaches(from, to)) {
                 backOffNanos = RETRANSMIT_NANOS;
-                packets.element().run();
+                packets.element().arrival.run();
                 packets.remove();
                 if (!packets.isEmpty()) {
-                    timeline.after(delay() / 4, this::arrive);
+                    timeline.after(untilNextLeaves() + delay() / 4, this::arrive);
                 }
             } else if (from.powerCuts == powerCuts) {
                 timeline.after(backOffNanos, this::arrive);

@@ -125,6 +125,18 @@ class AtRestTest {
         assertThat(parked.thrown()).hasMessageContaining("held up");
     }
 
+    /** The blanket that it would come under runs for seconds longer than it may be kept waiting. */
+    @Test
+    void aReportThatALinkHasHeldBackPutsNoCallToRest() throws Exception {
+        node.handOver();
+        long thread = node.call().thread().number();
+        node.awaitTicks(32);
+        node.hear(new Heartbeat(LoneNode.THREE_SECONDS_AGO, false, new long[] {thread, 0}, new long[] {change(thread, true)}));
+        node.hear(new AskVouchers(0, Baggage.NONE));
+        node.awaitTicks(2);
+        assertThat(node.hasSent(Covered.class)).isFalse();
+    }
+
     private Outcome callAtRest() throws InterruptedException {
         Outcome call = node.call();
         node.next(Call.class);

@@ -1,0 +1,44 @@
+# A control plane that does not collapse
+
+## The problem
+
+At f70612c7, 960 nodes collapsed twice and never came back; [the table](full-size.md) has the runs. Three things fed each other.
+
+1. Each busy shard changed its line of the map twice a second, and every member got every line: 100 MB/s at 400 nodes.
+2. Leases shared a loop and a connection with that, and with all the work of a recovery. A grant counted only once the member had its whole view.
+3. A member without a lease for 4 s gave up its incarnation. Each rejoin was a fence, 24 changed lines and a thousand handshakes, which caused the next lapse.
+
+## Decisions
+
+**Stamps and rates stay in the controllers' copy of the line,** and go out with its next change. The other option kept them in an array beside the entries. That needs
+a new snapshot layout, and a salvage must remember to take the stamp in first. Log format 6 has the rule. `ReleasedRulesTest` has a digest of format 5, with its epochs, that 0.6.0's own code computed.
+
+**A second loop, behind the same port.** A second port would have changed every firewall and manifest. A socket cannot be handed from one loop to another, and before the handshake nothing says which kind it is.
+So the lease loop has the port, and passes other frames on. It therefore also encrypts the views, which is why their sending is bounded for each turn.
+
+**Two connections, not one.** One would halve the handshakes. But a grant would stand behind a view in TCP, for as long as a slow or lossy path makes that.
+
+**A grant waits for the fence's view, not for a log of fences.** A separate log would have given every listener two kinds of news. Now that a lapse costs no rejoin, waiting for the view of a fence costs only a pause.
+
+**Receipts, not a rate.** A fixed rate of views is too slow for a good network, and fills the controller's memory on a bad one.
+
+**Stuck means 3.7 s without a turn.** That evicts about as soon as silence did, so the 5 s stand. A longer limit would make errors late wherever load excuses the deadline.
+
+## What keeping the incarnation broke
+
+Giving up at 4 s had done five jobs that nobody had written down. The simulation found the first three at once: 12 of 400 seeds.
+
+| it had also | now |
+| --- | --- |
+| failed a thread that waited for the lease outside any call | the wait itself is limited to 4 s |
+| failed the threads of an isolated origin | `CutOff`, by whether the controllers' hosts take packets. By the lease alone, a pause of the controllers would fail every thread in the cluster |
+| replaced a connection that had died while idle | the lease's connection prompts a check of the other |
+| ended an incarnation that controllers with empty disks never knew | renewals name their era |
+| got rid of a node that reaches one of two running controllers | it is stranded, and evicted |
+
+A wrong guess: that a pause of 5 s would now fail no parked thread. In 37 of 40 seeds it failed them at about 4.7 s, since a member without a lease sent no heartbeat. It now does while the controllers' hosts answer.
+
+## Seed 2672
+
+With the first patch for the stamps, that seed had an error after 5 s. The patch only shifted the timing. A heartbeat that a cut link had held for 3 s put a call to rest, as of the time when it left.
+The next tick woke the call, since a member of its chain had long been silent. But by then it had inherited the origin's newest blanket, 2.8 s ahead, and its error waited for that. A call now comes to rest only if its members have been heard lately, by the present clock.

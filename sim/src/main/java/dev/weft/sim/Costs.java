@@ -1,16 +1,14 @@
 package dev.weft.sim;
 
-import java.util.function.ToLongFunction;
-import java.util.function.Supplier;
-import dev.weft.sim.cluster.Stack;
-import dev.weft.sim.cluster.MemberHost;
-import dev.weft.replication.Shards;
-import dev.weft.model.Ref;
 import dev.weft.membership.View;
+import dev.weft.model.Ref;
 import dev.weft.placement.Entry;
 import dev.weft.placement.Layout;
+import dev.weft.replication.Shards;
 import dev.weft.sim.cluster.Cluster;
+import dev.weft.sim.cluster.MemberHost;
 import dev.weft.sim.cluster.Shape;
+import dev.weft.sim.cluster.Stack;
 import dev.weft.sim.load.Workload;
 import dev.weft.sim.world.Host;
 import dev.weft.sim.world.Machine;
@@ -21,6 +19,8 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
 /** Measures what a cluster of some size sends while every shard is written: with no fault, when a machine loses power, and when it returns. */
@@ -38,12 +38,18 @@ final class Costs {
         }
 
         Cost beyond(Cost usual) {
-            return new Cost(medianNode - usual.medianNode, busiestNode - usual.medianNode, controller - usual.controller);
+            return new Cost(
+                    medianNode - usual.medianNode, busiestNode - usual.medianNode, controller - usual.controller);
         }
 
         @Override
         public String toString() {
-            return String.format(Locale.ROOT, "median_node=%.1f busiest_node=%.1f busiest_controller=%.0f", medianNode, busiestNode, controller);
+            return String.format(
+                    Locale.ROOT,
+                    "median_node=%.1f busiest_node=%.1f busiest_controller=%.0f",
+                    medianNode,
+                    busiestNode,
+                    controller);
         }
     }
 
@@ -51,7 +57,14 @@ final class Costs {
     record Phase(String name, double seconds, long epochs, Cost frames, Cost bytes) {
         @Override
         public String toString() {
-            return String.format(Locale.ROOT, "%-16s seconds=%.2f epochs=%d%n  frames %s%n  bytes  %s", name, seconds, epochs, frames, bytes);
+            return String.format(
+                    Locale.ROOT,
+                    "%-16s seconds=%.2f epochs=%d%n  frames %s%n  bytes  %s",
+                    name,
+                    seconds,
+                    epochs,
+                    frames,
+                    bytes);
         }
     }
 
@@ -85,7 +98,12 @@ final class Costs {
 
         long restEnds = timeline.now() + REST_NANOS;
         Phase rest = phase("rest", () -> timeline.now() >= restEnds);
-        phases.add(new Phase("steady, a second", 1, rest.epochs, rest.frames.times(1 / rest.seconds), rest.bytes.times(1 / rest.seconds)));
+        phases.add(new Phase(
+                "steady, a second",
+                1,
+                rest.epochs,
+                rest.frames.times(1 / rest.seconds),
+                rest.bytes.times(1 / rest.seconds)));
 
         int survivors = cluster.members.size() - lost.hosts.size();
         lost.cutPower();
@@ -124,7 +142,12 @@ final class Costs {
             return new Phase(name, seconds, view().epoch() - epoch, frames.get(), bytes.get());
         }
         Phase steady = phases.getFirst();
-        return new Phase(name, seconds, view().epoch() - epoch, frames.get().beyond(steady.frames.times(seconds)), bytes.get().beyond(steady.bytes.times(seconds)));
+        return new Phase(
+                name,
+                seconds,
+                view().epoch() - epoch,
+                frames.get().beyond(steady.frames.times(seconds)),
+                bytes.get().beyond(steady.bytes.times(seconds)));
     }
 
     /** Gives what the counter has risen by since now. */
@@ -134,7 +157,8 @@ final class Costs {
         return () -> {
             long[] byNode = growth(nodes, cluster.nodes, counter);
             long[] byController = growth(controllers, cluster.controllers, counter);
-            return new Cost((double) byNode[byNode.length / 2], (double) byNode[byNode.length - 1], (double) byController[byController.length - 1]);
+            return new Cost((double) byNode[byNode.length / 2], (double) byNode[byNode.length - 1], (double)
+                    byController[byController.length - 1]);
         };
     }
 

@@ -36,7 +36,8 @@ public final class Main implements Callable<Integer> {
 
     @Option(
             names = "--costs",
-            description = "count frames and bytes under writes, through the loss and return of a machine; needs --nodes")
+            description =
+                    "count frames and bytes under writes, through the loss and return of a machine; needs --nodes")
     private boolean costs;
 
     @Option(

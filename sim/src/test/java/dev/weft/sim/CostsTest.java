@@ -1,11 +1,11 @@
 package dev.weft.sim;
 
-import dev.weft.sim.Costs.Cost;
-import java.util.function.Function;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weft.sim.Costs.Cost;
 import dev.weft.sim.Costs.Phase;
 import java.util.List;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 class CostsTest {
@@ -16,7 +16,9 @@ class CostsTest {
         assertThat(large.getFirst().epochs()).isZero();
         for (Function<Phase, Cost> measure : List.<Function<Phase, Cost>>of(Phase::frames, Phase::bytes)) {
             Cost steady = measure.apply(small.getFirst());
-            assertThat(measure.apply(large.getFirst()).medianNode()).isPositive().isLessThan(1.1 * steady.medianNode());
+            assertThat(measure.apply(large.getFirst()).medianNode())
+                    .isPositive()
+                    .isLessThan(1.1 * steady.medianNode());
             assertThat(measure.apply(large.getFirst()).controller()).isLessThan(1.1 * 4 * steady.controller());
             assertThat(measure.apply(large.get(1)).medianNode())
                     .isPositive()

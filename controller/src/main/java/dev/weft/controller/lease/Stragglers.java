@@ -33,7 +33,8 @@ final class Stragglers {
             suspects = now;
         }
         return suspects.stream()
-                .filter(straggler -> tick - sinceTick >= GATHERING_TICKS && watch.silenceTicks(straggler) >= OVERDUE_TICKS)
+                .filter(straggler ->
+                        tick - sinceTick >= GATHERING_TICKS && watch.silenceTicks(straggler) >= OVERDUE_TICKS)
                 .<Command>map(straggler -> new Command.Evict(straggler, "it was frozen for most of the time"))
                 .toList();
     }

@@ -127,7 +127,9 @@ class SlowLoopsTest {
 
     @Test
     void mostOfALargeClusterFallingSilentAtOnceIsFirstTakenForAPause() {
-        List<Member> clients = IntStream.range(0, 70).mapToObj(i -> cluster.client("x" + i, "app")).toList();
+        List<Member> clients = IntStream.range(0, 70)
+                .mapToObj(i -> cluster.client("x" + i, "app"))
+                .toList();
         cluster.settle();
         clients.forEach(client -> client.host.pause());
         world.run(12_000);

@@ -131,7 +131,8 @@ class AtRestTest {
         node.handOver();
         long thread = node.call().thread().number();
         node.awaitTicks(32);
-        node.hear(new Heartbeat(LoneNode.THREE_SECONDS_AGO, false, new long[] {thread, 0}, new long[] {change(thread, true)}));
+        node.hear(new Heartbeat(
+                LoneNode.THREE_SECONDS_AGO, false, new long[] {thread, 0}, new long[] {change(thread, true)}));
         node.hear(new AskVouchers(0, Baggage.NONE));
         node.awaitTicks(2);
         assertThat(node.hasSent(Covered.class)).isFalse();

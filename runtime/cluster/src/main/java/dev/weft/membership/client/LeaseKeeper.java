@@ -47,8 +47,10 @@ final class LeaseKeeper {
 
         void granted(int controller, Grant grant, Horizon horizon, long arrivedAt);
 
-        /** A lease runs, for the first time or after a lapse. */
+        /** There is a lease to {@link #use}. This may come more than once. */
         void leased();
+
+        void leaseRegained();
 
         void noticed(long epoch);
 
@@ -327,12 +329,14 @@ final class LeaseKeeper {
         }
         long oldEnd = leaseEnd;
         leaseEnd = end;
-        if (user != null) {
-            user.accept(end);
-        }
-        // Read the clock after the write: a thread may have found the old lease expired just before it.
-        if (user == null || oldEnd <= clock.getAsLong()) {
+        if (user == null) {
             main.execute(owner::leased);
+            return;
+        }
+        user.accept(end);
+        // Read the clock after the write: a thread may have found the old lease expired just before it.
+        if (oldEnd <= clock.getAsLong()) {
+            main.execute(owner::leaseRegained);
         }
     }
 

@@ -478,11 +478,16 @@ public final class MembershipClient implements Membership {
         }
 
         @Override
+        public void leaseRegained() {
+            if (session() != null) {
+                listeners.forEach(Listener::leaseRegained);
+            }
+        }
+
+        @Override
         public void leased() {
             ControllerSession session = session();
-            if (session != null && phase == Phase.MEMBER) {
-                listeners.forEach(Listener::leaseRegained);
-            } else if (session != null && keeper.use(end -> leaseEnd = end)) {
+            if (session != null && phase == Phase.ADMITTED && keeper.use(end -> leaseEnd = end)) {
                 phase = Phase.MEMBER;
                 view = session.view();
                 waitingFor = "";

@@ -82,7 +82,8 @@ final class Rests {
     /** The head's member has just reported the call, and will retract that. */
     void add(Watch watch, long now) {
         long silence = peers.longestSilence(watch.chain, now);
-        // A link may have held the report back. A call that is woken at once would still have its error wait for the newest blanket.
+        // A link may have held the report back. A call that is woken at once would still have its error wait for the
+        // newest blanket.
         if (silence + (peers.clock() - now) > DOUBT_NANOS) {
             return;
         }
